@@ -110,7 +110,7 @@ linters:
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
             - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
-            - "**/internal/protocol/{hlc,message,record,token,writer}/*"
+            - "**/internal/protocol/{continuity,hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
           allow:
@@ -141,6 +141,7 @@ linters:
             - jubilee.example/jubilee/internal/config/
             - jubilee.example/jubilee/internal/network/relay$
             - jubilee.example/jubilee/internal/network/transport$
+            - jubilee.example/jubilee/internal/protocol/continuity$
             - jubilee.example/jubilee/internal/protocol/hlc$
             - jubilee.example/jubilee/internal/protocol/message$
             - jubilee.example/jubilee/internal/protocol/record$

@@ -23,17 +23,16 @@ type Session struct {
 // GetToken returns the session's history. A call that fails can extend it too. A token does not
 // carry unknown commits: pass [Session.GetUnknownCommits] on as AfterTransactionIDs, or settle them.
 func (s *Session) GetToken() Token {
-	return Token(s.client.getHost().GetTokens().Format(s.state.GetToken()))
+	return Token(s.client.getHost().FormatToken(&s.state))
 }
 
 // MergeToken adds the history of token to the session. It returns [ErrInvalidToken], and changes
 // nothing, unless this cluster issued every part of token. It can wait for a run of [Session.RunReadOnly].
 func (s *Session) MergeToken(token Token) error {
-	timestamp, err := s.client.getHost().GetTokens().Parse(string(token))
+	timestamp, err := s.client.getHost().MergeToken(&s.state, string(token))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	s.state.RaiseToken(timestamp)
 	s.publishObservations(context.Background(), s.client.getHost().GetDefaultTimeout(), writer.Observation{Timestamp: timestamp})
 	return nil
 }

@@ -4,8 +4,8 @@ State: fixed.
 
 Found by a model testing [an earlier fix](bug-returning-agent-halts-restored-cluster.md). One agent was down while the others reported a restore. All three were then started together, and halted again.
 
-**Cause.** That agent met the loss for the first time, before the others had recorded its acceptance. The manual's procedure lacked an order.
+**Cause.** That agent met the loss for the first time, before the others had recorded its acceptance.
 
-**Fix.** The procedure now starts such an agent once the shards serve, which passed on real processes. The code is unchanged, so the other order still needs a second restart.
+**Fix.** The other agents' marks [start the new history](bug-halted-dump-hides-rollback.md), so that agent's saved positions no longer apply. It still halts while any of them runs and renews its marks.
 
-**Test.** That of the earlier fix has this order.
+**Test.** `TestAgentThatMissedALossMayStartFirst`.

@@ -31,6 +31,8 @@ The lease record, now of format 2, counts its writes. In one history its term an
 Restarting only the shard's agent was rejected: it would serve the older state as current.
 
 **Cost:** one more small read in each ownership check, one more row in each PostgreSQL write, one more small write and a shared local sync in each batch of writes, 192 bytes per shard and 16 terms, and a restart of all agents after `accept-loss` or a restore of the store.
+In three alternating runs of `boards` at 500 transactions/s on a busy host, the counters changed the median commit latency from 12, 14 and 24 ms to 20, 19 and 14 ms on PostgreSQL.
+On etcd, they changed it from 23, 31 and 16 ms to 32, 34 and 33 ms.
 
 ## What cannot be detected
 
@@ -39,6 +41,7 @@ without its file that acquires more than 16 terms. On real processes the last tw
 
 - A loss that no running agent and no file knows of, since the files are gone or their disks had failed. That equals an execution in which the agents had stopped earlier, where they must serve.
 - Two primaries whose agents cannot reach each other. Each side equals an execution in which the other has crashed, where it must serve. Both stop when the partition ends.
+  Replies state the lease's term and count, so a client or session token that has seen one side [refuses the other](bug-cluster-copy-accepted.md).
   This rests on the promise that one agent suffices. Requiring a majority of the candidates would stop the smaller side, but also the survivor of two crashes on a correct store.
 - A loss shorter than one renewal, if the only agent whose writes it includes has ended too. The others see an execution in which those writes were never sent,
   and must take over. No file on the lost host can tell them.

@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/server/remotestore"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/verify/apiclient"
@@ -135,7 +136,17 @@ func (f *fixture) checkContent(t *testing.T) *jubilee.Session {
 	up := startUp(t, f.directory)
 	session, err := openFixtureClient(t, up.Config).ResumeSession(f.SessionToken)
 	require.NoError(t, err)
-	require.Equal(t, f.SessionToken, session.GetToken())
+	secrets, err := credentials.LoadSessionTokenKeys(f.config)
+	require.NoError(t, err)
+	codec := token.NewCodec((*secrets.GetCurrent())[0], f.config.ClusterID)
+	expectedTimestamp, err := codec.Parse(string(f.SessionToken))
+	require.NoError(t, err)
+	timestamp, err := codec.Parse(string(session.GetToken()))
+	require.NoError(t, err)
+	require.Equal(t, expectedTimestamp, timestamp)
+	if len(f.SessionToken) == token.TextBytes {
+		require.EqualValues(t, f.SessionToken, codec.Format(timestamp))
+	}
 	checkKeys := func() {
 		for _, expected := range f.Items {
 			result, err := session.Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(expected.Key)})

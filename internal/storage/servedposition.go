@@ -15,6 +15,8 @@ type ServedPosition struct {
 	Incarnation uint64
 	// StartIndex is that of the first entry of Term.
 	StartIndex, CommitIndex uint64
+	// PreviousTerm is that of the entry before StartIndex, or 0 if it is unknown.
+	PreviousTerm uint64
 }
 
 type servedPositionCell struct {
@@ -44,6 +46,7 @@ func (r *replica) publishServedPosition(committed []*raftpb.Entry) {
 			return
 		}
 		cell.value = ServedPosition{HistoryID: r.configuration.HistoryId, Term: term, Incarnation: r.incarnation.id, StartIndex: committed[index].GetIndex()}
+		cell.value.PreviousTerm, _ = r.log.Term(cell.value.StartIndex - 1)
 	}
 	cell.value.Generation = r.configuration.Generation
 	// An entry of a later term can precede the end of r.leadership.

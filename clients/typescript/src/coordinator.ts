@@ -5,6 +5,7 @@ import type { Credentials, CredentialSource } from "./credentials.js";
 import { type ErrorCode, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import type { Attempt } from "./stream.js";
+import { tokenFormatHeader } from "./token.js";
 
 /** After a transport failure, or the failure of a call that another coordinator then serves, other coordinators are preferred for this long. */
 const avoidanceMs = 5000;
@@ -59,7 +60,8 @@ export class Coordinator {
     const credentials = this.credentialSource.getCredentials();
     if (this.#currentConnection === undefined || this.#currentConnection.isUnresponsive || credentials !== this.#currentCredentials) {
       if (this.#currentConnection !== undefined) this.#closeIfIdle(this.#currentConnection);
-      this.#currentConnection = new Connection(this.#url, new Headers({ Authorization: `Bearer ${credentials.apiToken}` }), credentials.caCertificate);
+      const headers = new Headers({ Authorization: `Bearer ${credentials.apiToken}`, ...tokenFormatHeader });
+      this.#currentConnection = new Connection(this.#url, headers, credentials.caCertificate);
       this.#currentCredentials = credentials;
       this.#connections.add(this.#currentConnection);
     }

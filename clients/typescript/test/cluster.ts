@@ -94,7 +94,7 @@ export class FaultProxy {
     client.on("data", (chunk) => (this.mode === "dropRequests" ? this.droppedCount++ : server.write(chunk)));
     server.on("data", (chunk) => {
       // Only a result holds a session token, so HTTP/2 control frames pass and the request is executed.
-      const isResult = /\$AQ[\w-]{34}/.test(chunk.toString("latin1"));
+      const isResult = /dAg[\w-]{98}/.test(chunk.toString("latin1"));
       if (!isResult || this.mode === "forward" || this.mode === "dropRequests") return void client.write(chunk);
       this.droppedCount++;
       if (this.mode === "resetOnReply") client.resetAndDestroy();

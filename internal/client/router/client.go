@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/tuning"
@@ -30,6 +31,9 @@ type Client struct {
 	guards    guardTable
 	positions *positionTable
 	tuning    *tuning.Values
+	// tableRequestedAt and tableRequestCount describe the requests of VerifyTable.
+	tableRequestedAt  atomic.Pointer[time.Time]
+	tableRequestCount atomic.Uint32
 }
 
 var _ Router = (*Client)(nil)
@@ -79,6 +83,9 @@ func (f *Factory) newClient(cluster *topology.Config, role credentials.Role, rec
 		Logger:            logger,
 
 		KnownPlacementVersion: client.positions.tableVersion.Load(),
+		OnNewerPlacement: func(connection *transport.Connection, version uint64) {
+			client.follower.HandleAnnouncement(connection, version)
+		},
 	})
 	client.relays = relay.NewSender(relay.Config{
 		Tuning: cluster.Tuning, Transport: client.transport, Placement: initial, OnDetour: client.handleDetour, OnRelayLoss: client.retransmitRequests,
@@ -135,7 +142,8 @@ func (c *Client) GetConnectionError(shard int) error {
 
 func (c *Client) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	DecodeFrames(connection, frames, func(replies []*message.Message) {
-		if replies = slices.DeleteFunc(replies, c.positions.refusesReply); len(replies) == 0 {
+		isRefused := func(reply *message.Message) bool { return c.refusesReply(connection.GetPeer().NodeID, reply) }
+		if replies = slices.DeleteFunc(replies, isRefused); len(replies) == 0 {
 			return
 		}
 		c.table.Observe(connection.GetPeer().NodeID, replies)
@@ -146,7 +154,7 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 	})
 	var relayed []*message.Message
 	c.relays.ReceiveReplies(connection, frames, func(from topology.NodeID, reply *message.Message) {
-		if c.positions.refusesReply(reply) {
+		if c.refusesReply(from, reply) {
 			return
 		}
 		relayed = append(slices.Grow(relayed, len(frames)-len(relayed)), reply)
@@ -159,8 +167,11 @@ func (c *Client) handleFrames(connection *transport.Connection, frames []transpo
 		c.receiver.ReceiveReplies(relayed)
 	}
 	for _, frame := range frames {
-		if frame.Channel == transport.ChannelPlacement {
+		switch frame.Channel {
+		case transport.ChannelPlacement:
 			c.follower.Receive(connection, frame.Payload)
+		case transport.ChannelLeaders:
+			c.handleAnswer(connection, frame.Payload)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -24,14 +26,15 @@ type positionTable struct {
 
 // shardPosition holds the highest values in the accepted replies of one shard.
 type shardPosition struct {
-	mutex                                    sync.Mutex
-	historyID, generation, term, commitIndex uint64
-	leaderID                                 uint32
+	mutex sync.Mutex
+	continuity.Position
+	leader  continuity.Leader
+	lookups leaderLookups
 	// tableGeneration is that of the shard's configuration in the placement table.
 	tableGeneration uint64
 	// isStale means that the last reply was from an earlier configuration or term. It may merely have been delayed.
 	isStale bool
-	// rollbackErr is set from a reply that proves a loss, until one of a later history.
+	// rollbackErr is set from a reply that proves a loss, until one of a later history, or one that provably continues Position.
 	rollbackErr error
 }
 
@@ -55,37 +58,77 @@ func (t *positionTable) setPlacement(placement *topology.Placement) {
 	}
 }
 
-// refusesReply reports whether reply must be dropped, and otherwise records its position.
-func (t *positionTable) refusesReply(reply *message.Message) bool {
+// refusesReply reports whether reply must be dropped, and otherwise records its position. sendQuery must not block.
+func (t *positionTable) refusesReply(reply *message.Message, sendQuery func(continuity.Query)) bool {
 	if reply.CommitIndex == 0 || int(reply.Shard) >= len(t.shards) {
 		return false
 	}
 	seen := &t.shards[reply.Shard]
 	seen.mutex.Lock()
 	defer seen.mutex.Unlock()
-	generation, term := reply.HistoryId+reply.GenerationOffset, reply.HistoryId+reply.TermOffset
-	isSameLeader := term == seen.term && reply.LeaderId == seen.leaderID
-	seen.isStale = generation < seen.tableGeneration || (!isSameLeader && (generation < seen.generation || term < seen.term))
-	switch {
-	case seen.isStale:
-		return true
-	case reply.HistoryId > seen.historyID: // An operator has accepted the loss.
-		if seen.rollbackErr != nil {
-			t.rollbackCount.Add(-1)
-		}
-		seen.historyID, seen.commitIndex, seen.rollbackErr = reply.HistoryId, 0, nil
-	case seen.rollbackErr != nil:
-		return true
-	case !isSameLeader && (term == seen.term || reply.TermStartIndex <= seen.commitIndex):
-		seen.rollbackErr = fmt.Errorf("shard %d runs on old copies of its disks: term %d starts at log index %d, but another leader has committed index %d in term %d; "+
-			"if the cluster was restored on purpose, restart this process", reply.Shard, term, reply.TermStartIndex, seen.commitIndex, seen.term)
-		t.rollbackCount.Add(1)
-		t.logger.Error("refusing the replies of all shards", "error", seen.rollbackErr)
+	generation := reply.HistoryId + reply.GenerationOffset
+	leader := continuity.Leader{Term: reply.HistoryId + reply.TermOffset, ID: reply.LeaderId, StartIndex: reply.TermStartIndex}
+	isSameLeader := leader.Term == seen.Term && leader.ID == seen.LeaderID
+	if seen.isStale = generation < seen.tableGeneration || (!isSameLeader && (generation < seen.Generation || leader.Term < seen.Term)); seen.isStale {
 		return true
 	}
-	seen.term, seen.leaderID = term, reply.LeaderId
-	seen.generation, seen.commitIndex = max(seen.generation, generation), max(seen.commitIndex, reply.CommitIndex)
-	return t.rollbackCount.Load() > 0
+	isNewHistory := reply.HistoryId > seen.HistoryID // An operator has accepted the loss.
+	if !isSameLeader && !isNewHistory && seen.Term != 0 {
+		err := seen.lookups.verifyContinuity(reply.Shard, seen.Position, leader, seen.rollbackErr != nil, sendQuery)
+		if err != nil && seen.rollbackErr == nil && !errors.Is(err, ErrLookupPending) {
+			seen.rollbackErr = fmt.Errorf("%w; if the cluster was restored on purpose, restart this process", err)
+			t.rollbackCount.Add(1)
+			t.logger.Error("refusing the replies of all shards", "error", seen.rollbackErr)
+		}
+		if err != nil {
+			return true
+		}
+	}
+	if seen.rollbackErr != nil {
+		seen.rollbackErr = nil
+		t.rollbackCount.Add(-1)
+	}
+	if t.rollbackCount.Load() > 0 { // The position of a copy would contradict the current disks when they return.
+		return true
+	}
+	if isNewHistory {
+		seen.HistoryID, seen.CommitIndex = reply.HistoryId, 0
+	}
+	seen.leader, seen.Term, seen.LeaderID = leader, leader.Term, leader.ID
+	seen.Generation, seen.CommitIndex = max(seen.Generation, generation), max(seen.CommitIndex, reply.CommitIndex)
+	return false
+}
+
+func (t *positionTable) getPosition(shard int) continuity.Position {
+	seen := &t.shards[shard]
+	seen.mutex.Lock()
+	defer seen.mutex.Unlock()
+	return seen.Position
+}
+
+// verifyPosition returns nil if the accepted replies of the shard continue the position in a session token.
+func (t *positionTable) verifyPosition(known continuity.Evidence, sendQuery func(continuity.Query)) error {
+	seen := &t.shards[known.Shard]
+	seen.mutex.Lock()
+	defer seen.mutex.Unlock()
+	switch {
+	case known.Term == 0 || seen.HistoryID > known.HistoryID || seen.Term == known.Term && seen.LeaderID == known.LeaderID:
+		return nil
+	case seen.Term < known.Term || seen.Generation < known.Generation:
+		return fmt.Errorf("shard %d has term %d and configuration %d, but had %d and %d", known.Shard, seen.Term, seen.Generation, known.Term, known.Generation)
+	}
+	return seen.lookups.verifyContinuity(known.Shard, known.Position, seen.leader, false, sendQuery)
+}
+
+// receiveAnswer reports whether replies have been dropped while answer was pending.
+func (t *positionTable) receiveAnswer(answer continuity.Answer) bool {
+	if int(answer.Shard) >= len(t.shards) {
+		return false
+	}
+	seen := &t.shards[answer.Shard]
+	seen.mutex.Lock()
+	defer seen.mutex.Unlock()
+	return seen.lookups.receiveAnswer(answer) && answer.Current != seen.leader
 }
 
 // getError returns nil, or the reason why the replies of shard are dropped.
@@ -98,7 +141,7 @@ func (t *positionTable) getError(shard int) (err error) {
 		seen.mutex.Lock()
 		if err = seen.rollbackErr; err == nil && index == shard && seen.isStale {
 			err = fmt.Errorf("the leader of shard %d is older than term %d or configuration %d, which this process has seen; if the cluster was restored on purpose, restart this process",
-				shard, seen.term, max(seen.generation, seen.tableGeneration))
+				shard, seen.Term, max(seen.Generation, seen.tableGeneration))
 		}
 		seen.mutex.Unlock()
 	}

@@ -2,12 +2,15 @@ package router
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -15,6 +18,43 @@ func newPositionReply(historyID, generation, term uint64, leaderID uint32, start
 	return &message.Message{
 		HistoryId: historyID, GenerationOffset: generation, TermOffset: term, LeaderId: leaderID, TermStartIndex: startIndex, CommitIndex: startIndex + 10,
 	}
+}
+
+// isRefused answers a query with recorded, and then repeats reply.
+func isRefused(table *positionTable, reply *message.Message, recorded ...continuity.Leader) bool {
+	answer := continuity.Answer{Current: continuity.Leader{Term: reply.HistoryId + reply.TermOffset, ID: reply.LeaderId, StartIndex: reply.TermStartIndex}}
+	copy(answer.Recorded[:], recorded)
+	saveQuery := func(query continuity.Query) { answer.Query = query }
+	return table.refusesReply(reply, saveQuery) && (!table.receiveAnswer(answer) || table.refusesReply(reply, saveQuery))
+}
+
+func TestClientRefusesACopyThatHasOvertakenItUntilTheCurrentDisksReturn(t *testing.T) {
+	for name, recorded := range map[string][]continuity.Leader{
+		"copy of a stopped shard": {{Term: 3, ID: 2, StartIndex: 90}},
+		"copy of a running shard": {{Term: 3, ID: 1, StartIndex: 90}, {Term: 4, ID: 2, StartIndex: 100}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := newPositionTable(2, nil)
+			require.False(t, isRefused(table, newPositionReply(0, 5, 3, 1, 90)))
+			require.True(t, isRefused(table, newPositionReply(0, 5, 9, 3, 900), recorded...))
+			require.ErrorContains(t, table.getError(0), "old copies")
+			require.True(t, isRefused(table, &message.Message{Shard: 1, TermOffset: 9, TermStartIndex: 1, CommitIndex: 1}))
+			current := []continuity.Leader{{Term: 3, ID: 1, StartIndex: 90}, {Term: 4, ID: 4, StartIndex: 101}}
+			require.False(t, isRefused(table, newPositionReply(0, 5, 4, 4, 101), current...))
+			require.False(t, isRefused(table, &message.Message{Shard: 1, TermOffset: 4, TermStartIndex: 1, CommitIndex: 1}))
+			require.NoError(t, table.getError(0))
+		})
+	}
+}
+
+func TestLeaderThatAnswersNoLookupIsAcceptedAfterTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, reply := newPositionTable(1, nil), newPositionReply(0, 5, 9, 3, 900)
+		require.False(t, isRefused(table, newPositionReply(0, 5, 3, 1, 90)))
+		require.True(t, table.refusesReply(reply, func(continuity.Query) {}))
+		time.Sleep(lookupTimeout)
+		require.False(t, table.refusesReply(reply, nil))
+	})
 }
 
 func TestClientRefusesAnOlderStateOfAShard(t *testing.T) {
@@ -34,16 +74,16 @@ func TestClientRefusesAnOlderStateOfAShard(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			table := newPositionTable(2, nil)
-			require.False(t, table.refusesReply(newPositionReply(historyID, 5, 3, 1, 90)))
-			require.Equal(t, test.isRefused, table.refusesReply(test.reply))
+			require.False(t, isRefused(table, newPositionReply(historyID, 5, 3, 1, 90)))
+			require.Equal(t, test.isRefused, isRefused(table, test.reply))
 			require.Equal(t, test.isRefused, table.getError(0) != nil)
 			otherShard := &message.Message{Shard: 1, TermOffset: 1, TermStartIndex: 1, CommitIndex: 1}
-			require.Equal(t, test.isRollback, table.refusesReply(otherShard))
+			require.Equal(t, test.isRollback, isRefused(table, otherShard))
 			require.Equal(t, test.isRollback, table.getError(1) != nil)
 			if test.isRefused {
-				require.Equal(t, test.isRollback, table.refusesReply(newPositionReply(historyID, 9, 20, 3, 2000)))
+				require.Equal(t, test.isRollback, isRefused(table, newPositionReply(historyID, 9, 20, 3, 2000)))
 			}
-			require.False(t, table.refusesReply(newPositionReply(3*historyID, 0, 1, 4, 1)) || table.refusesReply(otherShard))
+			require.False(t, isRefused(table, newPositionReply(3*historyID, 0, 1, 4, 1)) || isRefused(table, otherShard))
 		})
 	}
 }
@@ -58,6 +98,6 @@ func TestClientRefusesAConfigurationOlderThanItsTable(t *testing.T) {
 	require.NoError(t, err)
 	table := newPositionTable(1, nil)
 	table.setPlacement(placement)
-	require.True(t, table.refusesReply(newPositionReply(0, 4, 9, 1, 900)))
-	require.False(t, table.refusesReply(newPositionReply(0, 5, 3, 2, 90)))
+	require.True(t, isRefused(table, newPositionReply(0, 4, 9, 1, 900)))
+	require.False(t, isRefused(table, newPositionReply(0, 5, 3, 2, 90)))
 }

@@ -82,6 +82,11 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	call := writer.Call{Deadline: c.deadline, Done: w.signal, CancelCause: ctx.Err(), Admission: w, Observations: c.Observations}
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	w.reservedNodes = w.reservedNodes[:0]
+	if call.CancelCause == nil {
+		if call.CancelCause = c.verifyEvidence(ctx, writer.GetSession(operation), w.shards); call.CancelCause != nil {
+			w.shards = w.shards[:0]
+		}
+	}
 	if call.Refusal = c.acquireLargeShare(ctx, w, operation); call.Refusal == nil {
 		w.reservedNodes, call.Refusal = s.host.reserveRoom(ctx, w.reservedNodes, w.shards, c.readyAt, c.deadline)
 	}

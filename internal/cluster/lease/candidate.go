@@ -233,6 +233,8 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	}
 	guard, startTime := c.config.Guard, time.Now()
 	_, floor := guard.getPositions(c.config.Shard)
+	history := &guard.histories[c.config.Shard]
+	next.HistoryID = max(next.HistoryID, history.saved.HistoryID) // The node's mark of an accepted loss may be in another copy.
 	next.WriteCount, next.WritePolls, next.IsHalted = next.WriteCount+1, c.writePolls, false
 	next.RankWriteCounts[c.config.Rank]++
 	if !c.isHolder() { // The store is as slow for the successor.
@@ -248,6 +250,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	if err := guard.verifyRecord(c.config.Shard, floor, next, false); err != nil {
 		return err
 	}
+	history.held.Store(&HeldTerm{next.HistoryID, next.Term, next.Incarnation, next.EndedTerms[0].WriteCount + 1, next.WriteCount})
 	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
 	c.record, c.version, c.renewedAt = next, result.Version, time.Now()
 	if c.heldPolls++; c.heldPolls >= maxFailbackPolls {

@@ -37,11 +37,27 @@ type shardHistory struct {
 	counters        []*batchCounter
 	// uncountedBatches holds the completions of the batches that wait for an idle counter.
 	uncountedBatches []func(error)
+	held             atomic.Pointer[HeldTerm]
+}
+
+// HeldTerm describes the last write of a lease by this process. Clients compare those of successive holders.
+type HeldTerm struct {
+	HistoryID, Term, Incarnation uint64
+	// FirstWriteCount is that of the acquisition.
+	FirstWriteCount, WriteCount uint64
+}
+
+// GetHeldTerm returns zero until this process has acquired the lease of shard.
+func (g *GuardedStore) GetHeldTerm(shard int) HeldTerm {
+	if held := g.histories[shard].held.Load(); held != nil {
+		return *held
+	}
+	return HeldTerm{}
 }
 
 // mustContinueSaved reports whether no loss has been accepted since saved.
 func (h *shardHistory) mustContinueSaved(current *leaseRecord) bool {
-	return current.HistoryID <= h.saved.HistoryID || current.IsHalted
+	return current.HistoryID <= h.saved.HistoryID
 }
 
 // GuardedStore is the store of an agent node's agents. An agent reads the shard record before it serves and

@@ -61,6 +61,24 @@ func TestAgentThatMissedAnAcceptedLossRaisesNoAlarm(t *testing.T) {
 	})
 }
 
+func TestAgentThatMissedALossMayStartFirst(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		older, stateDirectory := copyStore(t, nodes[0]), t.TempDir()
+		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+		requireHolders(t, nodes, 12*time.Second, 1)
+		for _, isFirstRestart := range []bool{true, false} {
+			for rank, n := range nodes {
+				n.stop()
+				time.Sleep(time.Second)
+				n.isCutOff.Store((rank == 2) == isFirstRestart)
+			}
+			restartNodes(nodes, older, stateDirectory)
+			time.Sleep(3 * time.Second)
+		}
+		requireHolders(t, nodes, time.Second, 3)
+	})
+}
+
 // restartOneNodeEarly returns the store to an older state while no agent runs. The node of earlyRank, which has no state file,
 // then acquires termCount terms and exceeds the saved write counts, before the other nodes start.
 func restartOneNodeEarly(t *testing.T, nodes []*testNode, earlyRank, termCount int, loss lossKind) {

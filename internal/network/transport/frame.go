@@ -43,6 +43,8 @@ const (
 	ChannelRelay
 	// ChannelLease carries the reports of package lease between agent nodes.
 	ChannelLease
+	// ChannelLeaders carries a continuity.Query to a node, and its answer. Every role may use it.
+	ChannelLeaders
 )
 
 // lane selects one of the connections to a node.
@@ -64,7 +66,7 @@ func (c Channel) getLane() lane {
 // isPermitted reports whether the role sender may send on c to the role receiver.
 func (c Channel) isPermitted(sender, receiver credentials.Role) bool {
 	switch c {
-	case channelKeepalive, ChannelProtocol, ChannelPlacement, ChannelRelay:
+	case channelKeepalive, ChannelProtocol, ChannelPlacement, ChannelRelay, ChannelLeaders:
 		return true
 	case ChannelGossip, ChannelRaft, ChannelLease:
 		return sender == credentials.RoleStorage && receiver == credentials.RoleStorage

@@ -1,7 +1,7 @@
 // Package token encodes session tokens (rule T2 of docs/protocol.md) so that they can pass through
 // untrusted hands. A forged timestamp would move every agent's clock forward permanently.
 //
-// A token is the URL-safe base64 of: one format version byte, the big-endian timestamp, and the
+// A token is the URL-safe base64 of: one format version byte, the big-endian timestamp, in version 2 a continuity.Evidence, and the
 // first macBytes of their HMAC-SHA256 under a key derived from the cluster's secret and ID.
 package token
 
@@ -18,17 +18,20 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 
 const (
-	formatVersion = 1
-	payloadBytes  = 1 + 8
-	macBytes      = 18 // Makes the size a multiple of 3, so that each token has one encoding.
-	tokenBytes    = payloadBytes + macBytes
+	headerBytes   = 1 + 8
+	evidenceBytes = 48
+	macBytes      = 18 // Makes both sizes multiples of 3, so that each token has one encoding.
+	maxTokenBytes = headerBytes + evidenceBytes + macBytes
 
-	// TextBytes is the size of every token.
-	TextBytes = tokenBytes / 3 * 4
+	// TextBytes is the size of every token of format version 1.
+	TextBytes = (headerBytes + macBytes) / 3 * 4
+	// EvidenceTextBytes is that of version 2.
+	EvidenceTextBytes = maxTokenBytes / 3 * 4
 	// MaxJoinedBytes bounds the work of one Parse.
 	MaxJoinedBytes = 64 << 10
 )
@@ -69,56 +72,94 @@ func (c *Codec) newSigners(secrets [][]byte) []*signer {
 	return signers
 }
 
-// Format returns the token of timestamp.
+// GetClusterID returns the ID that NewCodec received.
+func (c *Codec) GetClusterID() string { return c.clusterID }
+
+// Format returns the token of timestamp in format version 1.
 func (c *Codec) Format(timestamp hlc.Timestamp) string {
-	return (*c.signers.Load())[0].formatToken(timestamp)
+	return c.signPayload(newPayload(1, timestamp))
 }
 
-func (s *signer) formatToken(timestamp hlc.Timestamp) string {
-	payload := binary.BigEndian.AppendUint64(append(make([]byte, 0, payloadBytes+sha256.Size), formatVersion), timestamp)
+// FormatWithEvidence returns a token of format version 2.
+func (c *Codec) FormatWithEvidence(timestamp hlc.Timestamp, e continuity.Evidence) string {
+	payload := newPayload(2, timestamp)
+	for _, word := range [...]uint64{e.TableVersion, uint64(e.Shard)<<32 | uint64(e.LeaderID), e.HistoryID, e.Generation, e.Term, e.CommitIndex} {
+		payload = binary.BigEndian.AppendUint64(payload, word)
+	}
+	return c.signPayload(payload)
+}
+
+func decodeEvidence(encoded []byte) (e continuity.Evidence) {
+	getWord := func(index int) uint64 { return binary.BigEndian.Uint64(encoded[8*index:]) }
+	e.TableVersion, e.Shard, e.LeaderID = getWord(0), uint32(getWord(1)>>32), uint32(getWord(1))
+	e.HistoryID, e.Generation, e.Term, e.CommitIndex = getWord(2), getWord(3), getWord(4), getWord(5)
+	return e
+}
+
+// newPayload returns a slice with the capacity for appendMAC.
+func newPayload(formatVersion byte, timestamp hlc.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, headerBytes+evidenceBytes+sha256.Size), formatVersion), timestamp)
+}
+
+func (c *Codec) signPayload(payload []byte) string {
+	return base64.RawURLEncoding.EncodeToString((*c.signers.Load())[0].appendMAC(payload))
+}
+
+func (s *signer) appendMAC(payload []byte) []byte {
 	mac := s.macs.Get().(hash.Hash)
 	defer s.macs.Put(mac)
 	mac.Reset()
 	mac.Write(payload)
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(payload)[:tokenBytes])
+	return mac.Sum(payload)[:len(payload)+macBytes]
 }
 
 // Parse merges the comma-separated tokens in text: it returns their highest timestamp. It skips
 // empty elements and the spaces around commas. Its errors do not contain text.
-func (c *Codec) Parse(text string) (merged hlc.Timestamp, err error) {
+func (c *Codec) Parse(text string) (hlc.Timestamp, error) {
+	merged, _, err := c.ParseWithEvidence(nil, text)
+	return merged, err
+}
+
+// ParseWithEvidence is Parse, and appends the evidence of each token of format version 2 to evidence.
+func (c *Codec) ParseWithEvidence(evidence []continuity.Evidence, text string) (merged hlc.Timestamp, _ []continuity.Evidence, _ error) {
 	if len(text) > MaxJoinedBytes {
-		return 0, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
+		return 0, nil, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
 	for element := range strings.SplitSeq(text, ",") {
 		if element = strings.Trim(element, " "); element == "" {
 			continue
 		}
-		timestamp, err := c.parseElement(element)
+		payload, err := c.verifyElement(element)
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
-		merged = max(merged, timestamp)
+		if merged = max(merged, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
+			evidence = append(evidence, decodeEvidence(payload[headerBytes:]))
+		}
 	}
-	return merged, nil
+	return merged, evidence, nil
 }
 
-func (c *Codec) parseElement(text string) (hlc.Timestamp, error) {
-	if len(text) != TextBytes {
-		return 0, fmt.Errorf("%w: size is %d bytes, expected %d", ErrInvalid, len(text), TextBytes)
+// verifyElement returns the signed bytes of one token.
+func (c *Codec) verifyElement(text string) ([]byte, error) {
+	formatVersion := 1 + slices.Index([]int{TextBytes, EvidenceTextBytes}, len(text))
+	if formatVersion == 0 {
+		return nil, fmt.Errorf("%w: size is %d bytes, expected %d or %d", ErrInvalid, len(text), TextBytes, EvidenceTextBytes)
 	}
-	var decoded [tokenBytes]byte
-	if count, err := base64.RawURLEncoding.Decode(decoded[:], []byte(text)); err != nil || count != tokenBytes {
-		return 0, fmt.Errorf("%w: text is not URL-safe base64", ErrInvalid)
+	decoded := make([]byte, len(text)/4*3, maxTokenBytes+sha256.Size)
+	if count, err := base64.RawURLEncoding.Decode(decoded, []byte(text)); err != nil || count != len(decoded) {
+		return nil, fmt.Errorf("%w: text is not URL-safe base64", ErrInvalid)
 	}
-	if decoded[0] != formatVersion {
-		return 0, fmt.Errorf("%w: format version %d is not the supported version %d", ErrInvalid, decoded[0], formatVersion)
+	if int(decoded[0]) != formatVersion {
+		return nil, fmt.Errorf("%w: format version %d is not the supported version %d", ErrInvalid, decoded[0], formatVersion)
 	}
-	timestamp := binary.BigEndian.Uint64(decoded[1:])
+	payload := decoded[:len(decoded)-macBytes]
+	receivedMAC := [macBytes]byte(decoded[len(payload):]) // A copy, since appendMAC overwrites the original.
 	hasSigned := func(s *signer) bool {
-		return hmac.Equal([]byte(s.formatToken(timestamp)), []byte(text)) && timestamp <= hlc.MaxValid
+		return hmac.Equal(s.appendMAC(payload)[len(payload):], receivedMAC[:]) && binary.BigEndian.Uint64(payload[1:]) <= hlc.MaxValid
 	}
 	if slices.ContainsFunc(*c.signers.Load(), hasSigned) || c.ReadLatestSecrets != nil && slices.ContainsFunc(c.newSigners(c.ReadLatestSecrets()), hasSigned) {
-		return timestamp, nil
+		return payload, nil
 	}
-	return 0, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
+	return nil, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
 }

@@ -6,10 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 
 var codec = NewCodec([]byte("secret"), "cluster")
+
+var evidence = continuity.Evidence{TableVersion: 1, Shard: 2, Position: continuity.Position{HistoryID: 3, Generation: 4, Term: 5, LeaderID: 6, CommitIndex: 1 << 40}}
 
 func TestTokensHaveOneSizeAndMerge(t *testing.T) {
 	for _, expected := range []uint64{0, 1, 1 << 40, hlc.MaxValid} {
@@ -22,7 +25,20 @@ func TestTokensHaveOneSizeAndMerge(t *testing.T) {
 }
 
 func TestEveryAlterationIsRefused(t *testing.T) {
-	valid := codec.Format(1 << 40)
+	requireAlterationsRefused(t, codec.Format(1<<40))
+	requireAlterationsRefused(t, codec.FormatWithEvidence(1<<40, evidence))
+}
+
+func TestTokensOfBothFormatsMerge(t *testing.T) {
+	text := codec.FormatWithEvidence(7, evidence)
+	require.Len(t, text, EvidenceTextBytes)
+	timestamp, actual, err := codec.ParseWithEvidence(nil, codec.Format(9)+","+text)
+	require.NoError(t, err)
+	require.EqualValues(t, 9, timestamp)
+	require.Equal(t, []continuity.Evidence{evidence}, actual)
+}
+
+func requireAlterationsRefused(t *testing.T, valid string) {
 	invalid := []string{
 		valid[1:], valid + "A", valid + ",x", strings.Repeat(valid+",", MaxJoinedBytes/TextBytes), codec.Format(hlc.MaxValid + 1),
 		NewCodec([]byte("other"), "cluster").Format(1), NewCodec([]byte("secret"), "other").Format(1),

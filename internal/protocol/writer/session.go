@@ -11,6 +11,8 @@ import (
 // Session holds a token and the unknown commits (T2). The zero value has no history. Several
 // Writers may use one Session concurrently.
 type Session struct {
+	Evidence EvidenceSet
+
 	token atomic.Uint64
 	mutex sync.Mutex
 	// unknownIDs is bounded by the number of concurrent commits, since a commit first empties it.

@@ -152,6 +152,9 @@ func (w *Writer) Receive(reply *message.Message) {
 	if r.task.blockedShard == r.getShard() && getOutcome(reply) == nil {
 		r.task.endBlockage()
 	}
+	if session := r.task.session; session != nil {
+		session.Evidence.SetLastShard(reply.Shard)
+	}
 	r.peer = nil // It is not abandoned.
 	r.retireRequest()
 	w.markShardUp(r.getShard(), r.task)

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/base/workerpool"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
@@ -26,7 +29,16 @@ type service struct {
 }
 
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.
-type tokenHeader struct{ request, reply string }
+type tokenHeader struct {
+	request, reply string
+	// needsFormat1 means that the caller refuses a token of a later format.
+	needsFormat1 bool
+}
+
+// needsFormat1Tokens recognizes the streams of the TypeScript clients that precede token format 2. They would fail a call that has committed.
+func needsFormat1Tokens(header http.Header) bool {
+	return strings.HasPrefix(header.Get("User-Agent"), "connect-es/") && header.Get("Jubilee-Token-Format") == ""
+}
 
 // runInSession runs operation in a session that starts from the request's tokens. It returns the
 // session's new token, and puts it in header also when operation fails.
@@ -39,7 +51,11 @@ func (s *service) runInSession(header *tokenHeader, requestToken string, operati
 		return "", convertError(fmt.Errorf("header %s: %w", apiwire.SessionTokenHeader, err))
 	}
 	err = operation(session)
-	header.reply = string(session.GetToken())
+	if header.reply = string(session.GetToken()); header.needsFormat1 {
+		tokens := (*writerhost.Handle)(s.client).GetHost().GetTokens()
+		timestamp, _ := tokens.Parse(header.reply) // It fails only if the key or the cluster has just changed.
+		header.reply = tokens.Format(timestamp)
+	}
 	if errors.Is(err, jubilee.ErrOverloaded) {
 		s.gate.refusedCount.Add(1)
 	}

@@ -26,7 +26,8 @@ type serverStream struct {
 	calls     sync.WaitGroup
 	sendMutex sync.Mutex
 	// refusals is the buffer of filterCalls.
-	refusals []byte
+	refusals           []byte
+	needsFormat1Tokens bool
 }
 
 // executeStream sends the result of every call that it started before it returns, unless it cannot send.
@@ -36,6 +37,8 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 	current := &serverStream{
 		service: s, stream: stream, admission: getAdmittedBody(ctx).handler, body: getAdmittedBody(ctx),
 		results: make(chan apiwire.StreamElement[jubileev1.CallResult], apiwire.StreamQueueLength),
+
+		needsFormat1Tokens: needsFormat1Tokens(stream.RequestHeader()),
 	}
 	if err := current.body.controller.SetReadDeadline(time.Time{}); err != nil {
 		return newAPIError(connect.CodeUnavailable, err)
@@ -185,7 +188,7 @@ func (s *serverStream) startCall(ctx context.Context, call *jubileev1.Call, byte
 	s.calls.Add(1)
 	s.service.workers.StartTask(func() {
 		defer s.calls.Done()
-		s.queueResult(call, s.service.executeCall(ctx, call, &admitted), &admitted.reservation)
+		s.queueResult(call, s.service.executeCall(ctx, call, &admitted, tokenHeader{needsFormat1: s.needsFormat1Tokens}), &admitted.reservation)
 	})
 }
 
@@ -199,7 +202,7 @@ func (s *serverStream) queueResult(call *jubileev1.Call, result *jubileev1.CallR
 }
 
 // executeCall starts the timeout of call, and then waits for the cpuGate.
-func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, admitted *admittedCall) *jubileev1.CallResult {
+func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, admitted *admittedCall, header tokenHeader) *jubileev1.CallResult {
 	timeout := s.defaultTimeout
 	if call.GetTimeoutMs() != 0 {
 		timeout = limitTimeout(time.Duration(call.GetTimeoutMs()) * time.Millisecond)
@@ -207,7 +210,7 @@ func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, admitte
 	ctx, cancel := context.WithTimeout(writerhost.AttachParkObserver(ctx, &admitted.reservation), timeout)
 	defer cancel()
 	<-admitted.released
-	result, header, err := &jubileev1.CallResult{}, tokenHeader{}, error(nil)
+	result, err := &jubileev1.CallResult{}, error(nil)
 	switch request := call.GetRequest().(type) {
 	case *jubileev1.Call_Read:
 		response := &jubileev1.CallResult_Read{}

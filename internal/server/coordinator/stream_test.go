@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
@@ -52,6 +53,22 @@ func TestStreamMatchesResultsToConcurrentCallsAndReleasesCapacity(t *testing.T) 
 	occupyBudget(s, 1, 0)()
 	s.client.Close()
 	occupyBudget(s, 0, 0)
+}
+
+func TestEarlierTypeScriptClientGetsTokensOfFormat1(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
+	for declaredFormat, expectedBytes := range map[string]int{"": token.TextBytes, "2": token.EvidenceTextBytes} {
+		stream := s.client.Execute(s.Context())
+		stream.RequestHeader().Set("User-Agent", "connect-es/2.1.2")
+		stream.RequestHeader().Set("Jubilee-Token-Format", declaredFormat)
+		require.NoError(t, stream.Send(&jubileev1.ExecuteRequest{Calls: []*jubileev1.Call{newCommitCall(1, newPuts("card", 1, 1)...)}}))
+		response, err := stream.Receive()
+		require.NoError(t, err)
+		require.Len(t, response.GetResults()[0].GetCommit().GetSessionToken(), expectedBytes)
+		require.NoError(t, stream.CloseRequest())
+		require.NoError(t, stream.CloseResponse())
+	}
 }
 
 func TestStreamRefusesSingleCallsAndContinues(t *testing.T) {

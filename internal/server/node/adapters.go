@@ -20,8 +20,8 @@ func (o outbox) SendRequest(request *message.Message, isRetry bool) {
 }
 
 func (o outbox) SendReply(to agent.Address, reply *message.Message) {
-	if store := o.node.store.Load(); store != nil && reply.Owner != 0 {
-		served := store.GetServedPosition(int(reply.Shard))
+	if reply.Owner != 0 {
+		served := o.node.getServedPosition(int(reply.Shard))
 		reply.HistoryId, reply.GenerationOffset, reply.TermOffset = served.HistoryID, served.Generation-served.HistoryID, served.Term-served.HistoryID
 		reply.LeaderId, reply.TermStartIndex, reply.CommitIndex = uint32(served.Incarnation), served.StartIndex, served.CommitIndex
 	}

@@ -43,6 +43,8 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			n.handleGossip(connection, frame.Payload)
 		case transport.ChannelLease:
 			n.handleLeaseReport(connection, frame.Payload)
+		case transport.ChannelLeaders:
+			n.handleLeaderQuery(connection, frame.Payload)
 		case transport.ChannelStore:
 			n.handleStoreRequest(connection, frame.Payload)
 		case transport.ChannelPlacement:

@@ -79,9 +79,11 @@ type Node struct {
 
 	gossipHandlerCount atomic.Int32
 
-	leaders      []atomic.Uint32 // By shard; 0 if unknown.
-	cutOffShards []atomic.Bool   // By shard.
-	faultsMutex  sync.Mutex      // Serializes SetFaults.
+	leaders []atomic.Uint32 // By shard; 0 if unknown.
+	// leaderChanges wakes recordLeaders.
+	leaderChanges chan struct{}
+	cutOffShards  []atomic.Bool // By shard.
+	faultsMutex   sync.Mutex    // Serializes SetFaults.
 
 	workerContext context.Context
 	stopWorkers   context.CancelCauseFunc
@@ -123,6 +125,9 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
 	n.startMembership(ctx)
 	n.startLeases(ctx)
+	if store != nil && !config.External.ServesRawStore {
+		n.workers.Go(func() { n.recordLeaders(ctx, store) })
+	}
 	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
 		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,
 		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
@@ -154,11 +159,12 @@ func checkNodeIDs(placement *topology.Placement, nodes []topology.NodeID) error 
 func newNode(config Config, placement *topology.Placement, nodeCredentials *credentials.Credentials) *Node {
 	cluster := config.Cluster
 	n := &Node{
-		config:       config,
-		startTime:    time.Now(),
-		clusterTime:  clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
-		leaders:      make([]atomic.Uint32, cluster.ShardCount),
-		cutOffShards: make([]atomic.Bool, cluster.ShardCount),
+		config:        config,
+		startTime:     time.Now(),
+		clusterTime:   clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
+		leaders:       make([]atomic.Uint32, cluster.ShardCount),
+		leaderChanges: make(chan struct{}, 1),
+		cutOffShards:  make([]atomic.Bool, cluster.ShardCount),
 	}
 	n.workerContext, n.stopWorkers = context.WithCancelCause(context.Background())
 	n.transport = transport.New(transport.Config{
@@ -241,6 +247,10 @@ func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeade
 	case n.config.External.ServesRawStore:
 	case isReadyLeader:
 		n.agents.StartAgent(shard)
+		select {
+		case n.leaderChanges <- struct{}{}:
+		default:
+		}
 	case leader == storage.NodeID(n.config.NodeID): // It is handing over, or has just been elected.
 		n.agents.HoldRequests(shard)
 		n.agents.StopAgent(shard)

@@ -1,0 +1,148 @@
+package writerhost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+const (
+	// evidenceTimeout bounds the wait for the shards of a session's tokens, and likewise that for their placement table.
+	evidenceTimeout = time.Second
+	// minEvidenceDelay is the first delay between two checks of a requirement. It doubles up to maxEvidenceDelay.
+	minEvidenceDelay = time.Millisecond
+	maxEvidenceDelay = 64 * time.Millisecond
+)
+
+// FormatToken returns the token of session. It passes on evidence that has not been verified yet.
+func (h *Host) FormatToken(session *writer.Session) string {
+	var evidence continuity.Evidence
+	timestamp, requirements := session.GetToken(), session.Evidence.GetRequirements()
+	if client, isClient := h.router.(*router.Client); isClient {
+		evidence = client.GetEvidence(session.Evidence.GetLastShard())
+	}
+	for _, required := range requirements {
+		if required.ClusterID != h.cluster.Tokens.GetClusterID() {
+			continue
+		}
+		if evidence.TableVersion = max(evidence.TableVersion, required.TableVersion); evidence.Term == 0 || !required.IsDeferred && required.Term != 0 {
+			evidence.Shard, evidence.Position = required.Shard, required.Position
+		}
+	}
+	return h.cluster.Tokens.FormatWithEvidence(timestamp, evidence)
+}
+
+// MergeToken adds the comma-separated tokens in text to session, unless one is invalid, and returns their timestamp. Their evidence restricts
+// only that session: a token from before a deliberate return to old disks must not stop the others.
+func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) {
+	var buffer [1]continuity.Evidence
+	timestamp, elements, err := h.cluster.Tokens.ParseWithEvidence(buffer[:0], text)
+	if err != nil {
+		return 0, err
+	}
+	client, isClient := h.router.(*router.Client)
+	for _, evidence := range elements {
+		switch {
+		case !isClient || int(evidence.Shard) >= h.cluster.ShardCount: // A restore has changed the shard count.
+		case !client.HasVerified(evidence):
+			session.Evidence.AddRequirement(writer.Requirement{Evidence: evidence, ClusterID: h.cluster.Tokens.GetClusterID()})
+		case evidence.Term != 0:
+			session.Evidence.SetLastShard(evidence.Shard)
+		}
+	}
+	session.RaiseToken(timestamp)
+	return timestamp, nil
+}
+
+// verifyEvidence returns an error if the cluster is older than a token that session has merged. session may be nil.
+// shards are those of its next operation.
+func (c *Call) verifyEvidence(ctx context.Context, session *writer.Session, shards []int) error {
+	client, isClient := c.stripe.host.router.(*router.Client)
+	if !isClient || session == nil {
+		return nil
+	}
+	var deadline time.Duration
+	for _, required := range session.Evidence.GetRequirements() {
+		shard := int(required.Shard)
+		usedIndex := slices.Index(shards, shard)
+		if required.ClusterID != c.stripe.host.cluster.Tokens.GetClusterID() || required.IsDeferred && usedIndex < 0 {
+			continue
+		}
+		// The operation would wait for this shard anyway. So the timeouts below do not expire while a copy of the cluster is starting.
+		if usedIndex >= 0 || deadline == 0 && len(shards) > 0 {
+			if err := c.probeShard(ctx, shards[max(usedIndex, 0)], c.deadline); err != nil {
+				return err
+			}
+			deadline = 0
+		}
+		if err := c.waitForTable(ctx, client, required.Evidence); err != nil {
+			return err
+		}
+		if now := c.stripe.GetElapsed(); deadline == 0 {
+			deadline = now + min(evidenceTimeout, (c.deadline-now)/4)
+		}
+		isVerified, err := c.waitForPosition(ctx, client, required.Evidence, deadline, usedIndex >= 0)
+		switch {
+		case err != nil:
+			return err
+		case !isVerified: // An unreachable shard must not stop the calls on others.
+			required.IsDeferred = true
+			session.Evidence.AddRequirement(required)
+		default:
+			if required.Term != 0 {
+				session.Evidence.SetLastShard(required.Shard)
+			}
+			session.Evidence.RemoveRequirement(required)
+		}
+		c.readyAt = c.stripe.GetElapsed()
+	}
+	return nil
+}
+
+func (c *Call) probeShard(ctx context.Context, shard int, deadline time.Duration) error {
+	probe, call := &writer.ShardProbe{Shard: shard}, Call{stripe: c.stripe, deadline: deadline, readyAt: c.stripe.GetElapsed()}
+	call.Run(ctx, probe)
+	return probe.Err
+}
+
+func (c *Call) waitForTable(ctx context.Context, client *router.Client, evidence continuity.Evidence) error {
+	deadline := min(c.stripe.GetElapsed()+evidenceTimeout, c.deadline)
+	for delay := minEvidenceDelay; ; delay = min(2*delay, maxEvidenceDelay) {
+		err := client.VerifyTable(evidence)
+		if err == nil {
+			return nil
+		}
+		if c.stripe.GetElapsed()+delay >= deadline || wait.ForDuration(ctx, delay) != nil {
+			return errors.Join(newEvidenceError(evidence, err), ctx.Err())
+		}
+	}
+}
+
+// waitForPosition returns neither true nor an error if the shard does not answer before deadline. It repeats
+// a failed check until then, since a leader that is being replaced may have answered. hasReply means that it has just answered.
+func (c *Call) waitForPosition(ctx context.Context, client *router.Client, evidence continuity.Evidence, deadline time.Duration, hasReply bool) (isVerified bool, refusal error) {
+	for delay := minEvidenceDelay; ; delay, hasReply = min(2*delay, maxEvidenceDelay), true {
+		err := client.VerifyPosition(evidence)
+		if err == nil {
+			return true, nil
+		}
+		if refusal = nil; hasReply && !errors.Is(err, router.ErrLookupPending) {
+			refusal = newEvidenceError(evidence, err)
+		}
+		if hasReply && wait.ForDuration(ctx, delay) != nil || c.probeShard(ctx, int(evidence.Shard), deadline) != nil {
+			return false, errors.Join(refusal, ctx.Err())
+		}
+	}
+}
+
+func newEvidenceError(evidence continuity.Evidence, cause error) error {
+	return fmt.Errorf("%w: the nodes that answer are older than the session token: %w; if the cluster was returned to an old state on purpose, "+
+		"start a new session, or rotate the session token key", &writer.ShardError{Shard: int(evidence.Shard)}, cause)
+}

@@ -1,0 +1,72 @@
+// Package continuity defines the values by which a client detects that a shard has gone back.
+// docs/recovery.md has the argument.
+package continuity
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Position is a committed state of a shard. On an outside store, the terms and indexes are those of the shard's lease.
+type Position struct {
+	HistoryID, Generation, Term uint64
+	LeaderID                    uint32
+	CommitIndex                 uint64
+}
+
+// Leader describes one term of a shard.
+type Leader struct {
+	Term uint64
+	// ID distinguishes the leaders that two copies of a shard have elected in the same term.
+	ID uint32
+	// StartIndex is that of the first entry of Term.
+	StartIndex uint64
+	// PreviousTerm is that of the entry before it, or 0 if it is unknown, as in a reply.
+	PreviousTerm uint64
+}
+
+// Contradicts reports whether the log of l provably lacks known, a position of the same history.
+func (l Leader) Contradicts(known Position) bool {
+	if l.Term == known.Term {
+		return l.ID != known.LeaderID
+	}
+	return l.Term > known.Term && (l.StartIndex <= known.CommitIndex || l.PreviousTerm != 0 && l.PreviousTerm < known.Term)
+}
+
+// Evidence is what a session token states about its cluster. The zero value states nothing.
+type Evidence struct {
+	// TableVersion is the highest version of the placement table that was known to exist.
+	TableVersion uint64
+	// Shard is the one that has answered the session last.
+	Shard uint32
+	Position
+}
+
+// Query asks the leader of Shard for the earlier leaders in its log, from FirstTerm on.
+type Query struct {
+	Shard     uint32
+	FirstTerm uint64
+}
+
+// Answer is the reply of the leader Current to a Query.
+type Answer struct {
+	Query
+	// Current has no PreviousTerm, so it equals the values in replies.
+	Current Leader
+	// Recorded holds the first recorded leaders from FirstTerm on. Missing ones are zero.
+	Recorded [2]Leader
+}
+
+// EncodeValue returns the fields of value in big-endian order.
+func EncodeValue[T Leader | Query | Answer](value T) []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, value) // Every field has a fixed size.
+	return encoded
+}
+
+// DecodeValue is the inverse of EncodeValue.
+func DecodeValue[T Leader | Query | Answer](encoded []byte) (value T, err error) {
+	if byteCount, err := binary.Decode(encoded, binary.BigEndian, &value); err != nil || byteCount != len(encoded) {
+		return value, fmt.Errorf("a %T has %d bytes, expected %d", value, len(encoded), binary.Size(value))
+	}
+	return value, nil
+}

@@ -1,0 +1,92 @@
+package writer
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// Requirement is the evidence of a merged token that the host has not yet compared with the cluster.
+type Requirement struct {
+	continuity.Evidence
+	ClusterID string
+	// IsDeferred means that Shard did not answer. Only operations that use it verify the position again.
+	IsDeferred bool
+}
+
+// EvidenceSet holds what a Session knows about the continuity of its cluster. It is safe for concurrent use.
+type EvidenceSet struct {
+	mutex sync.Mutex
+	// requirements is immutable, and has at most one element per shard.
+	requirements atomic.Pointer[[]Requirement]
+	// lastShard is 0, or 1 plus the shard of the session's latest reply or verified requirement.
+	lastShard atomic.Uint32
+}
+
+// GetRequirements returns a slice that the caller must not modify.
+func (e *EvidenceSet) GetRequirements() []Requirement {
+	if requirements := e.requirements.Load(); requirements != nil {
+		return *requirements
+	}
+	return nil
+}
+
+// AddRequirement keeps the later of two positions of one shard.
+func (e *EvidenceSet) AddRequirement(added Requirement) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var next []Requirement
+	for _, other := range e.GetRequirements() {
+		switch {
+		case other.ClusterID != added.ClusterID:
+		case other.Shard != added.Shard:
+			next = append(next, other)
+		default:
+			added.TableVersion = max(added.TableVersion, other.TableVersion)
+			if cmp.Or(cmp.Compare(other.Term, added.Term), cmp.Compare(other.CommitIndex, added.CommitIndex)) > 0 {
+				added.Position = other.Position
+			}
+		}
+	}
+	e.requirements.Store(new(append(next, added)))
+}
+
+// RemoveRequirement has no effect if a later requirement has replaced verified.
+func (e *EvidenceSet) RemoveRequirement(verified Requirement) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.requirements.Store(new(slices.DeleteFunc(slices.Clone(e.GetRequirements()), func(other Requirement) bool { return other == verified })))
+}
+
+// SetLastShard selects the shard whose position the session's next token has.
+func (e *EvidenceSet) SetLastShard(shard uint32) { e.lastShard.Store(shard + 1) }
+
+// GetLastShard returns -1 before the first SetLastShard.
+func (e *EvidenceSet) GetLastShard() int { return int(e.lastShard.Load()) - 1 }
+
+// GetSession returns nil if operation has none.
+func GetSession(operation Operation) *Session { return operation.getTask().session }
+
+// ShardProbe gets one reply from the agent of Shard.
+type ShardProbe struct {
+	task
+	Shard int
+	Err   error
+}
+
+func (p *ShardProbe) startOperation() {
+	p.sendStatusQuery(p.writer.getProbeAttempt(p.Shard), false, 0)
+}
+
+func (p *ShardProbe) handleReply(*request, *message.Message) { p.finishTask() }
+
+func (p *ShardProbe) handleFailure(*request, *message.Failure) {}
+
+func (p *ShardProbe) cancelOperation(cause error) {
+	p.Err = cause
+	p.finishTask()
+}
