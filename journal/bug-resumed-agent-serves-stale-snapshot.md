@@ -10,4 +10,4 @@ State: fixed.
 - **Rejected.** Clients cannot refuse a lower commit index, since replies overtake each other. It would also protect only a client that had heard from the original.
 - **Cost.** Most second rounds of a read wait for a quorum. With `peer-mix` at 3,000 transactions/s, 10 to 17% of the reads had one. On a busy host the difference was below the noise:
   the median read took 8.7 to 13.9 ms before and 8.2 to 17.2 ms after, in three alternating pairs of runs.
-- **Test.** `TestRaceAdoptedCheckEndsAtItsClock`. The simulation's other profiles keep the former rule, and so their seeds. The profile `check-reuse` passed 3,000 seeds.
+- **Test.** `TestRaceAdoptedCheckEndsAtItsClock`. The mutation `O7.clock` restores the former rule.

@@ -35,10 +35,6 @@ type Config struct {
 	// mean duration of a CAS (R3). MaxValidityLookahead bounds it.
 	ValidityLookaheadPercent int
 	MaxValidityLookahead     time.Duration
-	// CheckReuseLookahead is how far the timestamp of a ReadAt may exceed the clock at the start of an ownership check that it reuses (O7).
-	// A positive value saves most ReadAts a quorum round, but is safe only for a process that cannot resume from a snapshot of its
-	// memory, as in the simulation. journal/bug-resumed-agent-serves-stale-snapshot.md has the cost.
-	CheckReuseLookahead time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
 	RequestTimeout time.Duration
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.

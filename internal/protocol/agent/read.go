@@ -115,7 +115,7 @@ func (r *readRequest) makeProgress() {
 func (r *readRequest) adoptPassedCheck() {
 	check := r.agent.passedCheck
 	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
-	coversSnapshot := r.body.SnapshotTs != 0 && r.body.SnapshotTs <= check.clockTs+hlc.ConvertDuration(r.agent.config.CheckReuseLookahead)
+	coversSnapshot := r.body.SnapshotTs != 0 && r.body.SnapshotTs <= check.clockTs
 	isRecent := coversSnapshot || check.number > r.arrivalCheckCount
 	if isRecent && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
 		r.agent.countPath(pathCheckAdopted)

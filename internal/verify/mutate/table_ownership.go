@@ -82,6 +82,8 @@ var ownershipMutations = []mutation{
 		"readRefreshing, r.isChecking", "readRefreshing, false"),
 	newMutation("O7.read", "TestRaceAdoptedCheckDoesNotServeRead", "protocol/agent/read.go",
 		"check.number > r.arrivalCheckCount", "check.number >= r.arrivalCheckCount"),
+	newMutation("O7.clock", "TestRaceAdoptedCheckEndsAtItsClock", "protocol/agent/read.go",
+		" && r.body.SnapshotTs <= check.clockTs", ""),
 	newMutation("O7.loaded", "TestRaceAdoptedCheckDoesNotCoverLaterLoad", "protocol/agent/read.go",
 		"pin.key.loadCheckCount >= check.number", "pin.key.loadCheckCount > check.number"),
 	newMutation("O7.unverified", "TestRaceAdoptedCheckDoesNotCoverRecreatedStatus", "protocol/agent/read.go",

@@ -4,9 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -93,14 +90,5 @@ func TestRaceAdoptedCheckEndsAtItsClock(t *testing.T) {
 		s.NotNil(s.readFromHost(s.getNewestHost(0), commitTs))
 		s.Nil(s.readFromHost(s.getNewestHost(0), commitTs+hlc.ConvertDuration(200*time.Millisecond)))
 		s.restartAgent(0) // The dropped check has no result.
-	}, func(config *agent.Config) {
-		config.CheckReuseLookahead = agent.NewConfig(0, 0, 0, scenarioRetention).CheckReuseLookahead
 	})
-}
-
-func TestQuickSeedsWithLimitedCheckReuse(t *testing.T) {
-	t.Parallel()
-	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 100, Profile: "check-reuse"})
-	require.NoError(t, err)
-	require.Empty(t, report.Violations)
 }

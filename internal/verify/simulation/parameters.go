@@ -6,9 +6,6 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 )
 
-// unlimitedLookahead exceeds every difference of two clocks.
-const unlimitedLookahead = 10 * 365 * 24 * time.Hour
-
 // unlimited is a bound in agent.Config that no seed reaches.
 const unlimited = 1000
 
@@ -107,7 +104,7 @@ func drawParameters(s *scheduler) parameters {
 		maxClusterTimeError: chooseMilliseconds(s, 0, 0, 0, 10, 100), takeoverInterval: chooseMilliseconds(s, 30, 100, 1000),
 		skewInterval: chooseMilliseconds(s, 3, 20, 1000), maxSkew: chooseMilliseconds(s, 3, 20, 500),
 		minWriterTimeout: chooseMilliseconds(s, 3, 6), downTimeout: chooseMilliseconds(s, 15, 100),
-		hasTemporaryPartition: s.drawChance(0.2), hasLastingPartition: s.drawChance(0.1),
+		hasTemporaryPartition: s.drawChance(0.2), hasLastingPartition: s.drawChance(0.1), sendsEarlyCopies: s.drawChance(0.5),
 	}
 	p.agentConfig, p.clockErrors = drawAgentConfig(s), choose(s, anyClockErrors, anyClockErrors, writersGainTime, agentsGainTime)
 	return p
@@ -127,9 +124,8 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
 	config.FirstDelayingValidation = 3
-	config.CheckReuseLookahead = unlimitedLookahead // limitCheckReuse restores the default.
-	config.MaxGrantRepetitions = 0                  // enableEarlyCopies restores the default.
-	config.OutcomeRetention = 0                     // enableForwarding sets it.
+	config.MaxGrantRepetitions = choose(s, 0, config.MaxGrantRepetitions) // 0 is equivalent to the loss of every repetition.
+	config.OutcomeRetention = chooseMilliseconds(s, 0, 0, 50, 1000)
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)
 	config.CollectInterval = chooseMilliseconds(s, 5, 15, 40)
 	config.ScanInterval = chooseMilliseconds(s, 20, 100, 100, 600) // Frequent scans hide missing intent records.

@@ -37,7 +37,7 @@ var profiles = []profile{
 }
 
 // selectableProfiles adds those that AllProfiles omits, since another element of profiles would change the profile of most seeds.
-var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding}, profile{"check-reuse", limitCheckReuse})
+var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding})
 
 // GetProfileNames returns the valid values of Options.Profile.
 func GetProfileNames() []string {
@@ -150,23 +150,17 @@ func favorDelegation(s *scheduler, p *parameters) {
 	p.dropRate, p.duplicateRate = choose(s, 0, 0, 0.05), choose(s, 0.05, 0.4)
 }
 
-// enableEarlyCopies adds production's repeated requests and grants (Q9) to another profile. Half of the seeds have contended locks.
+// enableEarlyCopies enables the repeated requests and grants (Q9) in every seed of another profile. Half of the seeds have contended locks.
 func enableEarlyCopies(s *scheduler, p *parameters) {
 	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorConditions, favorPages, favorDelegation))(s, p)
 	p.sendsEarlyCopies = true
 	p.agentConfig.MaxGrantRepetitions = agent.NewConfig(0, 0, 0, p.agentConfig.IDRetention).MaxGrantRepetitions
 }
 
-// enableForwarding adds production's forwarded outcomes (G12) to another profile. Half of the seeds have many unresolved versions.
+// enableForwarding enables forwarded outcomes (G12) in every seed of another profile. Half of the seeds have many unresolved versions.
 func enableForwarding(s *scheduler, p *parameters) {
 	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorUnresolvedVersions, favorLateQueries, favorPartition))(s, p)
 	p.agentConfig.OutcomeRetention, p.resolveDropRate = chooseMilliseconds(s, 50, 1000), choose(s, 0.3, 0.6)
-}
-
-// limitCheckReuse adds production's bound on the timestamp of a ReadAt that reuses a check (O7) to another profile.
-func limitCheckReuse(s *scheduler, p *parameters) {
-	choose(s, profiles...).adjustParameters(s, p)
-	p.agentConfig.CheckReuseLookahead = agent.NewConfig(0, 0, 0, p.agentConfig.IDRetention).CheckReuseLookahead
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.

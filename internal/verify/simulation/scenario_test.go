@@ -52,7 +52,6 @@ func newScenario(t *testing.T, seed uint64, adjustments []func(*agent.Config)) *
 	config.CollectInterval, config.ScanInterval = 50*time.Millisecond, 500*time.Millisecond
 	config.CommitWindow = time.Hour // A script that delays a commit must reach its race, and not the maxCommitTs of its versions.
 	config.OutcomeRetention = 0     // Likewise for a script that withholds an outcome.
-	config.CheckReuseLookahead = unlimitedLookahead
 	for _, adjust := range adjustments {
 		adjust(&config)
 	}
