@@ -6,11 +6,29 @@ Found by a model testing under stress. With injected drops and delays, up to hal
 
 **Cause.** One transaction holds the key at a time, so each lost message delays all others, and the key's capacity falls below the load.
 
-**Attempts.** In the latency model with 10% of the messages lost, 1,218 of about 1,670 calls failed. A least timeout of 3 ms instead of 50 left 1,061, and was not kept.
-The agent now repeats a grant, and the holder sends early copies of its commit's requests (Q9). No call fails in that model. The cost is up to three small copies of each such message.
+| Delay | Fix |
+|---|---|
+| A lost grant or request waited for a timeout of 50 ms. | Early copies (Q9) |
+| A lost append of Raft waited for the next heartbeat, since no other append followed it. | The leader repeats an overdue round. Raft permits it to send any range of its log at any time. |
+| A late copy of a committed transaction's Read took the lock for a whole lease. | The agent remembers the latest committed holders. In the latency model, that gives 196 commits per second instead of 76. |
 
-**Still open.** On real processes on a busy host, with a drop probability of 0.05 at every node, 754 of 1,199 calls fail, against 952 without Q9.
-The faults also hit Raft: an uncontended put then has a mean latency of 0.46 s (0.66 s in release 1217076), and the load needs 12.5 ms.
-On etcd, which the faults do not hit, 498 calls fail, against 848 in that release. The cause of those is not known.
+These shares of the calls were refused on real processes, in one run each. Both builds ran side by side, on a host with a load average of 100 to 220.
 
-**Test.** `TestUpdatesOfOneKeyContinueWhileMessagesAreLost` in `internal/verify/simulation`, whose second half also delays the store, and is expected to fail.
+| Workload | Fault | Only Q9 | All three |
+|---|---|---|---|
+| One key, 3 nodes | Drop probability 0.05 | 62% | 0% |
+| | Drop probability 0.1 | 88% | 34% |
+| `hot-update`, 6 nodes, data in memory | `drop` | 7% | 0% |
+| | `delay` | 31% | 3% |
+| | `reorder` | 27% | 6% |
+| | `all` | 27% | 25% |
+
+With its data on that host's shared disk, `hot-update` was at the key's capacity even between faults. The second fix lowered its refusals under `drop` only from 48% to 38%.
+
+**Cost.** Up to three small copies of a holder's message, and four of an append. On that host, `boards` without faults sent 9 to 12% more bytes, and used 1 to 2% more processor time.
+
+**Still open.** The faults still lower the key's capacity, and any excess is refused. Under `all`, most refusals follow the restarts of all nodes and the partitions, whose backlog would outlast the deadlines.
+An outside store repairs its own lost messages at its own pace. A late copy of a refused Read can still take a lock.
+
+**Tests.** `TestLostMessagesOfARoundAreRepeatedWithinATick`, `TestLateCopiesOfCommittedUpdatesDoNotHoldTheKey` and `TestUpdatesOfOneKeyContinueWhileMessagesAreLost`.
+The second half of the last has a store that needs 100 ms for a lost message, and is expected to fail.

@@ -11,6 +11,9 @@ The lock queue has no part in it. IDs on the list's own shard need no such wait.
 **Attempt.** In d8985d6, an agent whose queries to a shard were slow required that shard to announce each commitTs to it before the commit point, and did not wait for those versions.
 The median fell to 3 ms, and 8,000 simulated seeds had no violation. But it [stalled reads of healthy shards](bug-announcement-stalls-healthy-reads.md), and was reverted.
 
+**Alternatives.** The list's agent cannot tell a version that is undecided from one whose caller already has a higher commitTs. Unless its clock jumps, or safety depends on clock rates, somebody must wait for a message:
+the later write (today), the earlier one's commit point (the attempt), or every report of the earlier one's version. The last would delay no reader, but a retry or `Settle` would then need the list's shard, which may be down.
+
 **Not tried.** Announcing only transactions that write one shard would spare other readers, but not help those that write several. A reader's query could cancel an announcement, at the cost of an attempt.
 Moving the clock to each version's maxCommitTs needs no message, but would expire the guards and commit windows of all shards continuously.
 

@@ -57,10 +57,14 @@ type latencyEstimator struct {
 
 func (e *latencyEstimator) addSample(sample time.Duration) {
 	mean, deviation := e.mean.getValue(), e.deviation.getValue()
-	median := cmp.Or(e.median.getValue(), sample)
-	e.median.setValue(min(max(sample, median-median/16), median+median/16+1))
+	e.updateMedian(sample)
 	e.mean.setValue(mean + (sample-mean)/8)
 	e.deviation.setValue(deviation + ((sample-mean).Abs()-deviation)/4)
+}
+
+func (e *latencyEstimator) updateMedian(sample time.Duration) {
+	median := cmp.Or(e.median.getValue(), sample)
+	e.median.setValue(min(max(sample, median-median/16), median+median/16+1))
 }
 
 func (e *latencyEstimator) getTimeout() time.Duration {

@@ -163,6 +163,18 @@ func (r *request) handleTimeout() {
 	}
 }
 
+// discardSampleAfterLoss handles a result that follows a retransmission so closely that the earlier copies were probably lost.
+// Its latency is as long as the timeout, so each lost message would more than double that.
+func (r *request) discardSampleAfterLoss() {
+	w := r.task.writer
+	peer, timeout := w.findPeer(r.getShard())
+	maxLatency := 4*peer.latency.median.getValue() + w.config.MinTimeout/8
+	if peer == r.peer && !r.hasWaited && r.lastSentAt > r.measuredFrom && w.now-r.lastSentAt <= maxLatency && maxLatency < timeout/2 {
+		r.hasWaited = true
+		peer.latency.updateMedian(w.now - r.measuredFrom) // If the node is only slow, this raises maxLatency until its samples count.
+	}
+}
+
 func (r *request) handleFailure(failure *message.Failure) {
 	isInProgress := failure.Reason == message.Failure_IN_PROGRESS
 	if !isInProgress || failure.Key != "" {

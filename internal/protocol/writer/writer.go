@@ -139,6 +139,9 @@ func (w *Writer) Receive(reply *message.Message) {
 		}
 		return
 	}
+	if reply.GetFailure() == nil && r.timeoutCount > 0 {
+		r.discardSampleAfterLoss()
+	}
 	w.observeReply(&r.transmission, reply)
 	w.clock = max(w.clock, reply.Clock)
 	w.recordClocks(reply)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
@@ -17,6 +18,20 @@ func countLossyUpdates(t *testing.T, storeRetryDelay time.Duration) (failureCoun
 	load.waitForClosures()
 	require.NotEmpty(t, load.commitLatencies)
 	return len(load.refusalLatencies) + len(load.otherErrors), len(load.commitLatencies)
+}
+
+func TestLostMessagesDoNotInflateTheTimeout(t *testing.T) {
+	t.Parallel()
+	load := newClosureLoad(t)
+	load.dropProbability = 0.1
+	load.writers = load.writers[:1]
+	for range 500 {
+		load.startCommit(writer.CommitRequest{Writes: []writer.Write{putCounter("key", 1)}})
+		load.waitForClosures()
+	}
+	t.Logf("%d failures, p90 %v", len(load.otherErrors), getPercentile(load.commitLatencies, 90))
+	require.Empty(t, load.otherErrors)
+	require.Less(t, getPercentile(load.commitLatencies, 90), 300*time.Millisecond)
 }
 
 func TestLateCopiesOfCommittedUpdatesDoNotHoldTheKey(t *testing.T) {
