@@ -8,8 +8,8 @@ Such an argument needs two executions that no node can tell apart, and that requ
 | [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md) | Valid | [Restarted peers with later entries](bug-resumed-leader-corrupts-restarted-peers.md), since fixed. The review missed a clock that has lost time, also since fixed. |
 | [two-old-voters-serve](bug-two-old-voters-serve.md) | Valid | Nothing found |
 | [former-replicas-serve](bug-former-replicas-serve.md) | Valid if both copies reboot | One surviving record, as in the first row |
-| [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md), [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Valid for a client without state | A client that has reloaded its configuration. Not tried: a history ID or position in the session token. |
-| [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Valid for two primaries and a lost host | The last second before all agents crash, at the cost of a local sync per write |
+| [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md), [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Valid for a client without state | A client that has reloaded its configuration, or has a session token; both since fixed |
+| [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Valid for two primaries and a lost host | The last second before all agents crash, since fixed at the cost of a local sync per batch of writes |
 | [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md) | Not claimed | Refusing all IDs for 11 minutes would be safe. |
 | [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md) | Valid unless the operator must state the file's origin | Nothing in the file |
 | [two-intact-replicas-wait](bug-two-intact-replicas-wait.md) | Valid for the first two cases; **the third is circular** | A designated voter that resumes with the learner was tried since, and lost a write. The entry has a new argument. |
