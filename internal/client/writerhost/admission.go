@@ -53,11 +53,12 @@ func (s *shedder) extendShedding(now time.Duration) {
 	s.sheddingUntil.Store(int64(now + sheddingDuration))
 }
 
-// tryShed reports whether a call with timeout is refused instead of waiting at a gate for expectedWait.
-func (s *shedder) tryShed(expectedWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
+// tryShed reports whether a call with timeout is refused instead of waiting at a gate for expectedWait. measuredWait, that of
+// the oldest call there, does not start shedding: a few callers of slow nodes wait as long, without any growth of the queue.
+func (s *shedder) tryShed(expectedWait, measuredWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
 	maxWait := max(minSheddingWait, timeout/4)
 	if s.isShedding(now) {
-		maxWait = sheddingWait
+		expectedWait, maxWait = max(expectedWait, measuredWait), sheddingWait
 	}
 	isShed := isOverloaded && expectedWait > maxWait || expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound
 	if isShed {
@@ -95,7 +96,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	}
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
-		if !h.shedder.tryShed(longestWait, timeout, h.isOverloaded(full, 1, now), now) {
+		if !h.shedder.tryShed(longestWait, full.measureWait(), timeout, h.isOverloaded(full, 1, now), now) {
 			h.shedder.waitingCount.Add(1)
 			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now)
 			h.shedder.waitingCount.Add(-1)

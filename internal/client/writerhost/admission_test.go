@@ -206,3 +206,19 @@ func TestOverloadOfASlowNodeIsRefusedAtOnceAfterAQueueTimeout(t *testing.T) {
 		assert.Zero(t, lateTimeoutCount.Load())
 	})
 }
+
+// With one call ahead, estimateWait is far below sheddingWait.
+func TestSheddingRefusesACallBehindOneThatHasWaitedTooLong(t *testing.T) {
+	runModel(t, 1, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		c.node.ObserveReply(writer.LatencySample{IsRefused: true}, c.getElapsed())
+		for range minLimit/requestCost + 2 {
+			c.startCall()
+			time.Sleep(2 * sheddingWait)
+		}
+		assert.Zero(t, c.refusedCount.Load())
+		c.host.shedder.extendShedding(c.getElapsed())
+		c.startCall()
+		synctest.Wait()
+		assert.EqualValues(t, 1, c.refusedCount.Load())
+	})
+}

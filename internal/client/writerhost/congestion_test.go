@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/writer"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 var (
@@ -143,10 +141,7 @@ func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 		m.group.Wait()
 		t.Log(calls)
 		calls.requireNoCollapse(t)
-		assert.Less(t, getPercentile(calls.latencies, 90), 3*time.Second, "beyond the known bug")
-		knownbug.AllowFailure(t, "many-clients-queue-too-long", func(t require.TestingT) {
-			assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
-		})
+		assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
 		assert.Equal(t, 1.0, laterCalls.getDoneShare())
 	})
 }
@@ -211,8 +206,7 @@ func TestSlowDisksCauseNoRefusalOfALightLoad(t *testing.T) {
 		_, calls := m.offerLoad(2, time.Minute, nil)
 		m.group.Wait()
 		assert.Empty(t, calls.refusalLatencies)
-		assert.Greater(t, calls.getDoneShare(), 0.95, "beyond the known bug")
-		knownbug.AllowFailure(t, "very-slow-disks-fail-some-calls", func(t require.TestingT) { assert.Equal(t, 1.0, calls.getDoneShare(), calls) })
+		assert.Equal(t, 1.0, calls.getDoneShare(), calls)
 	})
 }
 
@@ -276,13 +270,7 @@ func TestLightLoadOfManyClientsResumesOnSlowerDisks(t *testing.T) {
 			m.offerLoad(rate, modelCallTimeout, nil)
 			synctest.Wait()
 			t.Log(calls)
-			assertAllDone := func(t require.TestingT) { assert.Equal(t, 1.0, calls.getDoneShare(), "disk delay %s", diskDelay) }
-			if diskDelay < 600*time.Millisecond {
-				assertAllDone(t)
-			} else {
-				assert.Greater(t, calls.getDoneShare(), 0.8, "beyond the known bug")
-				knownbug.AllowFailure(t, "very-slow-disks-fail-some-calls", assertAllDone)
-			}
+			assert.Equal(t, 1.0, calls.getDoneShare(), "disk delay %s", diskDelay)
 		}
 		m.group.Wait()
 	})
@@ -318,5 +306,19 @@ func TestReplyToAReadCarriesTheRemainingTimeout(t *testing.T) {
 		m := newModel(t, 3, 1)
 		assert.NoError(t, m.clients[0].runCall(map[string]bool{"key": true}, false))
 		assert.InDelta(t, (modelCallTimeout - 2*modelStoreDelay).Milliseconds(), m.replyTimeoutMs.Load(), 6)
+	})
+}
+
+// Each store operation of a request adds to its latency, and none of that is a queue in the client.
+func TestSlowDisksDoNotShrinkTheWindowOfTheWholeClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 3, 1)
+		m.offerLoad(100, time.Second, nil)
+		for _, node := range m.nodes {
+			node.diskDelay.Store(int64(400 * time.Millisecond))
+		}
+		m.offerLoad(100, 3*time.Second, nil)
+		assert.GreaterOrEqual(t, m.clients[0].host.gate.limit.Load(), int64(initialLimit))
+		m.group.Wait()
 	})
 }

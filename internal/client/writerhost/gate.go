@@ -20,6 +20,8 @@ type gate struct {
 	// Calls pass or are refused without the mutex. With n goroutines waiting for one mutex, the garbage collector of
 	// Go 1.26 takes time in n² to shrink their stacks. queueLength includes the calls that wait for the mutex.
 	queueLength, recentReplyCount atomic.Int64
+	// oldestCall is the front of queue, or nil.
+	oldestCall atomic.Pointer[queuedCall]
 
 	mutex sync.Mutex
 	window
@@ -32,6 +34,7 @@ type gate struct {
 
 type queuedCall struct {
 	cost     int64
+	queuedAt time.Time
 	admitted chan struct{}
 }
 
@@ -53,6 +56,7 @@ func (g *gate) countReply(byteCount int, load float64, now time.Duration) {
 }
 
 // estimateWait returns how long a call with requestCount requests would wait in waitForRoom, or -1 if it may start without that.
+// Below minReplyCount, the result is only a lower bound.
 func (g *gate) estimateWait(requestCount int) time.Duration {
 	queueLength := g.queueLength.Load()
 	if queueLength == 0 && g.hasRoom() {
@@ -62,12 +66,20 @@ func (g *gate) estimateWait(requestCount int) time.Duration {
 	return rateInterval * time.Duration(countAhead) / time.Duration(max(g.recentReplyCount.Load(), minReplyCount))
 }
 
+// measureWait returns how long the oldest call in waitForRoom has waited.
+func (g *gate) measureWait() time.Duration {
+	if oldest := g.oldestCall.Load(); oldest != nil {
+		return time.Since(oldest.queuedAt)
+	}
+	return 0
+}
+
 // waitForRoom adds cost to the window, which the caller must remove.
 func (g *gate) waitForRoom(ctx context.Context, cost int64, timeout time.Duration) error {
 	admitted := make(chan struct{}, 1)
 	g.queueLength.Add(1)
 	g.mutex.Lock()
-	element := g.queue.PushBack(&queuedCall{cost, admitted})
+	element := g.queue.PushBack(&queuedCall{cost, time.Now(), admitted})
 	g.admitCalls()
 	g.mutex.Unlock()
 
@@ -86,6 +98,7 @@ func (g *gate) waitForRoom(ctx context.Context, cost int64, timeout time.Duratio
 	}
 	g.queue.Remove(element)
 	g.queueLength.Add(-1)
+	g.publishOldestCall()
 	return getWaitError(ctx)
 }
 
@@ -97,6 +110,15 @@ func (g *gate) admitCalls() {
 		call.admitted <- struct{}{}
 		g.queueLength.Add(-1)
 	}
+	g.publishOldestCall()
+}
+
+func (g *gate) publishOldestCall() {
+	var oldest *queuedCall
+	if front := g.queue.Front(); front != nil {
+		oldest = front.Value.(*queuedCall)
+	}
+	g.oldestCall.Store(oldest)
 }
 
 // admitAll ends the waiting in a closed Host, which cancels each call as it starts.

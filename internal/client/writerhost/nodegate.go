@@ -36,7 +36,8 @@ type nodeGate struct {
 	// clientCount belongs to the latest report.
 	clientCount atomic.Uint32
 
-	readBase, writeBase delay.Base
+	// transitBase is for latencies without their service time.
+	readBase, writeBase, transitBase delay.Base
 }
 
 func (n *nodeGate) AddRequest(byteCount int) {
@@ -51,13 +52,15 @@ func (n *nodeGate) RemoveRequest(byteCount int) {
 
 func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) {
 	n.mutex.Lock()
-	var replyDelay time.Duration
+	var replyDelay, transitDelay time.Duration
 	// At the least limit, one wide call is in progress, however many requests it has.
 	requestCount := int(min(n.client.usedCost.Load(), n.client.limit.Load()) / requestCost)
-	if sample.Latency > 0 && sample.IsWrite {
-		replyDelay = n.writeBase.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
-	} else if sample.Latency > 0 {
-		replyDelay = n.readBase.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
+	if base := &n.readBase; sample.Latency > 0 {
+		if sample.IsWrite {
+			base = &n.writeBase
+		}
+		replyDelay = base.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
+		transitDelay = n.transitBase.MeasureDelay(sample.Latency-sample.ServiceTime, requestCount, maxReplyDelay, now)
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
 		sample.Queueing = max(sample.Queueing, replyDelay/2)
@@ -68,7 +71,7 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 	}
 	n.countReply(sample.RequestBytes, load, now)
 	n.mutex.Unlock()
-	n.client.observeReply(sample, replyDelay, now)
+	n.client.observeReply(sample, transitDelay, now)
 }
 
 func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) float64 {

@@ -162,6 +162,7 @@ func (r *request) finishWithReply(reply *message.Message) {
 	a := r.agent
 	a.requests.prefetchSlot(r.getHash())
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
+	reply.ServiceTimeMs = uint32((a.now - r.arrivedAt).Milliseconds())
 	if r.callDeadline != 0 {
 		reply.TimeoutMs = uint32(max((r.callDeadline - a.now).Milliseconds(), 1))
 	}

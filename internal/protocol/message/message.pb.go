@@ -447,6 +447,8 @@ type Message struct {
 	QueueingMs uint32 `protobuf:"varint,45,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
 	// In a reply with queueing_ms: a lower bound of the number of clients that have recently used the node.
 	ClientCount uint32 `protobuf:"varint,60,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	// In a reply: how long the agent had the request. The rest of its latency was spent in transit.
+	ServiceTimeMs uint32 `protobuf:"varint,66,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	// In a Read and its reply: how much longer the caller waits, at most. 0 means no limit.
 	TimeoutMs uint32 `protobuf:"varint,61,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// In an agent's reply from the bundled store: its storage.ServedPosition. The offsets are from history_id.
@@ -574,6 +576,13 @@ func (x *Message) GetQueueingMs() uint32 {
 func (x *Message) GetClientCount() uint32 {
 	if x != nil {
 		return x.ClientCount
+	}
+	return 0
+}
+
+func (x *Message) GetServiceTimeMs() uint32 {
+	if x != nil {
+		return x.ServiceTimeMs
 	}
 	return 0
 }
@@ -2625,7 +2634,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x8e\f\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb6\f\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2639,7 +2648,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05owner\x182 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vqueueing_ms\x18- \x01(\rR\n" +
 	"queueingMs\x12!\n" +
-	"\fclient_count\x18< \x01(\rR\vclientCount\x12\x1d\n" +
+	"\fclient_count\x18< \x01(\rR\vclientCount\x12&\n" +
+	"\x0fservice_time_ms\x18B \x01(\rR\rserviceTimeMs\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18= \x01(\rR\ttimeoutMs\x12\x1d\n" +
 	"\n" +

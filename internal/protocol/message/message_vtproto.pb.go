@@ -104,6 +104,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.ServiceTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceTimeMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -2376,6 +2383,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.TimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
+	if m.ServiceTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServiceTimeMs))
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -4136,6 +4146,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeMs", wireType)
+			}
+			m.ServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,7 +9,9 @@ import (
 // LatencySample is the congestion signal of a request.
 type LatencySample struct {
 	// Latency is 0 if the request waited for a down shard, a conflicting transaction or other large requests.
-	Latency      time.Duration
+	Latency time.Duration
+	// ServiceTime is the part of Latency in which the agent had the request.
+	ServiceTime  time.Duration
 	RequestBytes int
 	// Queueing and ClientCount are what the shard has reported.
 	Queueing    time.Duration
@@ -62,7 +64,9 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 	peer.repliedAt.setValue(w.now)
 	sample := LatencySample{IsRefused: failure.GetReason() == message.Failure_OVERLOADED && failure.Key == ""}
 	if r == nil && failure.GetReason() != message.Failure_IN_PROGRESS {
-		r = w.takeAbandonedRequest(reply.RequestId)
+		if r = w.takeAbandonedRequest(reply.RequestId); r != nil && failure == nil {
+			defer w.markShardUp(int(reply.Shard), nil) // A slow shard answers the attempts and probes that were given up because of it.
+		}
 	}
 	if r != nil && r.peer == peer && (failure == nil || isOwnTimeout(reply)) {
 		sample = w.recordLatency(r, timeout, reply)
@@ -93,7 +97,8 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 		return LatencySample{}
 	}
 	r.peer.latency.addSample(min(latency, 2*timeout))
-	return LatencySample{Latency: latency, RequestBytes: r.byteCount, IsWrite: r.isWrite}
+	serviceTime := min(time.Duration(reply.ServiceTimeMs)*time.Millisecond, latency)
+	return LatencySample{Latency: latency, ServiceTime: serviceTime, RequestBytes: r.byteCount, IsWrite: r.isWrite}
 }
 
 // takeAbandonedRequest returns nil if the Writer does not remember requestID.

@@ -93,6 +93,17 @@ func TestLateReplyIsOneSample(t *testing.T) {
 	require.Equal(t, &recordingObserver{latencies: []time.Duration{time.Second, 0}}, observer)
 }
 
+func TestLateResultMarksItsShardUpOnce(t *testing.T) {
+	h := newHarness(t)
+	h.writer.Cancel(h.startRead(0), context.Canceled)
+	request := h.expectMessages("Read 0")[0]
+	for _, isDuplicate := range []bool{false, true} {
+		h.writer.markShardDown(0)
+		h.replyRead(request, 5, 10)
+		require.Equal(t, isDuplicate, h.writer.shards[0].isDown)
+	}
+}
+
 func TestRequestIsInTheWindowOnlyWhileTheNodeWorksOnIt(t *testing.T) {
 	for name, endWork := range map[string]func(*harness, *Read, *message.Message){
 		"result":       func(h *harness, _ *Read, request *message.Message) { h.replyRead(request, 5, 10) },
