@@ -21,6 +21,8 @@ const (
 	// maxQueuedBytes and queuedGroupCount bound the parsed items that wait for their partition.
 	maxQueuedBytes   = 2 * maxLineBytes
 	queuedGroupCount = 32
+	// idsExpiredField is absent from the progress item of an earlier release, whose import expired no ID.
+	idsExpiredField = "ids_expired"
 )
 
 // importFile is an input of JSON Lines that has been validated.
@@ -47,7 +49,16 @@ func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path strin
 		return Result{}, fmt.Errorf("%w: the file has no items", ErrInvalidInput)
 	}
 	l := newLoader(client, "import", input.digest, policy, options)
-	return l.runLoad(ctx, validation, func() error { return c.expireIDs(ctx, input.idHorizonMs, options) }, func() error { return l.loadLines(ctx, input) })
+	l.initialFields = map[string][]byte{idsExpiredField: nil}
+	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, options) }
+	return l.runLoad(ctx, validation, expireIDs, func() error {
+		if _, hasExpired := l.startPositions[idsExpiredField]; options.Resume && !hasExpired {
+			if err := expireIDs(); err != nil {
+				return err
+			}
+		}
+		return l.loadLines(ctx, input)
+	})
 }
 
 // visitItems parses the file from its start, and returns its digest.

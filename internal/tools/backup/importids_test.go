@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,4 +110,18 @@ func TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.
 	t.Parallel()
 	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Now().Add(5*time.Minute))
 	knownbug.ExpectFailure(t, "retry-after-import-without-horizon", func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
+
+func TestResumedImportOfAnEarlierReleaseExpiresTheIDsOfItsFile(t *testing.T) {
+	t.Parallel()
+	source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(time.Now(), 0)
+	require.NoError(t, source.commitRequest(increment))
+	content := source.exportLines()
+	digest, err := parseItems(t.Context(), strings.NewReader(content), partitioning{}, func(*lineGroup) error { return nil })
+	require.NoError(t, err)
+	target.commitWrites(newStartedWrite(formatProgressKey("import", digest)))
+	_, err = target.Import(t.Context(), target.client, writeTemporaryFile(t, content), ConflictFail, newResumeOptions().Options)
+	require.NoError(t, err)
+	require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange)
+	target.requireCounter(1)
 }
