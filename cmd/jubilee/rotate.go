@@ -61,7 +61,10 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 	}
 	text := fmt.Sprintf("Changed in %s: %s\nCopy each file to the hosts that need it. Running processes reload it within a second.\n%s",
 		cluster.CredentialsDirectory, strings.Join(files, " "), nextRotationActions[[2]string{c.Kind, string(c.Step)}])
-	return env.printResult(map[string]any{"credentials_directory": cluster.CredentialsDirectory, "changed_files": files}, strings.TrimSpace(text))
+	if err := env.printResult(map[string]any{"credentials_directory": cluster.CredentialsDirectory, "changed_files": files}, strings.TrimSpace(text)); err != nil {
+		return err
+	}
+	return credentials.MarkReported(cluster.CredentialsDirectory, c.Step, files)
 }
 
 // waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them. With

@@ -12,7 +12,8 @@ import (
 )
 
 // IssueStorageCertificate writes the certificate and key of a storage node to the credentials
-// directory, which must have the CA's key. It keeps valid files of that node, and overwrites nothing.
+// directory, which must have the CA's key. It keeps valid files of that node, and overwrites no key.
+// The key is written last, so an interrupted call can be repeated.
 func IssueStorageCertificate(config *topology.Config, node topology.NodeID) error {
 	identity := Identity{Role: RoleStorage, NodeID: node}
 	if _, err := os.Lstat(filepath.Join(config.CredentialsDirectory, identity.String()+keySuffix)); err == nil {
@@ -31,7 +32,12 @@ func IssueStorageCertificate(config *topology.Config, node topology.NodeID) erro
 	if _, err := files.issueCertificate(identity.String(), authority, newTemplate(config, identity)); err != nil {
 		return err
 	}
-	return files.writeFiles(config.CredentialsDirectory, 0o600)
+	for _, name := range []string{identity.String() + certificateSuffix, identity.String() + keySuffix} {
+		if _, err := replaceFile(config.CredentialsDirectory, name, files[name]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // HasEmptyStorageCertificate reports whether the operator has named an added node by an empty certificate file.

@@ -61,14 +61,22 @@ func rotateSecret(directory, name string, step Step) ([]string, error) {
 	case step == StepBegin:
 		return replaceFile(directory, name+acceptedSuffix, append([]byte(current+"\n"), generateSecret()...))
 	case !isBegun:
-		return nil, newStepOrderError(step, StepBegin)
+		return getUnreportedFiles(directory, name, step, StepBegin)
 	case step == StepSwitch:
 		return replaceFile(directory, name, []byte(accepted[len(accepted)-1]+"\n"))
 	case !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
 	default: // An empty file reaches other hosts by the same copy command as every other change.
-		return replaceFile(directory, name+acceptedSuffix, nil)
+		return finishRotation(directory, name, name+acceptedSuffix, nil)
 	}
+}
+
+// finishRotation replaces the one file that StepFinish changes.
+func finishRotation(directory, credential, name string, content []byte) ([]string, error) {
+	if err := recordUnreportedFiles(directory, credential, StepFinish, name); err != nil {
+		return nil, err
+	}
+	return replaceFile(directory, name, content)
 }
 
 // RotateCertificates takes one step of replacing the CA and every certificate, and returns the names of
@@ -85,13 +93,13 @@ func RotateCertificates(config *topology.Config, step Step, checkCluster func(fi
 	isBegun, isSwitched := len(trusted) > 1, len(trusted) > 1 && errors.Is(err, fs.ErrNotExist)
 	switch {
 	case isSwitched && step != StepFinish:
-		return nil, newStepOrderError(step, StepFinish)
+		return getUnreportedFiles(directory, authorityName, step, StepFinish)
 	case step == StepBegin && isBegun:
 		return []string{authorityName + certificateSuffix}, nil
 	case step == StepBegin:
 		return addAuthority(config, trusted)
 	case !isBegun:
-		return nil, newStepOrderError(step, StepBegin)
+		return getUnreportedFiles(directory, authorityName, step, StepBegin)
 	case step == StepFinish && !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
 	}
@@ -106,7 +114,7 @@ func RotateCertificates(config *topology.Config, step Step, checkCluster func(fi
 	if step == StepSwitch {
 		return reissueCertificates(config, trusted, nodes)
 	}
-	return replaceFile(directory, authorityName+certificateSuffix, encodeCertificate(newest.Raw))
+	return finishRotation(directory, authorityName, authorityName+certificateSuffix, encodeCertificate(newest.Raw))
 }
 
 func addAuthority(config *topology.Config, trusted authorities) ([]string, error) {
@@ -154,6 +162,9 @@ func reissueCertificates(config *topology.Config, trusted authorities, nodes []t
 	}
 	names, err := files.replaceFiles(directory)
 	if err != nil {
+		return nil, err
+	}
+	if err := recordUnreportedFiles(directory, authorityName, StepSwitch, names...); err != nil {
 		return nil, err
 	}
 	return names, atomicfile.Rename(nextKeyPath, filepath.Join(directory, authorityName+keySuffix))

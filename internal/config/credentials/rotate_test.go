@@ -52,8 +52,12 @@ func TestStepsOutOfOrderChangeNothing(t *testing.T) {
 				require.ErrorIs(t, err, ErrStepOrder, "%s: %s before %s", name, refused, allSteps[index%3])
 			}
 			require.Equal(t, expected, files.hashFiles())
-			_, err := rotate(allSteps[index%3])
+			changed, err := rotate(allSteps[index%3])
 			require.NoError(t, err, name)
+			repeated, err := rotate(allSteps[index%3])
+			require.NoError(t, err, "%s: %s was interrupted before its report", name, allSteps[index%3])
+			require.Equal(t, changed, repeated)
+			require.NoError(t, MarkReported(config.CredentialsDirectory, allSteps[index%3], changed))
 		}
 	}
 }
@@ -122,4 +126,15 @@ func TestSourceIgnoresTheSecretsOfAnotherCluster(t *testing.T) {
 	}
 	require.ErrorIs(t, err, errClusterMismatch)
 	require.Same(t, original, tokens.ReadLatest())
+}
+
+func TestInterruptedIssueOfAStorageCertificateCanBeRepeated(t *testing.T) {
+	config := initializeTestCluster(t)
+	keyPath := filepath.Join(config.CredentialsDirectory, "storage-9.key")
+	require.NoError(t, os.Mkdir(keyPath+".tmp", 0o700)) // The write of the key fails.
+	require.Error(t, IssueStorageCertificate(config, 9))
+	require.FileExists(t, filepath.Join(config.CredentialsDirectory, "storage-9.crt"))
+	require.NoError(t, os.Remove(keyPath+".tmp"))
+	require.NoError(t, IssueStorageCertificate(config, 9))
+	loadIdentity(t, config, Identity{Role: RoleStorage, NodeID: 9})
 }
