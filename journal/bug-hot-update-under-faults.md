@@ -23,6 +23,7 @@ These shares of the calls were refused on real processes, in one run each. Both 
 | | `reorder` | 27% | 6% |
 | | `all` | 27% | 25% |
 
+The figures depend on the host's load. In two busier runs, the first row was 70% against 29%, and 62% against 12%, while controls without faults had 10% and 0%. One run at a load average of about 300 had 58%.
 With its data on that host's shared disk, `hot-update` was at the key's capacity even between faults. The second fix lowered its refusals under `drop` only from 48% to 38%.
 
 **Cost.** Up to three small copies of a holder's message, and four of an append. On that host, `boards` without faults sent 9 to 12% more bytes, and used 1 to 2% more processor time.

@@ -18,10 +18,10 @@ func (h *committedHolders) findAttempt(id record.ID) (attempt record.Attempt, is
 	return attempt, isFound
 }
 
-// recordCommittedHolder must precede the release of the reservations of committed. It does nothing if Q9 is off.
+// recordCommittedHolder must precede the release of the reservations of committed.
 func (a *Agent) recordCommittedHolder(committed record.Attempt) {
 	h := &a.committedHolders
-	if len(a.reservations[committed.ID]) == 0 || a.config.MaxGrantRepetitions == 0 {
+	if len(a.reservations[committed.ID]) == 0 {
 		return
 	}
 	if h.current == nil || len(h.current) == holdersPerGeneration {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestLateCopiesOfCommittedHolderTakeNoLock(t *testing.T) {
-	h := newHarness(func(config *Config) { config.MaxGrantRepetitions = 1 })
+	h := newHarness(func(*Config) {})
 	t1.sendRead(exclusive).run(h)
 	t1.sendPrepare(requireAbsent("a"), setField("a")).run(h)
 	t1.sendCommit().run(h)
