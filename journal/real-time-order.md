@@ -10,6 +10,7 @@ The promise P7: if T1 was acknowledged before T2 was submitted, whoever sees T2 
 conditions of one commit, or a pinned snapshot. It *sees* each write that overlaps what it read, at or below its timestamp, and whatever the
 conditions of those commits saw. The rules are V1 to V6 of [protocol.md](../docs/protocol.md#real-time-order).
 V7, which compared durations, and the flag `-model-ignores-durations` were [later removed](bug-real-time-order-needs-clocks.md).
+The timed write delays described below were [replaced by synchronized rounds](bug-hot-key-reads-starve.md).
 
 The oracle came first. On the old code it failed 1 of 1,000 seeds for reads and 1 of 1,000 for pinned snapshots. Transactions of several keys
 synchronize the clocks too quickly. With 70% single-shard writes from new sessions, removing V2 fails at seed 105.

@@ -37,6 +37,7 @@ type Agent struct {
 	keyCache
 	attemptTable
 	queryTable
+	syncTable
 	statusCache
 	collector
 	preImageCollector
@@ -56,6 +57,7 @@ func New(config Config, environment Environment) *Agent {
 		now:          now,
 		clock:        hlc.NewClock(now),
 		queryTable:   queryTable{queries: map[uint64]*query{}, queryQueues: map[int]*queryQueue{}, lastQueryID: config.Owner},
+		syncTable:    syncTable{syncGroups: map[uint64]*syncGroup{}, syncReporters: map[uint64]*syncMember{}},
 		reservations: map[record.ID][]*reservation{},
 	}
 	a.horizonAdvancedAt = now
@@ -85,7 +87,12 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 		a.handleVote(body.Vote)
 	case *message.Message_StatusReply:
 		a.handleStatusReply(m.RequestId, body.StatusReply)
+	case *message.Message_SyncReport:
+		a.handleSyncReport(requestKey{from: from, id: m.RequestId}, body.SyncReport)
+	case *message.Message_SyncReply:
+		a.handleSyncReply(m.RequestId, body.SyncReply)
 	case *message.Message_Failure:
+		a.handleSyncFailure(m.RequestId, body.Failure)
 		a.handleQueryFailure(m.RequestId, body.Failure)
 	}
 }

@@ -52,8 +52,6 @@ type Config struct {
 	OrphanTimeout time.Duration
 	// RewriteDelay is how long a resolved record waits for the key's next write (C7).
 	RewriteDelay time.Duration
-	// FirstDelayingValidation is the number of the first validation of a read that delays writes (V5).
-	FirstDelayingValidation uint32
 	// HistoryRetention is how long old states and status records stay in memory. resolvedTs trails
 	// the clock by the same duration (G5).
 	HistoryRetention time.Duration
@@ -116,7 +114,6 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		QueueSampleInterval:      25 * time.Millisecond,
 		OverloadedLockWait:       25 * time.Millisecond,
 		OrphanTimeout:            time.Second,
-		FirstDelayingValidation:  10,
 		RewriteDelay:             500 * time.Millisecond,
 		HistoryRetention:         time.Second,
 		OutcomeRetention:         30 * time.Second,

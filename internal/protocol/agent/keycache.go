@@ -56,10 +56,8 @@ type keyState struct {
 	isPreserving bool
 	preservedTs  hlc.Timestamp
 
-	// writeDelayEndsAt is the time before which no Prepare that adds a version replies (V5).
-	writeDelayEndsAt time.Duration
-	// writeDelayRefilledAt is when the token bucket of such delays is full again.
-	writeDelayRefilledAt time.Duration
+	// pausingMembers are the reads that pause the writes of the key (V5), oldest first.
+	pausingMembers []*syncMember
 
 	guards []*guard // C3
 	lockQueue

@@ -44,7 +44,8 @@ const (
 	pathReadAtRefreshed
 	pathCheckAdopted
 	pathSnapshotTooOld
-	pathWriteDelayed
+	pathWritePaused
+	pathSyncCanceled
 	pathBarrierWait
 	pathBarrierTimeout
 	pathAbort
@@ -135,7 +136,8 @@ var pathNames = [pathCount]string{
 	pathCheckAdopted:              "O7 ReadAt used an earlier check",
 	pathReadAtRefreshed:           "R4 ReadAt covered by an earlier refresh",
 	pathSnapshotTooOld:            "R4 state no longer available",
-	pathWriteDelayed:              "V5 write delayed for a read",
+	pathWritePaused:               "V5 write paused for a read",
+	pathSyncCanceled:              "V5 synchronized round canceled",
 	pathBarrierWait:               "V6 commit waited for a barrier",
 	pathBarrierTimeout:            "V6 barrier timed out",
 	pathAbort:                     "G1 abort CAS",

@@ -3,7 +3,6 @@ package agent
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
@@ -33,9 +32,9 @@ type prepareRequest struct {
 	sequence uint64
 	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
 	isCheckedByWrite bool
-	// originTs is that of the reply (V4), and delayEndsAt its earliest time (V5).
-	originTs    hlc.Timestamp
-	delayEndsAt time.Duration
+	// originTs is that of the reply (V4), and executedTs the clock when the Prepare executed (V5).
+	originTs   hlc.Timestamp
+	executedTs hlc.Timestamp
 	// refusal is the reply if a condition or a limit stopped the request.
 	refusal *message.Message
 	// fullKey is set if its queue has refused the request (Q6).
@@ -200,6 +199,7 @@ func (r *prepareRequest) executeKeys() {
 		return
 	}
 	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
+	r.executedTs = a.clock.Read()
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
 	for index := range r.keys {
@@ -216,7 +216,6 @@ func (r *prepareRequest) executeKeys() {
 		if key.version == nil {
 			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
 			key.key.writeRate.countEvent(a.now)
-			r.delayEndsAt = max(r.delayEndsAt, key.key.writeDelayEndsAt)
 		} else {
 			a.countPath(pathPrepareRepeated)
 			if r.renewsOrigin() {
@@ -294,7 +293,7 @@ func (r *prepareRequest) confirmReply() {
 		r.finishWithReply(r.refusal)
 		return
 	}
-	if !r.waitForReadValidity() || !r.waitForWriteDelay() {
+	if !r.waitForReadValidity() || !r.waitForWritePauses() {
 		return
 	}
 	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4

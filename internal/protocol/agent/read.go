@@ -33,6 +33,10 @@ type readRequest struct {
 	inlineFootprint [1]item.Footprint
 	// minSnapshotTs covers the writes that may have been acknowledged before the read arrived.
 	minSnapshotTs hlc.Timestamp
+	// snapshotTs is the timestamp of a ReadAt, or 0 for a Read.
+	snapshotTs hlc.Timestamp
+	// syncMember is set in a synchronized round (V5).
+	syncMember *syncMember
 	// readTs is the reading of the clock of R1, or 0 for a ReadAt.
 	readTs hlc.Timestamp
 	// reservation is set if the request has a reserver.
@@ -56,10 +60,13 @@ type readReplyParts struct {
 
 // newReadRequest adds the reservation at once, so that a release before the next Flush ends it.
 func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
-	r := &readRequest{body: body, arrivalCheckCount: a.startedCheckCount}
+	r := &readRequest{body: body, snapshotTs: body.SnapshotTs, arrivalCheckCount: a.startedCheckCount}
 	r.handler = r
 	if body.Reserver != nil {
 		r.reservation = a.addReservation(r)
+	}
+	if body.SyncMember != nil {
+		r.syncMember = a.newSyncMember(r)
 	}
 	return &r.request
 }
@@ -67,6 +74,9 @@ func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
 func (r *readRequest) releaseResources() {
 	if r.reservation != nil && r.reservation.reader != nil {
 		r.agent.releaseReservation(r.reservation)
+	}
+	if r.syncMember != nil {
+		r.syncMember.releaseResources()
 	}
 	r.unpinKeys()
 }
@@ -76,6 +86,9 @@ func (r *readRequest) makeProgress() {
 		r.pinKeys()
 	} else if r.reply != nil {
 		r.prefetchReply()
+	}
+	if r.syncMember != nil && !r.syncMember.runStep() {
+		return
 	}
 	if (r.phase == readRefreshing || r.phase == readRaising) && r.wasReloaded() {
 		r.phase = readLoading
@@ -104,6 +117,9 @@ func (r *readRequest) makeProgress() {
 	}
 	isCovered := r.agent.waitForCeiling(&r.task, r.refreshTs)
 	if r.waitForConcurrentCheck() && isCovered {
+		if r.syncMember != nil && !r.syncMember.finishRead() {
+			return
+		}
 		r.extendValidity()
 		r.repeatGrant()
 		r.finishWithReply(r.reply)
@@ -115,7 +131,7 @@ func (r *readRequest) makeProgress() {
 func (r *readRequest) adoptPassedCheck() {
 	check := r.agent.passedCheck
 	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
-	coversSnapshot := r.body.SnapshotTs != 0 && r.body.SnapshotTs <= check.clockTs
+	coversSnapshot := r.snapshotTs != 0 && r.snapshotTs <= check.clockTs
 	isRecent := coversSnapshot || check.number > r.arrivalCheckCount
 	if isRecent && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
 		r.agent.countPath(pathCheckAdopted)
@@ -140,7 +156,7 @@ func (r *readRequest) waitForConcurrentCheck() bool {
 // read are served at different times, and this saves the second round at those that were early.
 func (r *readRequest) extendValidity() {
 	reply := r.reply.GetReadReply()
-	if reply == nil || r.body.SnapshotTs != 0 || r.wasReloaded() || r.hasUnverifiedStatus() {
+	if reply == nil || r.snapshotTs != 0 || r.wasReloaded() || r.hasUnverifiedStatus() {
 		return
 	}
 	a := r.agent
@@ -187,13 +203,12 @@ func (r *readRequest) pinKeys() {
 
 // startRefresh fixes the read timestamp, and asks about the versions that could affect the reply.
 func (r *readRequest) startRefresh() bool {
-	if r.refreshTs = r.body.SnapshotTs; r.refreshTs != 0 {
+	if r.refreshTs = r.snapshotTs; r.refreshTs != 0 {
 		r.agent.countPath(pathReadAt)
 		r.agent.clock.Observe(r.refreshTs) // R4
 	} else {
 		r.refreshTs = r.agent.flushTs // R1
 		r.readTs = r.refreshTs
-		r.delayWrites()
 	}
 	if !r.checkHistory() {
 		return false
@@ -205,14 +220,14 @@ func (r *readRequest) startRefresh() bool {
 			r.minSnapshotTs = max(r.minSnapshotTs, k.committed[len(k.committed)-1].CommitTs)
 		}
 	}
-	r.awaitOverlappingVersions(r.body.SnapshotTs != 0)
+	r.awaitOverlappingVersions(r.snapshotTs != 0)
 	return true
 }
 
 // raiseTimestamp completes minSnapshotTs (R3). If that is above the read timestamp, it starts the ReadAt
 // that the reader would otherwise have to send.
 func (r *readRequest) raiseTimestamp() {
-	if r.minSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs); r.body.SnapshotTs == 0 && r.minSnapshotTs > r.refreshTs {
+	if r.minSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs); r.snapshotTs == 0 && r.minSnapshotTs > r.refreshTs {
 		r.agent.countPath(pathReadTimestampRaised)
 		r.refreshTs = r.minSnapshotTs
 		r.awaitOverlappingVersions(true)
@@ -256,7 +271,7 @@ func (r *readRequest) checkHistory() bool {
 		return true
 	}
 	r.agent.countPath(pathSnapshotTooOld)
-	if r.body.SnapshotTs != 0 {
+	if r.snapshotTs != 0 {
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
 	} else {
 		for _, pin := range r.pins { // The next read timestamp is then in every history, so this cannot loop.
@@ -274,7 +289,7 @@ func (r *readRequest) buildReply() *message.Message {
 	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
 	parts.message.Body, parts.body.ReadReply = &parts.body, reply
 	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))
-	if r.body.SnapshotTs == 0 {
+	if r.snapshotTs == 0 {
 		reply.MinSnapshotTs = r.minSnapshotTs // R3
 		reply.ReadTs = r.readTs
 	}

@@ -41,42 +41,6 @@ func (r *prepareRequest) renewsOrigin() bool {
 	return r.body.IsValidation || slices.ContainsFunc(r.body.Keys, func(key *message.KeyPrepare) bool { return len(key.Conditions) > 0 })
 }
 
-const (
-	firstWriteDelay = 128 * time.Millisecond
-	// The writes of a key are delayed for at most one part in writeDelayDivisor of the time. Delayed writes make
-	// reads slower, so without a limit those reads would keep a hot key blocked.
-	writeDelayDivisor = 10
-)
-
-// delayWrites implements V5. A write that waited longer than OrphanTimeout would be aborted by its other shards.
-func (r *readRequest) delayWrites() {
-	first := r.agent.config.FirstDelayingValidation
-	if r.body.ValidationCount < first {
-		return
-	}
-	now, maxDelay := r.agent.now, r.agent.config.OrphanTimeout
-	endsAt := now + min(firstWriteDelay<<min(r.body.ValidationCount-first, 16), maxDelay)
-	for _, pin := range r.pins {
-		k := pin.key
-		extension := endsAt - max(k.writeDelayEndsAt, now)
-		refilledAt := max(k.writeDelayRefilledAt, now) + extension*writeDelayDivisor
-		if extension > 0 && refilledAt <= now+maxDelay*writeDelayDivisor {
-			k.writeDelayEndsAt, k.writeDelayRefilledAt = endsAt, refilledAt
-		}
-	}
-}
-
-// waitForWriteDelay reports whether the delays that the Prepare met have ended. Later reads do not extend them.
-func (r *prepareRequest) waitForWriteDelay() bool {
-	if r.delayEndsAt <= r.agent.now {
-		return true
-	}
-	r.agent.countPath(pathWriteDelayed)
-	r.hasWaited = true
-	r.agent.wakeTaskAt(&r.task, r.delayEndsAt)
-	return false
-}
-
 // findBarrier returns a pin that forbids commitTs (V6), or nil. A released pin counts until its release
 // is durable, because a later owner could otherwise report that the barrier had held.
 func (a *Agent) findBarrier(commitTs hlc.Timestamp) *record.SnapshotPin {

@@ -33,7 +33,14 @@ func (a *Agent) validateRequest(m *message.Message) error {
 }
 
 func (a *Agent) validateRead(read *message.ReadRequest) error {
-	if len(read.GetKeys()) == 0 {
+	if read.GetSyncMember() != nil {
+		if read.Reserver != nil || read.SnapshotTs != 0 {
+			return errors.New("read of a synchronized round has a reserver or a snapshot timestamp")
+		}
+		if err := a.validateSyncMember(read.SyncMember); err != nil {
+			return err
+		}
+	} else if len(read.GetKeys()) == 0 {
 		return errors.New("read has no keys")
 	}
 	for _, key := range read.Keys {

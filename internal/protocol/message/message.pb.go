@@ -77,6 +77,62 @@ func (TrafficClass) EnumDescriptor() ([]byte, []int) {
 	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{0}
 }
 
+// SyncStep lists the steps of a synchronized round in order. The last two are final.
+type SyncStep int32
+
+const (
+	SyncStep_SYNC_LOAD    SyncStep = 0
+	SyncStep_SYNC_PAUSE   SyncStep = 1
+	SyncStep_SYNC_READ    SyncStep = 2
+	SyncStep_SYNC_READ_AT SyncStep = 3
+	SyncStep_SYNC_CANCEL  SyncStep = 4
+)
+
+// Enum value maps for SyncStep.
+var (
+	SyncStep_name = map[int32]string{
+		0: "SYNC_LOAD",
+		1: "SYNC_PAUSE",
+		2: "SYNC_READ",
+		3: "SYNC_READ_AT",
+		4: "SYNC_CANCEL",
+	}
+	SyncStep_value = map[string]int32{
+		"SYNC_LOAD":    0,
+		"SYNC_PAUSE":   1,
+		"SYNC_READ":    2,
+		"SYNC_READ_AT": 3,
+		"SYNC_CANCEL":  4,
+	}
+)
+
+func (x SyncStep) Enum() *SyncStep {
+	p := new(SyncStep)
+	*p = x
+	return p
+}
+
+func (x SyncStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SyncStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_jubilee_message_v1_message_proto_enumTypes[1].Descriptor()
+}
+
+func (SyncStep) Type() protoreflect.EnumType {
+	return &file_jubilee_message_v1_message_proto_enumTypes[1]
+}
+
+func (x SyncStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SyncStep.Descriptor instead.
+func (SyncStep) EnumDescriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{1}
+}
+
 type KeyRead_Selection int32
 
 const (
@@ -117,11 +173,11 @@ func (x KeyRead_Selection) String() string {
 }
 
 func (KeyRead_Selection) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[1].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
 }
 
 func (KeyRead_Selection) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[1]
+	return &file_jubilee_message_v1_message_proto_enumTypes[2]
 }
 
 func (x KeyRead_Selection) Number() protoreflect.EnumNumber {
@@ -168,11 +224,11 @@ func (x KeyRead_LockMode) String() string {
 }
 
 func (KeyRead_LockMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[2].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
 }
 
 func (KeyRead_LockMode) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[2]
+	return &file_jubilee_message_v1_message_proto_enumTypes[3]
 }
 
 func (x KeyRead_LockMode) Number() protoreflect.EnumNumber {
@@ -221,11 +277,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[3].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[4].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[3]
+	return &file_jubilee_message_v1_message_proto_enumTypes[4]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -234,7 +290,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type SnapshotRequest_Action int32
@@ -316,11 +372,11 @@ func (x SnapshotRequest_Action) String() string {
 }
 
 func (SnapshotRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[4].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[5].Descriptor()
 }
 
 func (SnapshotRequest_Action) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[4]
+	return &file_jubilee_message_v1_message_proto_enumTypes[5]
 }
 
 func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
@@ -329,7 +385,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Failure_Reason int32
@@ -405,11 +461,11 @@ func (x Failure_Reason) String() string {
 }
 
 func (Failure_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_jubilee_message_v1_message_proto_enumTypes[5].Descriptor()
+	return file_jubilee_message_v1_message_proto_enumTypes[6].Descriptor()
 }
 
 func (Failure_Reason) Type() protoreflect.EnumType {
-	return &file_jubilee_message_v1_message_proto_enumTypes[5]
+	return &file_jubilee_message_v1_message_proto_enumTypes[6]
 }
 
 func (x Failure_Reason) Number() protoreflect.EnumNumber {
@@ -418,7 +474,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -475,6 +531,8 @@ type Message struct {
 	//	*Message_SnapshotReply
 	//	*Message_Inheritance
 	//	*Message_Vote
+	//	*Message_SyncReport
+	//	*Message_SyncReply
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -778,6 +836,24 @@ func (x *Message) GetVote() *Vote {
 	return nil
 }
 
+func (x *Message) GetSyncReport() *SyncReport {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SyncReport); ok {
+			return x.SyncReport
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetSyncReply() *SyncReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_SyncReply); ok {
+			return x.SyncReply
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -844,6 +920,14 @@ type Message_Vote struct {
 	Vote *Vote `protobuf:"bytes,33,opt,name=vote,proto3,oneof"`
 }
 
+type Message_SyncReport struct {
+	SyncReport *SyncReport `protobuf:"bytes,34,opt,name=sync_report,json=syncReport,proto3,oneof"`
+}
+
+type Message_SyncReply struct {
+	SyncReply *SyncReply `protobuf:"bytes,35,opt,name=sync_reply,json=syncReply,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -873,6 +957,10 @@ func (*Message_SnapshotReply) isMessage_Body() {}
 func (*Message_Inheritance) isMessage_Body() {}
 
 func (*Message_Vote) isMessage_Body() {}
+
+func (*Message_SyncReport) isMessage_Body() {}
+
+func (*Message_SyncReply) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -1066,10 +1154,10 @@ type ReadRequest struct {
 	Keys       []*KeyRead             `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	SnapshotTs uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	Reserver   *Reserver              `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
-	// The number of validations that the reader has begun (V5). It affects only progress.
-	ValidationCount uint32 `protobuf:"varint,5,opt,name=validation_count,json=validationCount,proto3" json:"validation_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in a synchronized round (V5). keys may then be empty.
+	SyncMember    *SyncMember `protobuf:"bytes,6,opt,name=sync_member,json=syncMember,proto3" json:"sync_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1123,9 +1211,239 @@ func (x *ReadRequest) GetReserver() *Reserver {
 	return nil
 }
 
-func (x *ReadRequest) GetValidationCount() uint32 {
+func (x *ReadRequest) GetSyncMember() *SyncMember {
 	if x != nil {
-		return x.ValidationCount
+		return x.SyncMember
+	}
+	return nil
+}
+
+// SyncMember identifies one of the Reads of a synchronized round (V5).
+type SyncMember struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new for each round.
+	GroupId uint64 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The shard that receives the reports.
+	RootShard     uint32 `protobuf:"varint,2,opt,name=root_shard,json=rootShard,proto3" json:"root_shard,omitempty"`
+	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Index         uint32 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncMember) Reset() {
+	*x = SyncMember{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncMember) ProtoMessage() {}
+
+func (x *SyncMember) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncMember.ProtoReflect.Descriptor instead.
+func (*SyncMember) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SyncMember) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *SyncMember) GetRootShard() uint32 {
+	if x != nil {
+		return x.RootShard
+	}
+	return 0
+}
+
+func (x *SyncMember) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *SyncMember) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// SyncReport tells the root that a member has completed step. The reply is sent once a later step has started.
+type SyncReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member *SyncMember            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Step   SyncStep               `protobuf:"varint,2,opt,name=step,proto3,enum=jubilee.message.v1.SyncStep" json:"step,omitempty"`
+	// That of the SyncReply that started step; 0 for SYNC_LOAD.
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The random ID of the member's agent.
+	Owner uint64 `protobuf:"fixed64,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	// For SYNC_PAUSE, the watermark. For SYNC_READ, the timestamp of the Read.
+	Timestamp     uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncReport) Reset() {
+	*x = SyncReport{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncReport) ProtoMessage() {}
+
+func (x *SyncReport) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncReport.ProtoReflect.Descriptor instead.
+func (*SyncReport) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SyncReport) GetMember() *SyncMember {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *SyncReport) GetStep() SyncStep {
+	if x != nil {
+		return x.Step
+	}
+	return SyncStep_SYNC_LOAD
+}
+
+func (x *SyncReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *SyncReport) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *SyncReport) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// SyncReply starts step.
+type SyncReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  SyncStep               `protobuf:"varint,1,opt,name=step,proto3,enum=jubilee.message.v1.SyncStep" json:"step,omitempty"`
+	// Identifies the root's record of the group.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For SYNC_READ_AT: the largest reported timestamp, and the member's first report of SYNC_PAUSE.
+	SnapshotTs    uint64 `protobuf:"fixed64,3,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	Owner         uint64 `protobuf:"fixed64,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	WatermarkTs   uint64 `protobuf:"fixed64,5,opt,name=watermark_ts,json=watermarkTs,proto3" json:"watermark_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncReply) Reset() {
+	*x = SyncReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncReply) ProtoMessage() {}
+
+func (x *SyncReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncReply.ProtoReflect.Descriptor instead.
+func (*SyncReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SyncReply) GetStep() SyncStep {
+	if x != nil {
+		return x.Step
+	}
+	return SyncStep_SYNC_LOAD
+}
+
+func (x *SyncReply) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *SyncReply) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *SyncReply) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *SyncReply) GetWatermarkTs() uint64 {
+	if x != nil {
+		return x.WatermarkTs
 	}
 	return 0
 }
@@ -1153,7 +1471,7 @@ type KeyState struct {
 
 func (x *KeyState) Reset() {
 	*x = KeyState{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1483,7 @@ func (x *KeyState) String() string {
 func (*KeyState) ProtoMessage() {}
 
 func (x *KeyState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[4]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1496,7 @@ func (x *KeyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyState.ProtoReflect.Descriptor instead.
 func (*KeyState) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyState) GetExists() bool {
@@ -1242,6 +1560,8 @@ type ReadReply struct {
 	OriginTs uint64 `protobuf:"fixed64,4,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
 	// For Read: the clock reading of R1, before it was raised. The reply covers every write that was acknowledged by then.
 	ReadTs uint64 `protobuf:"fixed64,5,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	// min_snapshot_ts covers every write to the keys of all members that was acknowledged before the watermark read_ts (V5).
+	IsSynchronized bool `protobuf:"varint,12,opt,name=is_synchronized,json=isSynchronized,proto3" json:"is_synchronized,omitempty"`
 	// The read took a lock, which the reserver should release.
 	IsReserved bool `protobuf:"varint,10,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	// Other transactions wait for such a lock, and the reserver's ID is far from expiring (C11). It affects only progress.
@@ -1252,7 +1572,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1584,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[5]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1597,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetStates() []*KeyState {
@@ -1315,6 +1635,13 @@ func (x *ReadReply) GetReadTs() uint64 {
 	return 0
 }
 
+func (x *ReadReply) GetIsSynchronized() bool {
+	if x != nil {
+		return x.IsSynchronized
+	}
+	return false
+}
+
 func (x *ReadReply) GetIsReserved() bool {
 	if x != nil {
 		return x.IsReserved
@@ -1341,7 +1668,7 @@ type KeyPrepare struct {
 
 func (x *KeyPrepare) Reset() {
 	*x = KeyPrepare{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1680,7 @@ func (x *KeyPrepare) String() string {
 func (*KeyPrepare) ProtoMessage() {}
 
 func (x *KeyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[6]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1693,7 @@ func (x *KeyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrepare.ProtoReflect.Descriptor instead.
 func (*KeyPrepare) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyPrepare) GetKey() string {
@@ -1412,7 +1739,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1751,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1764,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrepareRequest) GetAttempt() *record.AttemptRef {
@@ -1509,7 +1836,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1848,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1861,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delegation) GetShardCount() uint32 {
@@ -1569,7 +1896,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1908,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1921,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vote) GetAttempt() *record.AttemptRef {
@@ -1652,7 +1979,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1991,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +2004,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FailedCondition) GetKeyIndex() uint32 {
@@ -1720,7 +2047,7 @@ type PrepareReply struct {
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +2059,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +2072,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrepareReply) GetFailedCondition() *FailedCondition {
@@ -1803,7 +2130,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +2142,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +2155,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginRequest) GetAttempt() *record.AttemptRef {
@@ -1865,7 +2192,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2204,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2217,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitRequest) GetAttempt() *record.AttemptRef {
@@ -1926,7 +2253,7 @@ type StatusQuery struct {
 
 func (x *StatusQuery) Reset() {
 	*x = StatusQuery{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2265,7 @@ func (x *StatusQuery) String() string {
 func (*StatusQuery) ProtoMessage() {}
 
 func (x *StatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2278,7 @@ func (x *StatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusQuery.ProtoReflect.Descriptor instead.
 func (*StatusQuery) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusQuery) GetAttempt() *record.AttemptRef {
@@ -1980,7 +2307,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2319,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2332,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetQueries() []*StatusQuery {
@@ -2044,7 +2371,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2383,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2396,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -2131,7 +2458,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2470,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2483,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusReply) GetOutcomes() []*Outcome {
@@ -2182,7 +2509,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2521,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2534,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolve) GetAttempt() *record.AttemptRef {
@@ -2250,7 +2577,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2589,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2602,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inheritance) GetAttempt() *record.AttemptRef {
@@ -2310,7 +2637,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2649,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2662,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -2416,7 +2743,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2755,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2768,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -2525,7 +2852,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2864,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2877,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -2634,7 +2961,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb6\f\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb9\r\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2676,7 +3003,11 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bsnapshot\x18\x1e \x01(\v2#.jubilee.message.v1.SnapshotRequestH\x00R\bsnapshot\x12J\n" +
 	"\x0esnapshot_reply\x18\x1f \x01(\v2!.jubilee.message.v1.SnapshotReplyH\x00R\rsnapshotReply\x12C\n" +
 	"\vinheritance\x18  \x01(\v2\x1f.jubilee.message.v1.InheritanceH\x00R\vinheritance\x12.\n" +
-	"\x04vote\x18! \x01(\v2\x18.jubilee.message.v1.VoteH\x00R\x04voteB\x06\n" +
+	"\x04vote\x18! \x01(\v2\x18.jubilee.message.v1.VoteH\x00R\x04vote\x12A\n" +
+	"\vsync_report\x18\" \x01(\v2\x1e.jubilee.message.v1.SyncReportH\x00R\n" +
+	"syncReport\x12>\n" +
+	"\n" +
+	"sync_reply\x18# \x01(\v2\x1d.jubilee.message.v1.SyncReplyH\x00R\tsyncReplyB\x06\n" +
 	"\x04body\"\xf9\x02\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -2704,13 +3035,35 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x120\n" +
 	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\x12\"\n" +
-	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\"\xc4\x01\n" +
+	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\"\xe0\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x128\n" +
-	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12)\n" +
-	"\x10validation_count\x18\x05 \x01(\rR\x0fvalidationCount\"\xe3\x01\n" +
+	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12?\n" +
+	"\vsync_member\x18\x06 \x01(\v2\x1e.jubilee.message.v1.SyncMemberR\n" +
+	"syncMemberJ\x04\b\x05\x10\x06\"\x7f\n" +
+	"\n" +
+	"SyncMember\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
+	"\n" +
+	"root_shard\x18\x02 \x01(\rR\trootShard\x12!\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05index\"\xcc\x01\n" +
+	"\n" +
+	"SyncReport\x126\n" +
+	"\x06member\x18\x01 \x01(\v2\x1e.jubilee.message.v1.SyncMemberR\x06member\x120\n" +
+	"\x04step\x18\x02 \x01(\x0e2\x1c.jubilee.message.v1.SyncStepR\x04step\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\x12\x1c\n" +
+	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\"\xb9\x01\n" +
+	"\tSyncReply\x120\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1c.jubilee.message.v1.SyncStepR\x04step\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x03 \x01(\x06R\n" +
+	"snapshotTs\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\x06R\x05owner\x12!\n" +
+	"\fwatermark_ts\x18\x05 \x01(\x06R\vwatermarkTs\"\xe3\x01\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -2718,13 +3071,14 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tnext_name\x18\x06 \x01(\tR\bnextName\x12#\n" +
-	"\ris_difference\x18\a \x01(\bR\fisDifference\"\x97\x02\n" +
+	"\ris_difference\x18\a \x01(\bR\fisDifference\"\xc0\x02\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
 	"\x0fmin_snapshot_ts\x18\x03 \x01(\x06R\rminSnapshotTs\x12\x1b\n" +
 	"\torigin_ts\x18\x04 \x01(\x06R\boriginTs\x12\x17\n" +
-	"\aread_ts\x18\x05 \x01(\x06R\x06readTs\x12\x1f\n" +
+	"\aread_ts\x18\x05 \x01(\x06R\x06readTs\x12'\n" +
+	"\x0fis_synchronized\x18\f \x01(\bR\x0eisSynchronized\x12\x1f\n" +
 	"\vis_reserved\x18\n" +
 	" \x01(\bR\n" +
 	"isReserved\x12/\n" +
@@ -2888,7 +3242,14 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"FOREGROUND\x10\x00\x12\x0e\n" +
 	"\n" +
 	"BACKGROUND\x10\x01\x12\v\n" +
-	"\aRESTORE\x10\x02B3Z1jubilee.example/jubilee/internal/protocol/messageb\x06proto3"
+	"\aRESTORE\x10\x02*[\n" +
+	"\bSyncStep\x12\r\n" +
+	"\tSYNC_LOAD\x10\x00\x12\x0e\n" +
+	"\n" +
+	"SYNC_PAUSE\x10\x01\x12\r\n" +
+	"\tSYNC_READ\x10\x02\x12\x10\n" +
+	"\fSYNC_READ_AT\x10\x03\x12\x0f\n" +
+	"\vSYNC_CANCEL\x10\x04B3Z1jubilee.example/jubilee/internal/protocol/messageb\x06proto3"
 
 var (
 	file_jubilee_message_v1_message_proto_rawDescOnce sync.Once
@@ -2902,96 +3263,106 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 	return file_jubilee_message_v1_message_proto_rawDescData
 }
 
-var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
-	(KeyRead_Selection)(0),      // 1: jubilee.message.v1.KeyRead.Selection
-	(KeyRead_LockMode)(0),       // 2: jubilee.message.v1.KeyRead.LockMode
-	(Outcome_State)(0),          // 3: jubilee.message.v1.Outcome.State
-	(SnapshotRequest_Action)(0), // 4: jubilee.message.v1.SnapshotRequest.Action
-	(Failure_Reason)(0),         // 5: jubilee.message.v1.Failure.Reason
-	(*Message)(nil),             // 6: jubilee.message.v1.Message
-	(*KeyRead)(nil),             // 7: jubilee.message.v1.KeyRead
-	(*Reserver)(nil),            // 8: jubilee.message.v1.Reserver
-	(*ReadRequest)(nil),         // 9: jubilee.message.v1.ReadRequest
-	(*KeyState)(nil),            // 10: jubilee.message.v1.KeyState
-	(*ReadReply)(nil),           // 11: jubilee.message.v1.ReadReply
-	(*KeyPrepare)(nil),          // 12: jubilee.message.v1.KeyPrepare
-	(*PrepareRequest)(nil),      // 13: jubilee.message.v1.PrepareRequest
-	(*Delegation)(nil),          // 14: jubilee.message.v1.Delegation
-	(*Vote)(nil),                // 15: jubilee.message.v1.Vote
-	(*FailedCondition)(nil),     // 16: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),        // 17: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),        // 18: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),       // 19: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),         // 20: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),       // 21: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),             // 22: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 23: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 24: jubilee.message.v1.Resolve
-	(*Inheritance)(nil),         // 25: jubilee.message.v1.Inheritance
-	(*SnapshotRequest)(nil),     // 26: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 27: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 28: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 29: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 30: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 31: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 32: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 33: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 34: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 35: jubilee.record.v1.SnapshotPin
+	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
+	(KeyRead_Selection)(0),      // 2: jubilee.message.v1.KeyRead.Selection
+	(KeyRead_LockMode)(0),       // 3: jubilee.message.v1.KeyRead.LockMode
+	(Outcome_State)(0),          // 4: jubilee.message.v1.Outcome.State
+	(SnapshotRequest_Action)(0), // 5: jubilee.message.v1.SnapshotRequest.Action
+	(Failure_Reason)(0),         // 6: jubilee.message.v1.Failure.Reason
+	(*Message)(nil),             // 7: jubilee.message.v1.Message
+	(*KeyRead)(nil),             // 8: jubilee.message.v1.KeyRead
+	(*Reserver)(nil),            // 9: jubilee.message.v1.Reserver
+	(*ReadRequest)(nil),         // 10: jubilee.message.v1.ReadRequest
+	(*SyncMember)(nil),          // 11: jubilee.message.v1.SyncMember
+	(*SyncReport)(nil),          // 12: jubilee.message.v1.SyncReport
+	(*SyncReply)(nil),           // 13: jubilee.message.v1.SyncReply
+	(*KeyState)(nil),            // 14: jubilee.message.v1.KeyState
+	(*ReadReply)(nil),           // 15: jubilee.message.v1.ReadReply
+	(*KeyPrepare)(nil),          // 16: jubilee.message.v1.KeyPrepare
+	(*PrepareRequest)(nil),      // 17: jubilee.message.v1.PrepareRequest
+	(*Delegation)(nil),          // 18: jubilee.message.v1.Delegation
+	(*Vote)(nil),                // 19: jubilee.message.v1.Vote
+	(*FailedCondition)(nil),     // 20: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),        // 21: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),        // 22: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),       // 23: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),         // 24: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),       // 25: jubilee.message.v1.StatusRequest
+	(*Outcome)(nil),             // 26: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 27: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 28: jubilee.message.v1.Resolve
+	(*Inheritance)(nil),         // 29: jubilee.message.v1.Inheritance
+	(*SnapshotRequest)(nil),     // 30: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 31: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 32: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 33: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 34: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 35: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 36: jubilee.record.v1.Operation
+	(*record.DecidedId)(nil),    // 37: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 38: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 39: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
-	9,  // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
-	13, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
-	18, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
-	19, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
-	21, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	24, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
-	11, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
-	17, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	22, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	23, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	28, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	26, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	27, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
-	25, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
-	15, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
-	1,  // 16: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	2,  // 17: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	29, // 18: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	7,  // 19: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	8,  // 20: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	30, // 21: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	10, // 22: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	31, // 23: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	32, // 24: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	29, // 25: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	12, // 26: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	14, // 27: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	29, // 28: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 29: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	29, // 30: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	29, // 31: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	29, // 32: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	20, // 33: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	3,  // 34: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	22, // 35: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	29, // 36: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	29, // 37: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	4,  // 38: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	33, // 39: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	34, // 40: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	33, // 41: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	35, // 42: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	5,  // 43: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	10, // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
+	17, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
+	22, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
+	23, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
+	25, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
+	28, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	15, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
+	21, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
+	26, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	27, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	32, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	30, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	31, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	29, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
+	19, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
+	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
+	13, // 17: jubilee.message.v1.Message.sync_reply:type_name -> jubilee.message.v1.SyncReply
+	2,  // 18: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	3,  // 19: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	33, // 20: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	8,  // 21: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	9,  // 22: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	11, // 23: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
+	11, // 24: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
+	1,  // 25: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
+	1,  // 26: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
+	34, // 27: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	14, // 28: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	35, // 29: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	36, // 30: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	33, // 31: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 32: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	18, // 33: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	33, // 34: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	20, // 35: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	33, // 36: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	33, // 37: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	33, // 38: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	24, // 39: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	4,  // 40: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	26, // 41: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	33, // 42: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	33, // 43: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	5,  // 44: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	37, // 45: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	38, // 46: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	37, // 47: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	39, // 48: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	6,  // 49: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -3015,14 +3386,16 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_SnapshotReply)(nil),
 		(*Message_Inheritance)(nil),
 		(*Message_Vote)(nil),
+		(*Message_SyncReport)(nil),
+		(*Message_SyncReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   23,
+			NumEnums:      7,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,9 @@ type Config struct {
 	MinTimeout, MaxTimeout time.Duration
 	// MaxEarlyCopies bounds the copies of a request that precede its timeout, while other transactions wait for its commit (Q9).
 	MaxEarlyCopies int
+	// MaxOrdinaryRounds is the number of rounds of a read after which the next is synchronized (V5). It is also the number of
+	// failed validations after which a read-only closure synchronizes all shards (V3).
+	MaxOrdinaryRounds int
 	// DownTimeout is the least time that a probe stays unanswered before its shard counts as down.
 	DownTimeout time.Duration
 	// MaxParkedRequests bounds the requests that wait for down shards or blocked keys. At the bound, a further
@@ -68,6 +71,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,
 		MaxEarlyCopies:    3,
+		MaxOrdinaryRounds: 3,
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
 		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},

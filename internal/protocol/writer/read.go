@@ -28,8 +28,14 @@ type Read struct {
 	roundLookups             []int
 	replyBytes, restartCount int
 	// isValidating means that the current round is a validation (V2).
-	isValidating    bool
-	validationCount int
+	isValidating bool
+	// syncRound is set if the current round is synchronized (V5), and lastSyncRound is the number of the latest such round.
+	syncRound     *syncRound
+	lastSyncRound int
+	// synchronizesAllShards means that the first round is a synchronized one of all shards (V3).
+	synchronizesAllShards bool
+	// isFetching means that the lookups of the current round had no state.
+	isFetching bool
 	// isCheckingToken means that the current round is that of sendTokenCheck.
 	isCheckingToken bool
 }
@@ -46,6 +52,7 @@ type readCall struct {
 	request request
 	body    message.Message_Read
 	read    message.ReadRequest
+	shard   int
 }
 
 // NewRead validates a one-shot read. It takes ownership of keys, and uses conditions until it ends.
@@ -162,16 +169,20 @@ func (r *Read) wakeUp() { r.startRound() }
 
 // startRound sends Read for the lookups that have no state, or else for those that need a validation, or else
 // ReadAt for those whose state is not valid at the snapshot's timestamp. If there are none, the snapshot is consistent.
+// After MaxOrdinaryRounds, a synchronized round replaces the validation or ReadAt.
 func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
-	r.isValidating, r.isCheckingToken = false, false
+	r.isFetching, r.isValidating, r.isCheckingToken, r.syncRound = false, false, false, nil
+	isOutdated := func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }
 	switch {
 	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
+	case r.Result.RoundCount-r.lastSyncRound >= r.writer.config.MaxOrdinaryRounds && (s.views.selectStale() || r.selectLookups(isOutdated)):
+		r.sendSyncRound(false)
 	case s.views.selectStale():
 		r.sendValidation()
-	case r.selectLookups(func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }):
+	case r.selectLookups(isOutdated):
 		r.writer.countPath("R4 ReadAt")
 		r.sendRound(s.timestamp)
 	default:
@@ -181,7 +192,17 @@ func (r *Read) startRound() {
 
 func (r *Read) sendFirstReads() {
 	s := r.snapshot
+	if r.isFetching = true; r.synchronizesAllShards {
+		r.synchronizesAllShards = false
+		r.sendSyncRound(true)
+		return
+	}
 	s.assignViews()
+	if s.coversAllShards && r.session.GetToken() <= s.timestamp {
+		r.writer.countPath("V3 later key read at the snapshot")
+		r.sendRound(s.timestamp)
+		return
+	}
 	for index := range s.views {
 		s.views[index].isRetained = false
 	}
@@ -193,19 +214,17 @@ func (r *Read) sendFirstReads() {
 	r.sendReads()
 }
 
-// sendValidation implements V2. A shard that would need a ReadAt is read in the same round. A repeated
-// validation reads all shards, because two hot keys that are read in turn would invalidate each other every time.
+// sendValidation implements V2. A shard that would need a ReadAt is read in the same round.
 func (r *Read) sendValidation() {
 	s := r.snapshot
 	r.writer.countPath("V2 read validated")
 	for index := range s.lookups {
-		if r.validationCount > 0 || s.lookups[index].validUntilTs < s.timestamp {
+		if s.lookups[index].validUntilTs < s.timestamp {
 			s.views[s.lookups[index].viewIndex].isRetained = false
 		}
 	}
 	r.selectLookups(func(candidate *lookup) bool { return !s.views[candidate.viewIndex].isRetained })
 	r.isValidating = true
-	r.validationCount++
 	r.sendReads()
 }
 
@@ -213,6 +232,7 @@ func (r *Read) sendReads() {
 	if retainedCount := r.snapshot.views.startRound(r.writer); retainedCount == 0 && r.transaction != nil {
 		r.snapshot.clockSamples = r.writer.sampleAllClocks()
 	}
+	r.snapshot.coversAllShards = false
 	r.sendRound(0)
 }
 
@@ -239,10 +259,11 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		}
 	}
 	var reserver *message.Reserver
-	if snapshotTs == 0 && !r.isValidating {
+	if snapshotTs == 0 && r.isFetching && r.syncRound == nil {
 		reserver = r.newReserver()
 	}
 	calls := make([]readCall, requestCount)
+	var syncCalls []*readCall
 	r.requests = slices.Grow(r.requests, requestCount)
 	for start, end := 0, 0; start < len(keys); start, calls = end, calls[1:] {
 		shard := lookups[r.roundLookups[start]].shard
@@ -250,26 +271,46 @@ func (r *Read) sendRound(snapshotTs uint64) {
 			end++
 		}
 		call := &calls[0]
-		call.read.Keys, call.read.SnapshotTs, call.body.Read = keys[start:end:end], snapshotTs, &call.read
-		call.request.message.Body, call.request.index = &call.body, start
-		call.read.ValidationCount = uint32(r.validationCount)
+		call.read.Keys, call.read.SnapshotTs, call.shard, call.request.index = keys[start:end:end], snapshotTs, shard, start
 		if call.read.Reserver = reserver; reserver != nil {
 			r.setLockModes(call.read.Keys, r.roundLookups[start:end])
 		}
-		r.sendRequest(&call.request, shard)
+		if r.syncRound == nil {
+			r.sendCall(call)
+		} else {
+			syncCalls = append(syncCalls, call)
+		}
+	}
+	if r.syncRound != nil {
+		for _, call := range r.addSyncMembers(syncCalls) {
+			r.sendCall(call)
+		}
 	}
 }
 
+func (r *Read) sendCall(call *readCall) {
+	call.request.message.Body, call.body.Read = &call.body, &call.read
+	r.sendRequest(&call.request, call.shard)
+}
+
 func (r *Read) handleReply(request *request, reply *message.Message) {
+	if request.index == keylessIndex {
+		r.recordSyncReply(reply, nil)
+		r.continueRound()
+		return
+	}
 	s, result, snapshotTs := r.snapshot, reply.GetReadReply(), request.message.GetRead().SnapshotTs
-	replyBytes, isFirstRead := r.replyBytes, snapshotTs == 0 && !r.isValidating
+	replyBytes := r.replyBytes
 	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
 	view := &s.views[s.lookups[r.roundLookups[request.index]].viewIndex]
 	r.writer.recordOrigin(view, result.OriginTs, reply)
 	s.newestWriteTs = max(s.newestWriteTs, result.MinSnapshotTs)
 	if snapshotTs == 0 {
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
+	} else if r.isFetching {
+		view.readTs = min(view.readTs, view.known.watermarkTs) // V3
 	}
+	r.recordSyncReply(reply, view)
 	if reserver := request.message.GetRead().Reserver; reserver != nil && (result.IsReserved || request.timeoutCount > 0) {
 		r.reservations.addReservedShard(reserver.Attempt.Decode().ID, request.getShard()) // Another copy may have taken a lock.
 		r.reservations.isDelegationSuggested = r.reservations.isDelegationSuggested || result.SuggestsDelegation
@@ -277,7 +318,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	for offset, state := range result.States {
 		target := &s.lookups[r.roundLookups[request.index+offset]]
 		switch {
-		case isFirstRead:
+		case r.isFetching:
 			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
 			target.state, target.validUntilTs = state, validUntilTs
@@ -301,13 +342,25 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	}
 	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
 		r.finishOversized(err)
-	} else if r.liveCount == 0 {
-		r.writer.clock = max(r.writer.clock, s.timestamp)
+	} else {
+		r.continueRound()
+	}
+}
+
+func (r *Read) continueRound() {
+	if r.writer.clock = max(r.writer.clock, r.snapshot.timestamp); r.liveCount == 0 {
 		r.startRound()
+	} else if r.syncRound != nil {
+		r.continueSyncRound()
 	}
 }
 
 func (r *Read) handleFailure(request *request, failure *message.Failure) {
+	if request.index == keylessIndex {
+		request.retireRequest()
+		r.continueRound()
+		return
+	}
 	if refusal := request.convertRefusal(failure); refusal != nil {
 		r.writer.recordOverload(request.message.GetRead(), failure)
 		if exceedsLoadBudget := failure.Reason == message.Failure_OVERLOADED && failure.Key != ""; exceedsLoadBudget || failure.Reason == message.Failure_INVALID {
@@ -318,6 +371,11 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		return
 	}
 	if failure.Reason != message.Failure_SNAPSHOT_TOO_OLD {
+		return
+	}
+	if r.isFetching && r.snapshot.coversAllShards {
+		r.snapshot.coversAllShards = false
+		r.startRound()
 		return
 	}
 	r.writer.countPath("R4 restart: snapshot too old")

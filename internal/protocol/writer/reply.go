@@ -42,7 +42,7 @@ func isValidReply(request, reply *message.Message) bool {
 
 func isValidReadReply(request *message.ReadRequest, reply *message.ReadReply) bool {
 	if reply == nil || len(reply.States) != len(request.Keys) || reply.ValidUntilTs < request.SnapshotTs ||
-		max(reply.ValidUntilTs, reply.MinSnapshotTs) > hlc.MaxValid {
+		max(reply.ValidUntilTs, reply.MinSnapshotTs) > hlc.MaxValid || reply.IsSynchronized && request.SyncMember == nil {
 		return false
 	}
 	for keyIndex, state := range reply.States {

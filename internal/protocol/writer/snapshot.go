@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -19,6 +20,8 @@ type snapshot struct {
 	views         shardViews
 	// clockSamples holds a sample of every shard from before the oldest Read of a closure's lookups (V3).
 	clockSamples []clockSample
+	// coversAllShards means that timestamp covers every commit that was acknowledged before one of clockSamples was issued (V3).
+	coversAllShards bool
 }
 
 // lookup is one selection of one key, and its result.
@@ -82,7 +85,7 @@ func (s *snapshot) assignViews() {
 		}
 		added.hasView, added.viewIndex = true, slices.IndexFunc(s.views, func(view shardView) bool { return view.shard == added.shard })
 		if added.viewIndex < 0 {
-			view := shardView{shard: added.shard}
+			view := shardView{shard: added.shard, readTs: hlc.Infinity}
 			if s.clockSamples != nil {
 				view.known = s.clockSamples[added.shard] // V3
 			}

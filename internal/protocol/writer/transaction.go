@@ -50,7 +50,7 @@ type Transaction struct {
 	restartCount int
 	prefetchMode prefetchMode
 	longestWait  shardWait
-	// failedValidationCount counts the restarts of a read-only transaction that a validation caused (V5).
+	// failedValidationCount counts the restarts of a read-only transaction that a validation caused (V3).
 	failedValidationCount int
 
 	// startTimeUs is the priority (Q1), or 0 before the first operation.
@@ -132,7 +132,6 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 		return nil, t.err
 	}
 	r := &Read{task: t.newTask(), snapshot: &t.snapshot, transaction: t, keyLookups: make([]int, len(keys))}
-	r.validationCount = t.failedValidationCount
 	if !t.isReadOnly {
 		r.reservations = &t.reservations
 	}

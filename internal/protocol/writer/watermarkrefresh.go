@@ -11,6 +11,8 @@ const (
 	minRefreshValidationCount = 2
 	// refreshIntervalPerShard, times the shard count, is the least time between two refreshes of a Writer.
 	refreshIntervalPerShard = 100 * time.Microsecond
+	// maxRefreshBacklog bounds how far the synchronized rounds of all shards, which count as refreshes, postpone the next refresh.
+	maxRefreshBacklog = time.Second
 )
 
 // watermarkRefresh asks every shard that is not suspected for its watermark (V3). A closure that reads a new key in each run
@@ -24,6 +26,11 @@ type watermarkRefresh struct {
 // waitForWatermarks must be called before the first read of a run. It reports whether that can start. If not, wakeUp follows a refresh.
 func (r *Read) waitForWatermarks() bool {
 	w := r.writer
+	if r.transaction.failedValidationCount >= w.config.MaxOrdinaryRounds && w.nextRefreshAt < w.now+maxRefreshBacklog {
+		r.synchronizesAllShards = true
+		w.chargeRefresh()
+		return true
+	}
 	if r.transaction.failedValidationCount < minRefreshValidationCount {
 		return true
 	}
@@ -33,6 +40,19 @@ func (r *Read) waitForWatermarks() bool {
 	}
 	w.watermarkRefresh.waiters = append(w.watermarkRefresh.waiters, r)
 	return false
+}
+
+func (w *Writer) chargeRefresh() {
+	w.nextRefreshAt = max(w.nextRefreshAt, w.now) + time.Duration(w.config.ShardCount)*refreshIntervalPerShard
+}
+
+// getOptionalReplyTimeout returns how long a read waits for the shards that hold none of its keys.
+func (w *Writer) getOptionalReplyTimeout() time.Duration {
+	return max(w.config.MinTimeout, min(w.latency.getTimeout(), w.config.MaxTimeout))
+}
+
+func (w *Writer) isShardSuspected(shard int) bool {
+	return w.shards[shard].isDown || w.config.SuspectedShards[shard].Load()
 }
 
 func (f *watermarkRefresh) startOperation() { f.sleepUntil(max(f.writer.now, f.writer.nextRefreshAt)) }
@@ -45,11 +65,12 @@ func (f *watermarkRefresh) wakeUp() {
 		return
 	}
 	w.countPath("V3 watermarks refreshed")
-	f.isSent, w.nextRefreshAt = true, w.now+time.Duration(w.config.ShardCount)*refreshIntervalPerShard
-	f.sleepUntil(w.now + max(w.config.MinTimeout, min(w.latency.getTimeout(), w.config.MaxTimeout)))
+	f.isSent = true
+	w.chargeRefresh()
+	f.sleepUntil(w.now + w.getOptionalReplyTimeout())
 	body := &message.Message_Status{Status: &message.StatusRequest{}}
 	for shard := range w.shards {
-		if !w.shards[shard].isDown && !w.config.SuspectedShards[shard].Load() {
+		if !w.isShardSuspected(shard) {
 			r := &request{}
 			r.message.Body, r.hasWaited = body, true // The reply needs no store request, so its latency is no sample.
 			f.sendRequest(r, shard)

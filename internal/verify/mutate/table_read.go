@@ -94,7 +94,7 @@ var readMutations = []mutation{
 	newMutation("R4.coversKey", "all", "protocol/agent/refresh.go",
 		"isSkipped == nil", "true"),
 	newMutation("R4.refresh", "all", "protocol/agent/read.go",
-		"if len(k.undecided) == 0 {", "if len(k.undecided) == 0 || r.body.SnapshotTs != 0 {"),
+		"if len(k.undecided) == 0 {", "if len(k.undecided) == 0 || r.snapshotTs != 0 {"),
 	newMutation("R4.restart", "all", "protocol/agent/read.go",
 		"return r.refreshTs < pin.key.base.GetFloorTs()", "return false"),
 	newMutation("R5.reread", "all", "protocol/writer/read.go",

@@ -159,7 +159,7 @@ func BenchmarkBoardsModel(b *testing.B) {
 		b.ReportMetric(slices.Max(shardCounts)/modelDurationFlag.Seconds(), "busiest-shard-requests/s")
 		b.ReportMetric(shardCounts[len(shardCounts)/2]/modelDurationFlag.Seconds(), "median-shard-requests/s")
 		b.ReportMetric(float64(load.oneRoundReadCount)/float64(len(load.readLatencies)), "one-round-reads")
-		b.ReportMetric(float64(m.countAgentPath("V5 write delayed for a read"))/float64(len(load.commitLatencies)), "write-delays/commit")
+		b.ReportMetric(float64(m.countAgentPath("V5 write paused for a read"))/float64(len(load.commitLatencies)), "write-pauses/commit")
 		b.Logf("reads by round count: %v", load.roundCounts)
 		b.ReportMetric(float64(load.failureCount), "failures")
 		b.ReportMetric(float64(m.countAgentPath("R3 write waited for the validUntilTs of a read"))/float64(len(load.commitLatencies)), "validity-waits/commit")

@@ -70,6 +70,8 @@ type parameters struct {
 	suggestsEveryDelegation bool
 	// sendsEarlyCopies keeps the default MaxEarlyCopies of writer.Config, which is otherwise 0 (Q9).
 	sendsEarlyCopies bool
+	// maxOrdinaryRounds, unless it is 0, replaces the default of writer.Config (V5).
+	maxOrdinaryRounds int
 	// snapshotReaderCount is the number of processes that read pinned snapshots.
 	snapshotReaderCount int
 }
@@ -123,7 +125,6 @@ func drawAgentConfig(s *scheduler) agent.Config {
 	config.MaxHoldTime = 4 * config.MinBlockerTimeout
 	config.OrphanTimeout = chooseMilliseconds(s, 12, 60)
 	config.RewriteDelay = chooseMilliseconds(s, 1, 5, 40)
-	config.FirstDelayingValidation = 3
 	config.MaxGrantRepetitions = choose(s, 0, config.MaxGrantRepetitions) // 0 is equivalent to the loss of every repetition.
 	config.OutcomeRetention = chooseMilliseconds(s, 0, 0, 50, 1000)
 	config.HistoryRetention = chooseMilliseconds(s, 1, 5, 30)

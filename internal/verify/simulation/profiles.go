@@ -37,7 +37,8 @@ var profiles = []profile{
 }
 
 // selectableProfiles adds those that AllProfiles omits, since another element of profiles would change the profile of most seeds.
-var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding})
+var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding},
+	profile{"synchronized-reads", favorSyncRounds})
 
 // GetProfileNames returns the valid values of Options.Profile.
 func GetProfileNames() []string {
@@ -161,6 +162,12 @@ func enableEarlyCopies(s *scheduler, p *parameters) {
 func enableForwarding(s *scheduler, p *parameters) {
 	choose(s, choose(s, profiles...).adjustParameters, choose(s, favorUnresolvedVersions, favorLateQueries, favorPartition))(s, p)
 	p.agentConfig.OutcomeRetention, p.resolveDropRate = chooseMilliseconds(s, 50, 1000), choose(s, 0.3, 0.6)
+}
+
+// favorSyncRounds synchronizes the second round of every read (V5), in the seeds of another profile. Half of them have inversions.
+func favorSyncRounds(s *scheduler, p *parameters) {
+	choose(s, choose(s, profiles...).adjustParameters, favorInversions)(s, p)
+	p.maxOrdinaryRounds = 1
 }
 
 // favorRetries submits each ID several times, while commit CASes time out.

@@ -1,19 +1,15 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
-	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 // In these scenarios keys[0] is the access list and keys[1] the card. The oracle detects a leak.
@@ -287,64 +283,5 @@ func TestBarrierOfStalledReaderEndsOnlyWithItsPin(t *testing.T) {
 		shardCAS.submit()
 		s.NoError(waitForCommit().Err)
 		s.False(s.isPinned())
-	})
-}
-
-// runDistantReader calls start for a client whose round trip is several commit latencies, while the first two
-// shards each have a key that takes 500 writes per second. Each write names a new key. start must
-// call done when its call has succeeded.
-func runDistantReader(t *testing.T, start func(reader *modelProcess, hotKeys []string, done func())) {
-	t.Parallel()
-	m, hotKeys := newLatencyModel(3, 3), []string{findKeyOnShard(0, 0, 3), findKeyOnShard(1, 1, 3)}
-	reader := m.writers[0]
-	m.idleWriterCount, reader.extraLatency = 1, 100*time.Millisecond
-	endAt := never
-	reader.scheduleStep(200*time.Millisecond, func() { start(reader, hotKeys, func() { endAt = m.now }) })
-	load := m.offerLoad(1000, 5*time.Second, func() *workload.Transaction {
-		target := workload.Write{Operation: workload.Put, Key: findKeyOnShard(int(m.now), 2, 3)}
-		pointer := workload.Write{Operation: workload.Put, Key: choose(m.scheduler, hotKeys...), Value: []byte(target.Key)}
-		return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{pointer, target}}
-	})
-	t.Logf("the call ended at %v; the slowest commit took %v", endAt, getPercentile(load.commitLatencies, 100))
-	require.Less(t, endAt, 4*time.Second)
-	require.Zero(t, load.failureCount)
-}
-
-func TestDistantReadOfTwoHotKeysEnds(t *testing.T) {
-	runDistantReader(t, func(reader *modelProcess, hotKeys []string, done func()) {
-		read, err := writer.NewRead(3, &writer.Session{}, selectAll(hotKeys...), nil)
-		require.NoError(t, err)
-		reader.writer.Start(read, writer.Call{Deadline: writer.Never, Done: func() {
-			require.NoError(t, read.Err)
-			done()
-		}})
-	})
-}
-
-// Each run of the closure reads another target, so that no restart can fetch both keys in one round.
-func TestDistantClosureFollowsHotPointer(t *testing.T) {
-	runDistantReader(t, func(reader *modelProcess, hotKeys []string, done func()) {
-		transaction, err := writer.NewTransaction(3, &writer.Session{}, writer.TransactionOptions{IsReadOnly: true})
-		require.NoError(t, err)
-		var readKey func(key string)
-		readKey = func(key string) {
-			if key == "" {
-				done()
-				return
-			}
-			read, err := transaction.NewRead(selectAll(key), true)
-			require.NoError(t, err)
-			reader.writer.Start(read, writer.Call{Deadline: writer.Never, Done: func() {
-				nextKey := hotKeys[0]
-				if errors.Is(read.Err, writer.ErrRestart) {
-					transaction.Restart()
-				} else {
-					require.NoError(t, read.Err)
-					nextKey = string(read.Result.States[0].Value)
-				}
-				reader.scheduleStep(0, func() { readKey(nextKey) })
-			}})
-		}
-		readKey(hotKeys[0])
 	})
 }

@@ -32,6 +32,9 @@ func (s *simulation) startWriter() *writerHost {
 	}
 	config := writer.NewConfig(s.shardCount, s.random.Uint64(), writer.NewIDClock(wallTimeMs, host.GetElapsed()))
 	config.MinTimeout, config.MaxTimeout, config.DownTimeout = s.minWriterTimeout, 4*s.minWriterTimeout, s.downTimeout
+	if s.maxOrdinaryRounds != 0 {
+		config.MaxOrdinaryRounds = s.maxOrdinaryRounds
+	}
 	if !s.sendsEarlyCopies {
 		config.MaxEarlyCopies = 0
 	}

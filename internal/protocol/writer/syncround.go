@@ -1,0 +1,82 @@
+package writer
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// This file holds the reader's side of a synchronized round (V5).
+
+// keylessIndex is the index of a request that asks a shard without lookups to join the round.
+const keylessIndex = -1
+
+// syncRound is the state of a Read during such a round.
+type syncRound struct {
+	// includesAllShards means that the shards without lookups take part, unless they are suspected (V3).
+	includesAllShards bool
+	// missingCount is the number of further synchronized replies after which the snapshot covers all shards.
+	missingCount int
+}
+
+// sendSyncRound reads all lookups in a synchronized round.
+func (r *Read) sendSyncRound(includesAllShards bool) {
+	s := r.snapshot
+	r.writer.countPath("V5 round synchronized")
+	s.assignViews()
+	for index := range s.views {
+		s.views[index].isRetained = false
+	}
+	r.selectLookups(func(*lookup) bool { return true })
+	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards}, !includesAllShards
+	r.sendReads()
+	s.clockSamples, r.lastSyncRound = slices.Clone(s.clockSamples), r.Result.RoundCount
+}
+
+// addSyncMembers makes calls, which are ordered by shard, the members of a new group, and returns all its calls.
+func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
+	w := r.writer
+	groupID := w.environment.GetRandom()
+	rootShard := calls[groupID%uint64(len(calls))].shard
+	if keyCalls := calls; r.syncRound.includesAllShards {
+		for shard := range w.shards {
+			if _, hasCall := slices.BinarySearchFunc(keyCalls, shard, func(call *readCall, shard int) int { return call.shard - shard }); hasCall {
+				continue
+			}
+			if w.isShardSuspected(shard) {
+				r.syncRound.missingCount++
+			} else {
+				calls = append(calls, &readCall{shard: shard, request: request{index: keylessIndex}})
+			}
+		}
+	}
+	for index, call := range calls {
+		call.read.SyncMember = &message.SyncMember{GroupId: groupID, RootShard: uint32(rootShard), MemberCount: uint32(len(calls)), Index: uint32(index)}
+	}
+	r.syncRound.missingCount += len(calls)
+	return calls
+}
+
+// recordSyncReply adopts the watermark of a synchronized reply, which was issued before every key was read. view may be nil.
+func (r *Read) recordSyncReply(reply *message.Message, view *shardView) {
+	s, result := r.snapshot, reply.GetReadReply()
+	if !result.IsSynchronized {
+		return
+	}
+	sample := clockSample{owner: reply.Owner, watermarkTs: result.ReadTs}
+	if s.timestamp = max(s.timestamp, result.MinSnapshotTs); view != nil {
+		view.known = sample
+	}
+	if s.clockSamples != nil {
+		s.clockSamples[reply.Shard] = sample
+	}
+	r.syncRound.missingCount--
+	s.coversAllShards = r.syncRound.includesAllShards && r.syncRound.missingCount == 0
+}
+
+// continueSyncRound ends the round after one timeout if only shards without lookups have not answered.
+func (r *Read) continueSyncRound() {
+	if r.wakeAt == Never && !slices.ContainsFunc(r.requests, func(other *request) bool { return other.isLive && other.index != keylessIndex }) {
+		r.sleepUntil(r.writer.now + r.writer.getOptionalReplyTimeout())
+	}
+}
