@@ -127,6 +127,48 @@ func TestBlockedKeyNamesTheStatusShard(t *testing.T) {
 	})
 }
 
+func TestPagesWithoutVersionAreReadableBesideBlockedField(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const statusShard = 3
+		cluster := startCluster(t)
+		session, key := cluster.Client.NewSession(), findKey(cluster, "list", 1)
+		commitWrites(t, session, jubilee.SetField(key, "x", nil), jubilee.SetField(key, "y", nil))
+		request := jubilee.CommitRequest{ID: generateID(t, cluster, findKey(cluster, "home", statusShard)), Writes: []jubilee.Write{jubilee.SetField(key, "blocked", nil)}}
+		_, err := session.Commit(commitfault.AttachFault(t.Context(), commitfault.Fault{AbandonAt: commitfault.BeforeResolve}), request)
+		require.NoError(t, err)
+		cluster.SetShardReachable(statusShard, false)
+
+		listNames := func(startAfter string) (names []string, err error) {
+			var entry jubilee.Entry
+			for entry, err = range session.ScanEntries(t.Context(), key, jubilee.FieldRange{StartAfter: startAfter, Limit: 1}) {
+				names = append(names, entry.Name)
+			}
+			return names, err
+		}
+		names, err := listNames("blocked")
+		require.NoError(t, err)
+		require.Equal(t, []string{"x", "y"}, names)
+		_, err = listNames("")
+		require.ErrorIs(t, err, jubilee.ErrShardUnavailable)
+
+		runCount := 0
+		_, err = session.RunTransaction(t.Context(), jubilee.TransactionOptions{}, func(ctx context.Context, tx *jubilee.Transaction) error {
+			for _, startAfter := range []string{"blocked", "x"} {
+				if _, err := tx.GetItems(ctx, jubilee.KeyRead{Key: key, FieldRange: &jubilee.FieldRange{StartAfter: startAfter, Limit: 1}}); err != nil {
+					return err
+				}
+			}
+			if runCount++; runCount == 1 { // The next run first tries to prefetch the whole item.
+				commitWrites(t, cluster.Client.NewSession(), jubilee.SetField(key, "y", []byte("changed")))
+			}
+			return tx.AddWrites(jubilee.DeleteField(key, "x"))
+		})
+		require.NoError(t, err)
+		require.Equal(t, 2, runCount)
+	})
+}
+
 func TestAbandonedCommitIsAtomic(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -17,19 +17,19 @@ const defaultPageSize = 1000
 // before the call. To authorize the read, put the check in request.Conditions: a separate, earlier
 // Read of the access list has another snapshot.
 func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
-	result, err := s.readStates(ctx, request)
+	result, err := s.readStates(ctx, request, false)
 	if err != nil {
 		return ReadResult{}, s.wrapError("read", err)
 	}
 	return ReadResult{Items: convertStates(request.Keys, result.States), RoundCount: result.RoundCount}, nil
 }
 
-func (s *Session) readStates(ctx context.Context, request ReadRequest) (result writer.ReadResult, err error) {
+func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPageVersions bool) (result writer.ReadResult, err error) {
 	if _, span := s.startSpan(ctx, "Read"); span != nil {
 		defer func() { endReadSpan(span, len(request.Keys), result.RoundCount, err) }()
 	}
 	host := s.client.getHost()
-	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys), convertConditions(request.Conditions))
+	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys, ignoresPageVersions), convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
 	}
@@ -51,7 +51,7 @@ func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange,
 	return func(yield func(Entry, error) bool) {
 		page := pages
 		for hasMore := true; hasMore; {
-			result, err := s.readStates(ctx, ReadRequest{Keys: []KeyRead{{Key: key, FieldRange: &page}}, Conditions: conditions})
+			result, err := s.readStates(ctx, ReadRequest{Keys: []KeyRead{{Key: key, FieldRange: &page}}, Conditions: conditions}, true)
 			if err != nil {
 				yield(Entry{}, s.wrapError("scan entries", err))
 				return
@@ -67,7 +67,7 @@ func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange,
 	}
 }
 
-func convertKeyReads(reads []KeyRead) []*message.KeyRead {
+func convertKeyReads(reads []KeyRead, ignoresPageVersions bool) []*message.KeyRead {
 	selections, pointers := make([]message.KeyRead, len(reads)), make([]*message.KeyRead, len(reads))
 	for index, read := range reads {
 		selection := &selections[index]
@@ -77,6 +77,7 @@ func convertKeyReads(reads []KeyRead) []*message.KeyRead {
 		}
 		if page := read.FieldRange; page != nil {
 			selection.Selection, selection.StartAfter = message.KeyRead_RANGE, page.StartAfter
+			selection.IgnoresVersion = ignoresPageVersions
 			selection.Limit = uint32(min(max(cmp.Or(page.Limit, defaultPageSize), 0), record.MaxItemEntries))
 		}
 	}

@@ -23,6 +23,7 @@ type Snapshot struct {
 	// state is nil once the closure has returned.
 	state      *writer.Transaction
 	roundCount int
+	isReadOnly bool
 	// gaps is nil in a Transaction, whose locks keep its keys from changing. barrier may be nil.
 	gaps    *runbarrier.ReadGaps
 	barrier *runbarrier.Barrier
@@ -65,7 +66,7 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 	needsBarrier := false
 	for runCount := 1; ; runCount++ {
 		recordClosureRun(span, runCount)
-		snapshot := &Snapshot{session: s, call: &call, state: state, gaps: &gaps}
+		snapshot := &Snapshot{session: s, call: &call, state: state, isReadOnly: true, gaps: &gaps}
 		runContext := ctx
 		if needsBarrier {
 			runContext, snapshot.barrier = s.barriers.AddBarrier(ctx)
@@ -198,7 +199,7 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	if s.state == nil {
 		return nil, ErrTransactionFinished
 	}
-	read, err := s.state.NewRead(convertKeyReads(reads), needsExistence)
+	read, err := s.state.NewRead(convertKeyReads(reads, !s.isReadOnly), needsExistence)
 	if err == nil {
 		_, span := s.session.startSpan(ctx, "GetItems")
 		s.renewBarrier()

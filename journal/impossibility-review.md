@@ -13,5 +13,5 @@ Such an argument needs two executions that no node can tell apart, and that requ
 | [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md) | Not claimed | Refusing all IDs for 11 minutes would be safe. |
 | [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md) | Valid unless the operator must state the file's origin | Nothing in the file |
 | [two-intact-replicas-wait](bug-two-intact-replicas-wait.md) | Valid for the first two cases; **the third is circular** | A designated voter that resumes with the learner was tried since, and lost a write. The entry has a new argument. |
-| [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md) | Valid while no reachable process knows the outcome | Not tried: ask the other written shards, or a live writer. |
-| [page-blocked-by-other-field](bug-page-blocked-by-other-field.md) | Valid for the item's version, which every page has | The names and values alone |
+| [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md) | Valid while no reachable process knows the outcome | An outcome that another shard of the transaction or the reading client knows, since fixed |
+| [page-blocked-by-other-field](bug-page-blocked-by-other-field.md) | Valid for the item's version, which every page has | The names and values alone, since fixed for the calls that return no version |

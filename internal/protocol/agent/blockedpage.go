@@ -9,7 +9,7 @@ import (
 )
 
 // selectIrrelevantVersions returns a predicate for the undecided versions that cannot change a page or the metadata (R1): they
-// write other names, and commit below the item's version. It may return nil if there is none.
+// write other names, and commit below the item's version unless read ignores that. It may return nil if there is none.
 func (r *readRequest) selectIrrelevantVersions(k *keyState, read *message.KeyRead) func(*version) bool {
 	isPage, hasTimedOut := read.Selection == message.KeyRead_RANGE, func(v *version) bool { return v.commitsBelow(r.refreshTs) }
 	if !isPage && read.Selection != message.KeyRead_METADATA || !slices.ContainsFunc(k.undecided, hasTimedOut) || !k.isCertainToExist(r.refreshTs) {
@@ -20,6 +20,9 @@ func (r *readRequest) selectIrrelevantVersions(k *keyState, read *message.KeyRea
 	if isPage {
 		_, end := state.Item.ListRange(read.StartAfter, int(read.Limit)+k.countDeletableEntries(state.Item))
 		selected = item.NewRangeFootprint(read.StartAfter, end)
+	}
+	if read.IgnoresVersion {
+		return func(v *version) bool { return hasTimedOut(v) && !selected.Overlaps(&v.Footprint) }
 	}
 	return func(v *version) bool { return v.commitsBelow(state.Version) && !v.Footprint.Overlaps(&selected) }
 }

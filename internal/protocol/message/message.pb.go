@@ -973,9 +973,11 @@ type KeyRead struct {
 	// With ReadRequest.reserver (Q4).
 	LockMode KeyRead_LockMode `protobuf:"varint,6,opt,name=lock_mode,json=lockMode,proto3,enum=jubilee.message.v1.KeyRead_LockMode" json:"lock_mode,omitempty"`
 	// The reader has the selection's state at this timestamp, unless it is 0, so the reply may be a difference (V2).
-	KnownTs       uint64 `protobuf:"fixed64,7,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownTs uint64 `protobuf:"fixed64,7,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
+	// For RANGE: the version in the reply may omit writes to other names, as for NAMES (R1).
+	IgnoresVersion bool `protobuf:"varint,9,opt,name=ignores_version,json=ignoresVersion,proto3" json:"ignores_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyRead) Reset() {
@@ -1055,6 +1057,13 @@ func (x *KeyRead) GetKnownTs() uint64 {
 		return x.KnownTs
 	}
 	return 0
+}
+
+func (x *KeyRead) GetIgnoresVersion() bool {
+	if x != nil {
+		return x.IgnoresVersion
+	}
+	return false
 }
 
 // Reserver is the transaction for which a Read takes locks (Q4). It affects only progress.
@@ -3008,7 +3017,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"syncReport\x12>\n" +
 	"\n" +
 	"sync_reply\x18# \x01(\v2\x1d.jubilee.message.v1.SyncReplyH\x00R\tsyncReplyB\x06\n" +
-	"\x04body\"\xf9\x02\n" +
+	"\x04body\"\xa2\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
 	"\tselection\x18\x02 \x01(\x0e2%.jubilee.message.v1.KeyRead.SelectionR\tselection\x12\x14\n" +
@@ -3017,7 +3026,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12A\n" +
 	"\tlock_mode\x18\x06 \x01(\x0e2$.jubilee.message.v1.KeyRead.LockModeR\blockMode\x12\x19\n" +
-	"\bknown_ts\x18\a \x01(\x06R\aknownTs\"8\n" +
+	"\bknown_ts\x18\a \x01(\x06R\aknownTs\x12'\n" +
+	"\x0fignores_version\x18\t \x01(\bR\x0eignoresVersion\"8\n" +
 	"\tSelection\x12\a\n" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +

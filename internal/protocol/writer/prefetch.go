@@ -23,3 +23,14 @@ func (r *Read) finishOversized(err error) {
 	}
 	r.finishOperation(err)
 }
+
+// abandonBlockedPrefetch restarts a closure that prefetches the whole item of blockedKey, since its pages may be readable (R1).
+func (r *Read) abandonBlockedPrefetch(blockedKey string) {
+	for _, candidate := range r.snapshot.lookups {
+		if candidate.isPagedItem && !candidate.isRequested && candidate.selection.Key == blockedKey {
+			r.transaction.prefetchMode = prefetchSelections
+			r.finishOperation(ErrRestart)
+			return
+		}
+	}
+}

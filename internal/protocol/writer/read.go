@@ -370,6 +370,9 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		}
 		return
 	}
+	if request.isBlockedByShard(failure) {
+		r.abandonBlockedPrefetch(failure.Key)
+	}
 	if failure.Reason != message.Failure_SNAPSHOT_TOO_OLD {
 		return
 	}

@@ -105,7 +105,10 @@ func (s *lookup) getRequestedSelection() *message.KeyRead {
 }
 
 func copySelection(selection *message.KeyRead) *message.KeyRead {
-	return &message.KeyRead{Key: selection.Key, Selection: selection.Selection, Names: selection.Names, StartAfter: selection.StartAfter, Limit: selection.Limit}
+	return &message.KeyRead{
+		Key: selection.Key, Selection: selection.Selection, Names: selection.Names, StartAfter: selection.StartAfter, Limit: selection.Limit,
+		IgnoresVersion: selection.IgnoresVersion,
+	}
 }
 
 // applyDifference returns the whole state that the reply received stands for.

@@ -9,6 +9,8 @@ var readMutations = []mutation{
 		"v.commitsBelow(state.Version) && ", ""),
 	newMutation("R1.pageNames", "TestPageIsReadableBesideBlockedFieldAfterLaterWrite", "protocol/agent/blockedpage.go",
 		"!v.Footprint.Overlaps(&selected)", "!selected.IsWhole()"),
+	newMutation("R1.namesWithoutVersion", "blocked-pages", "protocol/agent/blockedpage.go",
+		" && !selected.Overlaps(&v.Footprint)", ""),
 	newMutation("R5.pageDifferenceTail", "pages", "protocol/agent/difference.go",
 		"state.GetEntry(name) == nil && len(entries) > 0", "false"),
 	newMutation("R5.pageDifferenceEnd", "pages", "protocol/writer/snapshot.go",

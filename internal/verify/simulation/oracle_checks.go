@@ -12,6 +12,8 @@ func (r *observation) getNames() nameSet {
 		return getReadConditionNames(r.condition)
 	case getWrittenNames(r.bufferedOperations) == wholeItem:
 		return 0
+	case r.read.IgnoresVersion:
+		return r.getPageNames()
 	case r.read.Selection != message.KeyRead_NAMES:
 		return wholeItem
 	}
@@ -60,7 +62,7 @@ func (r *observation) matchesState(state item) bool {
 	if r.isUpdatedPage {
 		expected.version = 0
 	}
-	isTrailing := r.read.Selection == message.KeyRead_NAMES && r.state.version < expected.version
+	isTrailing := (r.read.Selection == message.KeyRead_NAMES || r.read.IgnoresVersion) && r.state.version < expected.version
 	if isTrailing || r.ignoresExistence || len(r.bufferedOperations) > 0 {
 		expected.version = r.state.version
 	}

@@ -170,6 +170,16 @@ func TestPageIsReadableBesideBlockedFieldAfterLaterWrite(t *testing.T) {
 	}, shortenCommitWindow)
 }
 
+func TestPageWithoutVersionIsReadableBesideBlockedField(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		page := &message.KeyRead{Key: s.keys[0], Selection: message.KeyRead_RANGE, Limit: 1, IgnoresVersion: true}
+		s.NoError(s.readBesideBlockedField([]*message.KeyRead{page}))
+		c, longerPage := s.addClient(), &message.KeyRead{Key: page.Key, Selection: page.Selection, Limit: 2, IgnoresVersion: true}
+		read := startCall(s, c, func(done func(*writer.Read)) { c.readKeys([]*message.KeyRead{longerPage}, nil, done) })()
+		s.Error(read.Err, "the blocked field may be the next name")
+	}, shortenCommitWindow)
+}
+
 // Without a later write, the version in the page depends on the outcome.
 func TestPageIsReadableBesideBlockedField(t *testing.T) {
 	runScenario(t, func(s *scenario) {

@@ -37,7 +37,7 @@ var profiles = []profile{
 }
 
 // selectableProfiles adds those that AllProfiles omits, since another element of profiles would change the profile of most seeds.
-var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding},
+var selectableProfiles = append(slices.Clone(profiles), profile{"early-copies", enableEarlyCopies}, profile{"forwarding", enableForwarding}, profile{"blocked-pages", favorBlockedPages},
 	profile{"synchronized-reads", favorSyncRounds})
 
 // GetProfileNames returns the valid values of Options.Profile.
@@ -141,6 +141,13 @@ func favorPages(s *scheduler, p *parameters) {
 	choose(s, favorConditions, favorConditions, favorInversions)(s, p)
 	p.nameCount, p.pageRate, p.closureRate, p.conditionRate = choose(s, 3, 6), 0.8, 0.5, 0
 	p.deleteRate, p.entryRate, p.smallDeltaRate = choose(s, 0.03, 0.15), 0.95, 0
+}
+
+// favorBlockedPages runs closures that read pages beside versions which stay unresolved beyond their maxCommitTs.
+func favorBlockedPages(s *scheduler, p *parameters) {
+	favorPages(s, p)
+	p.ignoresPageVersions, p.nameCount, p.resolveDropRate = true, len(entryNames), choose(s, 0.5, 1)
+	p.agentConfig.CommitWindow, p.agentConfig.OrphanTimeout = chooseMilliseconds(s, 8, 20), 60*time.Millisecond
 }
 
 // favorDelegation runs contended closures whose attempts are delegated, while copies of their Prepares get different replies.
