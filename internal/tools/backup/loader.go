@@ -73,8 +73,9 @@ func newLoader(client *jubilee.Client, operation string, digest []byte, policy C
 	}
 }
 
-// retryCall repeats call until Options.Timeout, unless its error is about the request itself.
-func (l *loader) retryCall(ctx context.Context, call func(context.Context, *jubilee.Session) error) error {
+// retryCall repeats call until Options.Timeout, unless its error is about the request itself. It returns
+// ErrOverloaded for an itemCount above 1: the existing items may together exceed a node's load budget, so the caller must split them.
+func (l *loader) retryCall(ctx context.Context, itemCount int, call func(context.Context, *jubilee.Session) error) error {
 	timeoutCtx, cancel := context.WithTimeout(ctx, l.options.Timeout)
 	defer cancel()
 	for {
@@ -85,17 +86,20 @@ func (l *loader) retryCall(ctx context.Context, call func(context.Context, *jubi
 		if wait.ForDuration(timeoutCtx, retryDelay) != nil {
 			return errors.Join(context.Cause(ctx), err)
 		}
+		if itemCount > 1 && errors.Is(err, jubilee.ErrOverloaded) {
+			return err
+		}
 	}
 }
 
 // readItems reads keys in order, in several snapshots if their items exceed one reply.
 func (l *loader) readItems(ctx context.Context, keys []jubilee.KeyRead) (items []jubilee.Item, err error) {
-	err = l.retryCall(ctx, func(ctx context.Context, session *jubilee.Session) error {
+	err = l.retryCall(ctx, len(keys), func(ctx context.Context, session *jubilee.Session) error {
 		result, err := session.Read(ctx, jubilee.ReadRequest{Keys: keys})
 		items = result.Items
 		return err
 	})
-	if !errors.Is(err, jubilee.ErrInvalidArgument) || len(keys) == 1 {
+	if !errors.Is(err, jubilee.ErrInvalidArgument) && !errors.Is(err, jubilee.ErrOverloaded) || len(keys) == 1 {
 		return items, err
 	}
 	if items, err = l.readItems(ctx, keys[:len(keys)/2]); err != nil {
@@ -106,8 +110,8 @@ func (l *loader) readItems(ctx context.Context, keys []jubilee.KeyRead) (items [
 }
 
 // commitRequest may commit request twice, so it must be idempotent or have a condition that prevents it.
-func (l *loader) commitRequest(ctx context.Context, request jubilee.CommitRequest) error {
-	return l.retryCall(ctx, func(ctx context.Context, session *jubilee.Session) error {
+func (l *loader) commitRequest(ctx context.Context, itemCount int, request jubilee.CommitRequest) error {
+	return l.retryCall(ctx, itemCount, func(ctx context.Context, session *jubilee.Session) error {
 		_, err := session.Commit(ctx, request)
 		return err
 	})
@@ -139,7 +143,7 @@ func (l *loader) startLoad(ctx context.Context, prepare func() error) error {
 
 // commitUnlessChanged ignores a failed condition, whose cause is an attempt with an unknown outcome, or another process.
 func (l *loader) commitUnlessChanged(ctx context.Context, conditions []jubilee.Condition, writes ...jubilee.Write) error {
-	if err := l.commitRequest(ctx, jubilee.CommitRequest{Conditions: conditions, Writes: writes}); !errors.Is(err, jubilee.ErrConditionFailed) {
+	if err := l.commitRequest(ctx, 0, jubilee.CommitRequest{Conditions: conditions, Writes: writes}); !errors.Is(err, jubilee.ErrConditionFailed) {
 		return err
 	}
 	return nil
@@ -232,15 +236,21 @@ func (p *partition) commitBatch(ctx context.Context) error {
 		return err
 	}
 	defer releaseBytes()
+	maxItemCount := len(p.batch)
 	for firstPosition, endPosition := p.batch[0].position, p.batch[len(p.batch)-1].position; p.position < endPosition; {
-		startTime := time.Now()
-		err := p.commitRequest(ctx, p.buildRequest(endPosition))
+		startTime, items, nextPosition := time.Now(), p.batch, endPosition
+		if len(items) > maxItemCount {
+			items, nextPosition = items[:maxItemCount], items[maxItemCount-1].position
+		}
+		err := p.commitRequest(ctx, len(items), p.buildRequest(items, nextPosition))
 		switch {
 		case err == nil:
-			p.position = endPosition
-			p.byteWindow.addResult(p.byteCount, p.batchSizer.addLatency(time.Since(startTime)))
+			p.position, p.batch = nextPosition, p.batch[len(items):]
+			p.byteWindow.addResult(int(sumBytes(items)), p.batchSizer.addLatency(time.Since(startTime)))
 		case errors.Is(err, jubilee.ErrConditionFailed):
 			err = p.reconcileBatch(ctx)
+		case errors.Is(err, jubilee.ErrOverloaded) && len(items) > 1:
+			maxItemCount, err = len(items)/2, nil
 		default:
 			err = fmt.Errorf("commit the batch that begins at %s %d: %w", p.positionName, firstPosition, err)
 		}
@@ -255,15 +265,15 @@ func (p *partition) commitBatch(ctx context.Context) error {
 	return nil
 }
 
-func (p *partition) buildRequest(endPosition int64) jubilee.CommitRequest {
-	request := jubilee.CommitRequest{Conditions: make([]jubilee.Condition, 0, len(p.batch)+2), Writes: make([]jubilee.Write, 0, len(p.batch)+1)}
+func (p *partition) buildRequest(items []*loadItem, endPosition int64) jubilee.CommitRequest {
+	request := jubilee.CommitRequest{Conditions: make([]jubilee.Condition, 0, len(items)+2), Writes: make([]jubilee.Write, 0, len(items)+1)}
 	request.Conditions = append(request.Conditions,
 		jubilee.RequireFieldExists(p.progressKey, startedField),
 		jubilee.RequireFieldEquals(p.progressKey, p.field, strconv.AppendInt(nil, p.position, 10)))
 	if p.position == 0 {
 		request.Conditions[1] = jubilee.RequireFieldAbsent(p.progressKey, p.field)
 	}
-	for _, item := range p.batch {
+	for _, item := range items {
 		if request.Writes = append(request.Writes, item.Write); !item.shouldOverwrite {
 			request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(item.Key))
 		}
