@@ -88,7 +88,7 @@ var ownershipMutations = []mutation{
 		"pin.key.loadCheckCount >= check.number", "pin.key.loadCheckCount > check.number"),
 	newMutation("O7.unverified", "TestRaceAdoptedCheckDoesNotCoverRecreatedStatus", "protocol/agent/read.go",
 		"true, true, check.unverifiedStatusCount", "true, true, r.agent.unverifiedStatusCount"),
-	newMutation("O7.ceiling", "TestRaceAdoptedCheckEndsAtCeiling", "protocol/agent/read.go",
+	newMutation("O7.ceiling", "TestRaceAdoptedCheckAboveCeilingWaitsForCeiling", "protocol/agent/read.go",
 		"r.waitForConcurrentCheck() && isCovered", "r.waitForConcurrentCheck() && (isCovered || r.snapshotTs != 0)"),
 	newMutation("O3.write", "all", "protocol/agent/store.go",
 		"a.submitOperations(&a.queuedWrites, true)", "a.submitOperations(&a.queuedWrites, false)"),

@@ -92,3 +92,15 @@ func TestRaceAdoptedCheckEndsAtItsClock(t *testing.T) {
 		s.restartAgent(0) // The dropped check has no result.
 	})
 }
+
+// The first read moves the clock above the stored ceiling, and its check passes.
+func TestRaceAdoptedCheckAboveCeilingWaitsForCeiling(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireCounters(0)
+		s.holdShardRecord(0)
+		waitForRead := s.startFutureRead(s.keys[0])
+		s.Nil(s.readFromHost(s.getNewestHost(0), hlc.ConvertDuration(time.Minute)))
+		s.restartAgent(0)
+		s.NoError(waitForRead().Err)
+	})
+}
