@@ -23,4 +23,4 @@ A closure that waits through an election loses its locks, and may run once more.
 ## Test
 
 `TestParkedOperationReleasesItsLocks`, `TestParkedReadKeepsNoLaterLock`. On real processes, 33 to 42 of 1,500 closures were refused in four runs.
-The likely cause is the time until the shard counts as down, in which locks are still held.
+That was [another bug](bug-cut-shard-counts-as-overload.md).

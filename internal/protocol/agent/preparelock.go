@@ -11,7 +11,7 @@ func (r *prepareRequest) initializeLocks() {
 	a, own := r.agent, priority{r.body.StartTimeUs, r.attempt.ID}
 	for _, earlier := range a.reservations[own.id] {
 		own.startTimeUs = min(own.startTimeUs, earlier.reserver.StartTimeUs)
-		earlier.hasPrepare = true
+		earlier.hasPrepare, earlier.waitedForBacklog = true, r.body.WaitedForBacklog
 	}
 	a.lastSequence++
 	r.sequence = a.lastSequence

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -52,6 +53,11 @@ type queueLoad struct {
 	quartileStartTimeUs              uint64
 	// shedCount counts the waiters that have left without a grant in the current interval.
 	shedCount int
+	// stalledCount and stalledTime cover the locks of stalled reservations that have ended in the current interval.
+	stalledCount int
+	stalledTime  time.Duration
+	// backlogServedAt is when a call that was parked last released a lock.
+	backlogServedAt time.Duration
 	// growth is the cumulative sum of the relative growth. Overload begins at minGrowthIntervals.
 	growth float64
 	// changeCount counts the changes of the key since refuseExcessLocks examined its queue.
@@ -89,11 +95,27 @@ func (q *queueLoad) observeRelease(l *lock, now time.Duration) {
 	q.observeUse(l)
 	q.leaseExpiredAt = 0
 	grantedAt := l.reservation.grantedAt
+	if l.reservation.isStalled() {
+		q.stalledCount, q.stalledTime = q.stalledCount+1, q.stalledTime+now-grantedAt
+	}
+	if l.reservation.reserver.WasParked {
+		q.backlogServedAt = now
+	}
 	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
 		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)
 	} else {
 		addLatencySample(&q.holdTime, now-grantedAt, 2*q.holdTime+time.Millisecond)
 	}
+}
+
+// isStalled reports whether a fault, or the backlog of one, accounts for the time in which r has held its locks.
+func (r *reservation) isStalled() bool {
+	return r.isInterrupted || r.reserver.WasParked || r.waitedForBacklog
+}
+
+// isBehindBacklog reports whether a key of r has served a call that was parked, since r was requested.
+func (r *reservation) isBehindBacklog() bool {
+	return slices.ContainsFunc(r.locks, func(l *readLock) bool { return l.key.load.backlogServedAt > r.requestedAt })
 }
 
 func (q *queueLoad) isReadMostly() bool { return q != nil && q.updatesUntilProbe > 0 }
@@ -118,7 +140,8 @@ func (q *queueLoad) observeLength(locks []*lock, isCounted func(*lock) bool, now
 		}
 	}
 	growth := float64(length+q.shedCount-q.sampledLength) - float64(grantCount)/toleratedGrowthDivisor
-	if hasNewCalls := q.observeStartTimes(locks, interval); grantCount == 0 || !hasNewCalls { // A stall says nothing about the capacity.
+	isStalled := grantCount == q.stalledCount || q.stalledTime > elapsed/2
+	if hasNewCalls := q.observeStartTimes(locks, interval); isStalled || !hasNewCalls { // A stall says nothing about the capacity.
 		growth = min(growth, 0)
 	}
 	intervalCount := 1.0
@@ -128,6 +151,7 @@ func (q *queueLoad) observeLength(locks []*lock, isCounted func(*lock) bool, now
 	growth = min(minGrowthIntervals*growth/float64(minOverloadGrowth+length/2), intervalCount)
 	isLong := time.Duration(length)*q.holdTime >= minGrowthIntervals*interval || q.shedCount > 0
 	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
+	q.stalledCount, q.stalledTime = 0, 0
 	if q.growth = min(max(0, q.growth+growth), minGrowthIntervals); isLong && q.growth == minGrowthIntervals {
 		q.overloadEndsAt = now + recoveryIntervals*interval
 	}

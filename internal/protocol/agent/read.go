@@ -295,6 +295,7 @@ func (r *readRequest) buildReply() *message.Message {
 	}
 	reply.IsReserved = r.reservation != nil && len(r.reservation.locks) > 0
 	reply.SuggestsDelegation = reply.IsReserved && r.agent.shouldSuggestDelegation(r.reservation)
+	reply.WaitedForBacklog = reply.IsReserved && r.reservation.isBehindBacklog()
 	sizeBytes := 0
 	for index, pin := range r.pins {
 		footprint := &r.footprints[index]

@@ -31,6 +31,8 @@ type reservation struct {
 	isInterrupted bool
 	// hasPrepare reports that a Prepare of the transaction has arrived since the read.
 	hasPrepare bool
+	// waitedForBacklog is that of the latest such Prepare.
+	waitedForBacklog bool
 }
 
 // readLock is the lock of one selection.

@@ -1080,7 +1080,9 @@ type Reserver struct {
 	// A key with NO_LOCK is locked exclusively if other transactions are writing it (Q5).
 	LocksContendedKeys bool `protobuf:"varint,5,opt,name=locks_contended_keys,json=locksContendedKeys,proto3" json:"locks_contended_keys,omitempty"`
 	// The run has not seen any state yet, so the writes that it waits for may pass its locks on other shards (Q8).
-	IsFirstRead   bool `protobuf:"varint,6,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`
+	IsFirstRead bool `protobuf:"varint,6,opt,name=is_first_read,json=isFirstRead,proto3" json:"is_first_read,omitempty"`
+	// The call has waited for a down shard or a blocked key. Such calls are a finite backlog, and no sign of overload (Q6).
+	WasParked     bool `protobuf:"varint,9,opt,name=was_parked,json=wasParked,proto3" json:"was_parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1155,13 @@ func (x *Reserver) GetLocksContendedKeys() bool {
 func (x *Reserver) GetIsFirstRead() bool {
 	if x != nil {
 		return x.IsFirstRead
+	}
+	return false
+}
+
+func (x *Reserver) GetWasParked() bool {
+	if x != nil {
+		return x.WasParked
 	}
 	return false
 }
@@ -1575,8 +1584,10 @@ type ReadReply struct {
 	IsReserved bool `protobuf:"varint,10,opt,name=is_reserved,json=isReserved,proto3" json:"is_reserved,omitempty"`
 	// Other transactions wait for such a lock, and the reserver's ID is far from expiring (C11). It affects only progress.
 	SuggestsDelegation bool `protobuf:"varint,11,opt,name=suggests_delegation,json=suggestsDelegation,proto3" json:"suggests_delegation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The reservation waited behind one with was_parked (Q6).
+	WaitedForBacklog bool `protobuf:"varint,14,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
@@ -1665,6 +1676,13 @@ func (x *ReadReply) GetSuggestsDelegation() bool {
 	return false
 }
 
+func (x *ReadReply) GetWaitedForBacklog() bool {
+	if x != nil {
+		return x.WaitedForBacklog
+	}
+	return false
+}
+
 // KeyPrepare holds the conditions on one key, and its operations in the order to apply them.
 type KeyPrepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1740,10 +1758,12 @@ type PrepareRequest struct {
 	// The priority (Q1): the start of the call, in Unix microseconds.
 	StartTimeUs uint64 `protobuf:"fixed64,10,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	// The conditions are the reads of a closure, so the request may fail with CONFLICT (Q3).
-	IsClosure     bool        `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
-	Delegation    *Delegation `protobuf:"bytes,12,opt,name=delegation,proto3" json:"delegation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsClosure  bool        `protobuf:"varint,11,opt,name=is_closure,json=isClosure,proto3" json:"is_closure,omitempty"`
+	Delegation *Delegation `protobuf:"bytes,12,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	// A ReadReply to the closure had that field set, so the duration of its other locks is not typical (Q6).
+	WaitedForBacklog bool `protobuf:"varint,19,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -1830,6 +1850,13 @@ func (x *PrepareRequest) GetDelegation() *Delegation {
 		return x.Delegation
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetWaitedForBacklog() bool {
+	if x != nil {
+		return x.WaitedForBacklog
+	}
+	return false
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -3037,7 +3064,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aNO_LOCK\x10\x00\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\r\n" +
-	"\tEXCLUSIVE\x10\x02\"\xf5\x01\n" +
+	"\tEXCLUSIVE\x10\x02\"\x94\x02\n" +
 	"\bReserver\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\x12\x1d\n" +
@@ -3045,7 +3072,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x120\n" +
 	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\x12\"\n" +
-	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\"\xe0\x01\n" +
+	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\x12\x1d\n" +
+	"\n" +
+	"was_parked\x18\t \x01(\bR\twasParked\"\xe0\x01\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -3081,7 +3110,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tnext_name\x18\x06 \x01(\tR\bnextName\x12#\n" +
-	"\ris_difference\x18\a \x01(\bR\fisDifference\"\xc0\x02\n" +
+	"\ris_difference\x18\a \x01(\bR\fisDifference\"\xee\x02\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
@@ -3092,7 +3121,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vis_reserved\x18\n" +
 	" \x01(\bR\n" +
 	"isReserved\x12/\n" +
-	"\x13suggests_delegation\x18\v \x01(\bR\x12suggestsDelegation\"\x9a\x01\n" +
+	"\x13suggests_delegation\x18\v \x01(\bR\x12suggestsDelegation\x12,\n" +
+	"\x12waited_for_backlog\x18\x0e \x01(\bR\x10waitedForBacklog\"\x9a\x01\n" +
 	"\n" +
 	"KeyPrepare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -3101,7 +3131,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xe1\x02\n" +
+	"operations\"\x8f\x03\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -3115,7 +3145,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"is_closure\x18\v \x01(\bR\tisClosure\x12>\n" +
 	"\n" +
 	"delegation\x18\f \x01(\v2\x1e.jubilee.message.v1.DelegationR\n" +
-	"delegation\"Q\n" +
+	"delegation\x12,\n" +
+	"\x12waited_for_backlog\x18\x13 \x01(\bR\x10waitedForBacklog\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +

@@ -729,6 +729,16 @@ func (m *Reserver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasParked {
+		i--
+		if m.WasParked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsFirstRead {
 		i--
 		if m.IsFirstRead {
@@ -1180,6 +1190,16 @@ func (m *ReadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedForBacklog {
+		i--
+		if m.WaitedForBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsSynchronized {
 		i--
 		if m.IsSynchronized {
@@ -1366,6 +1386,18 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitedForBacklog {
+		i--
+		if m.WaitedForBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.KnownOwner != 0 {
 		i -= 8
@@ -2977,6 +3009,9 @@ func (m *Reserver) SizeVT() (n int) {
 	if m.IsFirstRead {
 		n += 2
 	}
+	if m.WasParked {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3156,6 +3191,9 @@ func (m *ReadReply) SizeVT() (n int) {
 	if m.IsSynchronized {
 		n += 2
 	}
+	if m.WaitedForBacklog {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3238,6 +3276,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 	}
 	if m.KnownOwner != 0 {
 		n += 9
+	}
+	if m.WaitedForBacklog {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5133,6 +5174,26 @@ func (m *Reserver) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFirstRead = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasParked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasParked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6092,6 +6153,26 @@ func (m *ReadReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSynchronized = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedForBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitedForBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6515,6 +6596,26 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownOwner = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedForBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitedForBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,6 +107,7 @@ func (c *Commit) sendPrepares(isValidation bool) {
 		}
 		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
 		call.prepare.StartTimeUs, call.prepare.IsClosure = c.startTimeUs, c.transaction != nil
+		call.prepare.WaitedForBacklog = c.transaction != nil && c.transaction.waitedForBacklog
 		if !isValidation {
 			call.prepare.Delegation = c.delegation
 		}

@@ -92,7 +92,7 @@ func (t *task) releaseIfParked() {
 
 // interruptReservations releases locks in a way from which no agent concludes that their keys are mostly read (Q5).
 func (t *task) interruptReservations(s *reservations) {
-	s.isInterrupted = true
+	s.isInterrupted, s.wasParked = true, true
 	t.releaseReservations(s, nil)
 }
 

@@ -314,6 +314,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	if reserver := request.message.GetRead().Reserver; reserver != nil && (result.IsReserved || request.timeoutCount > 0) {
 		r.reservations.addReservedShard(reserver.Attempt.Decode().ID, request.getShard()) // Another copy may have taken a lock.
 		r.reservations.isDelegationSuggested = r.reservations.isDelegationSuggested || result.SuggestsDelegation
+		r.reservations.waitedForBacklog = r.reservations.waitedForBacklog || result.WaitedForBacklog
 	}
 	for offset, state := range result.States {
 		target := &s.lookups[r.roundLookups[request.index+offset]]

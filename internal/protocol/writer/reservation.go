@@ -20,6 +20,8 @@ type reservations struct {
 	reservedShards []int
 	// isInterrupted means that the latest read has ended the call.
 	isInterrupted bool
+	// wasParked is that of message.Reserver, and waitedForBacklog that of message.PrepareRequest.
+	wasParked, waitedForBacklog bool
 	// isDelegationSuggested means that a reply of this run has suggested it, and no attempt has followed (C11).
 	isDelegationSuggested bool
 }
@@ -51,7 +53,7 @@ func (r *Read) newReserver() *message.Reserver {
 	if r.reservations == nil || slices.ContainsFunc(r.roundLookups, isDown) {
 		return nil
 	}
-	reserver := &message.Reserver{StartTimeUs: r.writer.getTimeUs(), TimeoutMs: convertToMs(r.call.Deadline - r.writer.now)}
+	reserver := &message.Reserver{StartTimeUs: r.writer.getTimeUs(), TimeoutMs: convertToMs(r.call.Deadline - r.writer.now), WasParked: r.reservations.wasParked}
 	attempt := record.Attempt{ID: r.reservations.reservedID, Number: 1}
 	holdTime := time.Duration(len(r.snapshot.lookups)) * holdTimePerKey
 	if t := r.transaction; t != nil {
