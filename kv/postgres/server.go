@@ -47,7 +47,7 @@ type server struct {
 	pool        *pgxpool.Pool
 	// verifyTargetAttributes implements the URL's target_session_attrs, or is nil.
 	verifyTargetAttributes pgconn.ValidateConnectFunc
-	// needsStandbyCheck holds until standbysSQL has passed once.
+	// needsStandbyCheck holds until a host has passed every check. One that is then left says nothing about the standbys of the next.
 	needsStandbyCheck atomic.Bool
 	generation        atomic.Pointer[generation]
 	commits           commitLog
@@ -143,6 +143,7 @@ func (s *server) newHostValidator(createsTable bool) pgconn.ValidateConnectFunc 
 		if err != nil {
 			return s.newHostError(err)
 		}
+		s.needsStandbyCheck.Store(false)
 		return nil
 	}
 }

@@ -84,7 +84,6 @@ func (s *server) verifyHost(ctx context.Context, connection *pgconn.PgConn) erro
 		if err := verifyQuery(ctx, connection, standbysSQL); err != nil {
 			return err
 		}
-		s.needsStandbyCheck.Store(false)
 	}
 	if s.verifyTargetAttributes == nil {
 		return nil

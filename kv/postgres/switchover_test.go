@@ -161,6 +161,10 @@ func TestReinstalledFirstHostIsPassedOver(t *testing.T) {
 	require.NoError(t, executeOperation(openStore(t, config), kv.Get), "the first host refuses the password")
 	empty.ExecuteSQL("ALTER ROLE postgres PASSWORD '" + primary.Password + "'")
 	require.NoError(t, executeOperation(openStore(t, config), kv.Get), "the first host lacks the table")
+
+	primary.StartStandby()
+	waitForValue(t, primary, "SELECT sync_state FROM pg_stat_replication", "async")
+	requireRefusal(t, config, "synchronous_standby_names is empty")
 }
 
 func TestNoSessionStartsWhileACommitIsStalled(t *testing.T) {
