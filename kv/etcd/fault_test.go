@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/kv"
@@ -106,6 +108,37 @@ func TestDeadMemberIsLeftAfterTheTermHasRestarted(t *testing.T) {
 	selected, err := c.selectMember()
 	require.NoError(t, err)
 	require.Same(t, live.state.Load().client, selected.client)
+}
+
+func TestTokenOfALostLogIndexIsReplaced(t *testing.T) {
+	t.Parallel()
+	ctx, dataDirectory := t.Context(), t.TempDir()
+	server := storeserver.StartEtcd(t, "--bcrypt-cost=4", "--data-dir="+dataDirectory)
+	address := strings.TrimPrefix(server.URL, "etcd://")
+	enableAuthentication := func(writeCount int) {
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}})
+		require.NoError(t, err)
+		defer client.Close()
+		requireSuccess := func(_ any, err error) { require.NoError(t, err) }
+		for range writeCount {
+			requireSuccess(client.Put(ctx, "key", ""))
+		}
+		requireSuccess(client.UserAdd(ctx, "root", "secret"))
+		requireSuccess(client.UserGrantRole(ctx, "root", "root"))
+		requireSuccess(client.AuthEnable(ctx))
+	}
+	enableAuthentication(50)
+	c, err := newCluster(&Config{Logger: slog.New(slog.DiscardHandler), Clusters: []Cluster{{URL: "etcd://root@" + address, Password: "secret"}}}, 0)
+	require.NoError(t, err)
+	isHealthy := func() bool { return c.members[0].probeMember(ctx) == nil }
+	require.Eventually(t, isHealthy, time.Minute, probeInterval/10)
+	defer c.members[0].client.Close()
+
+	server.Crash()
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	server.Start()
+	enableAuthentication(0)
+	require.Eventually(t, isHealthy, time.Minute, probeInterval/10)
 }
 
 // gatedWriter discards its input once isOpen returns false.

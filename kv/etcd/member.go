@@ -30,6 +30,8 @@ import (
 const (
 	probeInterval = 500 * time.Millisecond
 	probeTimeout  = 2 * time.Second
+	// slowProbeTimeout replaces probeTimeout after a probe that took so long. A request can wait for two syncs of 3 s.
+	slowProbeTimeout = 7 * time.Second
 	// verificationInterval bounds the time for which a member that restarted between two probes goes unchecked.
 	verificationInterval = time.Minute
 	// A member syncs at most startupSyncCount times before it applies --unsafe-no-fsync, and later
@@ -102,6 +104,8 @@ type member struct {
 	foreignState *memberState // Constant.
 	client       *clientv3.Client
 	httpClient   *http.Client
+	// isSlow is set if the last probe took at least probeTimeout.
+	isSlow bool
 	// verifiedAt is zero if the member must be verified, as after each failed probe.
 	verifiedAt                            time.Time
 	hasLimits, hasWarned, hasSkippedSyncs bool
@@ -133,7 +137,7 @@ func (m *member) runMonitor(ctx context.Context) {
 }
 
 func (m *member) probeMember(ctx context.Context) error {
-	previous := m.state.Load()
+	previous, startTime := m.state.Load(), time.Now()
 	state := memberState{client: previous.client, lacksLease: previous.lacksLease}
 	state.writtenBytes = m.cluster.writtenBytes.Load()
 	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
@@ -141,6 +145,7 @@ func (m *member) probeMember(ctx context.Context) error {
 			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()
 		}
 	}
+	m.isSlow = time.Since(startTime) >= probeTimeout
 	if state.err != nil {
 		m.verifiedAt, state.isRefused = time.Time{}, errors.Is(state.err, kv.ErrMisconfigured)
 		if state.isRefused || state.client != nil && m.client.ActiveConnection().GetState() != connectivity.Ready { // It may restart with other flags.
@@ -164,16 +169,31 @@ func isAccessError(err error) bool {
 	return errors.Is(err, rpctypes.ErrAuthFailed) || errors.Is(err, rpctypes.ErrPermissionDenied) || errors.Is(err, rpctypes.ErrUserEmpty)
 }
 
+func (m *member) getTimeout() time.Duration {
+	if m.isSlow {
+		return slowProbeTimeout
+	}
+	return probeTimeout
+}
+
 // checkHealth sets what the member reports in state.
 func (m *member) checkHealth(ctx context.Context, state *memberState) (err error) {
 	if m.client == nil {
+		m.config.DialTimeout = m.getTimeout()
 		if m.client, err = clientv3.New(m.config); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.getTimeout())
 	defer cancel()
 	connection := m.client.ActiveConnection()
+	if m.config.Username != "" && m.isSlow && m.state.Load().err != nil {
+		// etcd neither accepts nor rejects a token until it has applied the token's log index, which a restore
+		// may have removed. clientv3 requests a new token before it opens any stream.
+		if _, err := etcdserverpb.NewLeaseClient(connection).LeaseKeepAlive(ctx); err != nil {
+			return err
+		}
+	}
 	homeID, knownRevision := m.cluster.homeID.Load(), m.cluster.revision.Load()
 	response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.leaseHead})
 	if err != nil {
@@ -198,7 +218,7 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 }
 
 func (m *member) verifyMember(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 3*m.getTimeout())
 	defer cancel()
 	if err := m.verifyVersion(ctx); err != nil {
 		return err
