@@ -70,8 +70,6 @@ type parameters struct {
 	suggestsEveryDelegation bool
 	// sendsEarlyCopies keeps the default MaxEarlyCopies of writer.Config, which is otherwise 0 (Q9).
 	sendsEarlyCopies bool
-	// ignoresPageVersions sets IgnoresVersion in the pages of read-write closures, as the library does (R1).
-	ignoresPageVersions bool
 	// maxOrdinaryRounds, unless it is 0, replaces the default of writer.Config (V5).
 	maxOrdinaryRounds int
 	// snapshotReaderCount is the number of processes that read pinned snapshots.

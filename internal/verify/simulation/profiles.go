@@ -146,7 +146,7 @@ func favorPages(s *scheduler, p *parameters) {
 // favorBlockedPages runs closures that read pages beside versions which stay unresolved beyond their maxCommitTs.
 func favorBlockedPages(s *scheduler, p *parameters) {
 	favorPages(s, p)
-	p.ignoresPageVersions, p.nameCount, p.resolveDropRate = true, len(entryNames), choose(s, 0.5, 1)
+	p.nameCount, p.resolveDropRate = len(entryNames), choose(s, 0.5, 1)
 	p.agentConfig.CommitWindow, p.agentConfig.OrphanTimeout = chooseMilliseconds(s, 8, 20), 60*time.Millisecond
 }
 

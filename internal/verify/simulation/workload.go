@@ -219,7 +219,7 @@ func (c *client) drawSteps(hasWrites bool) []closureStep {
 			if hasEarlierWrite && read.Selection == message.KeyRead_RANGE { // The writer refuses that.
 				read.Selection, read.StartAfter, read.Limit = message.KeyRead_ALL, "", 0
 			}
-			read.IgnoresVersion = c.ignoresPageVersions && hasWrites && read.Selection == message.KeyRead_RANGE
+			read.IgnoresVersion = hasWrites && read.Selection == message.KeyRead_RANGE
 		}
 		if hasWrites && (index == len(steps)-1 || c.drawChance(0.2)) {
 			hasEarlierWrite = true
