@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,7 +40,8 @@ type dataDirectory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
-	// handle and pinnedInfo are set by pinDirectory. Only pinnedInfo outlasts unpinDirectory.
+	// handle and pinnedInfo are set by pinDirectory, under pinMutex. Only pinnedInfo outlasts unpinDirectory.
+	pinMutex   sync.RWMutex
 	handle     *os.File
 	pinnedInfo fs.FileInfo
 	// hasCurrentCopy means that no incarnation has run since Node.retainDirectory.

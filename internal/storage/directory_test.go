@@ -50,3 +50,26 @@ func TestDeletedDirectoryIsCreatedAgain(t *testing.T) {
 	require.NoError(t, directory.checkMount())
 	require.NoError(t, directory.closeDirectory())
 }
+
+// The other volume has the same file names, as the original does after a start without it.
+func TestNodeModifiesNoFileOfAnotherVolume(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "data")
+	n, err := newNode(Config{DataDirectory: path, ClusterID: "cluster", NodeID: 1, Replicas: [][]NodeID{{1}}})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, n.directory.closeDirectory()) }()
+	require.NoError(t, n.CheckDirectory())
+	require.NoError(t, os.Rename(path, path+".detached"))
+	require.NoError(t, os.CopyFS(path, os.DirFS(path+".detached")))
+
+	fileSystem, oldName, newName := n.config.FS, filepath.Join(path, lockName), filepath.Join(path, "new")
+	getError := func(_ vfs.File, err error) error { return err }
+	for index, err := range []error{
+		n.CheckDirectory(), fileSystem.Link(oldName, newName), fileSystem.Rename(oldName, newName),
+		fileSystem.Remove(oldName), fileSystem.RemoveAll(oldName), fileSystem.MkdirAll(newName, 0o700),
+		getError(fileSystem.Create(oldName, vfs.WriteCategoryUnspecified)),
+		getError(fileSystem.OpenReadWrite(oldName, vfs.WriteCategoryUnspecified)),
+		getError(fileSystem.ReuseForWrite(oldName, newName, vfs.WriteCategoryUnspecified)),
+	} {
+		require.ErrorContains(t, err, "no longer leads to the directory", "operation %d", index)
+	}
+}

@@ -22,10 +22,7 @@ const (
 func (inc *incarnation) pollDirectory() error {
 	directory := inc.node.directory
 	for hasReserve := false; inc.awaitDelay(directoryPollTicks * inc.config.TickInterval); {
-		if err := directory.checkMount(); err != nil {
-			return err
-		}
-		if _, err := directory.fs.Stat(directory.getPath(formatIdentity(FormatVersion, inc.config))); err != nil {
+		if err := inc.node.CheckDirectory(); err != nil {
 			return err
 		}
 		if inc.updateFreeBytes() && !hasReserve && inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {

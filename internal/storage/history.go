@@ -24,7 +24,7 @@ const minForcedGenerationStep = 1 << 20
 // ForcedConfiguration is the argument of Node.ForceConfiguration.
 type ForcedConfiguration struct {
 	Shard int
-	// ExpectedGeneration is the Configuration.Generation on which the caller has based its decision.
+	// ExpectedGeneration is the latest generation in the ShardStatus on which the caller has based its decision.
 	ExpectedGeneration uint64
 	// SecondVoter is a running node. It keeps its replica if that is of the same history.
 	SecondVoter NodeID
@@ -103,11 +103,11 @@ func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
 
 // startHistory completes next and spreads it.
 func (r *replica) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time) error {
-	inc, previous := r.incarnation, r.configuration
-	if previous.Generation != expectedGeneration {
-		return fmt.Errorf("generation is %d, expected %d", previous.Generation, expectedGeneration)
+	inc, previous, knownGeneration := r.incarnation, r.configuration, r.hosted.configuration.Generation
+	if knownGeneration != expectedGeneration {
+		return fmt.Errorf("generation is %d, expected %d", knownGeneration, expectedGeneration)
 	}
-	next.Generation = max(max(previous.Generation, r.log.term)+minForcedGenerationStep, uint64(max(requestTime.UnixMicro(), 0)))
+	next.Generation = max(max(knownGeneration, r.log.term)+minForcedGenerationStep, uint64(max(requestTime.UnixMicro(), 0)))
 	next.HistoryId, next.PlacementVersion = next.Generation, previous.PlacementVersion
 	for _, id := range next.Voters {
 		member := findMember(previous, id)
@@ -127,6 +127,7 @@ func (r *replica) startHistory(next *configuration, expectedGeneration uint64, r
 func (r *replica) spreadConfiguration(next *configuration) {
 	inc, previous := r.incarnation, r.configuration
 	inc.learnConfiguration(r.hosted, next)
+	inc.confirmHistory(r.hosted, next.HistoryId)
 	for _, member := range slices.Concat(previous.Members, next.Members) {
 		if member.Node != inc.config.NodeID {
 			inc.getSession(member.Node).sendNotice(r.hosted)

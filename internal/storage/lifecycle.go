@@ -129,6 +129,11 @@ func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
 	case r == nil && self != nil:
 		inc.startCreation(hosted)
 	case r == nil:
+	case r.isSuperseded():
+		if r.raft != nil {
+			r.stepDown()
+		}
+		r.publishStatus()
 	case r.requiresRetention(hosted.configuration):
 		inc.stop(errRetentionRequired)
 	case self == nil || self.JoinGeneration != r.joinGeneration || r.isAbandonedBy(hosted.configuration):

@@ -25,8 +25,9 @@ func (inc *incarnation) learnConfiguration(hosted *hostedShard, committed *confi
 // sendNotice tells the peer the configuration that this node knows. One that knows a later one answers with that.
 func (s *peerSession) sendNotice(hosted *hostedShard) {
 	frame, shard := s.getFrame(messageOverheadBytes), uint32(hosted.requests.shard)
-	if count := len(frame.Notices); count == 0 || frame.Notices[count-1].Shard != shard || frame.Notices[count-1].Configuration != hosted.configuration {
-		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: shard, Configuration: hosted.configuration})
+	if count := len(frame.Notices); count == 0 || frame.Notices[count-1].Shard != shard || frame.Notices[count-1].Configuration != hosted.configuration ||
+		frame.Notices[count-1].HasHistoryData != hosted.hasHistoryData() {
+		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: shard, Configuration: hosted.configuration, HasHistoryData: hosted.hasHistoryData()})
 	}
 }
 
@@ -34,13 +35,16 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 	_, peer := inc.findReplicaPeer(s, notice.Shard)
 	if peer == nil || !peer.isLost {
 		inc.learnConfiguration(hosted, notice.Configuration)
+		if notice.HasHistoryData {
+			inc.confirmHistory(hosted, notice.Configuration.HistoryId)
+		}
 	}
 	switch r, peer := inc.findReplicaPeer(s, notice.Shard); {
 	case peer != nil && r.findPeer(notice.LiveNode) != nil:
 		r.findPeer(notice.LiveNode).indirectReceiveTick = inc.tickCount
 	case notice.Configuration.Generation < hosted.configuration.Generation:
 		s.sendNotice(hosted)
-	case !notice.IsReportRequest:
+	case !notice.IsReportRequest || (peer != nil && r.isSuperseded()):
 	case peer != nil && !peer.isLost:
 		r.recordAwaitedNode(peer, notice.AwaitedNode)
 		r.sendReport(peer, notice)

@@ -71,6 +71,8 @@ type hostedShard struct {
 	replica atomic.Pointer[replica]
 	// configuration is the latest committed one that the node knows. It belongs to the Raft loop.
 	configuration *configuration
+	// confirmedHistoryID is the latest history of which a node has had the data. It also belongs to the Raft loop.
+	confirmedHistoryID uint64
 
 	servedPosition servedPositionCell
 	// damagedHistoryID is a lower bound of the history of the replica that was last quarantined.
@@ -120,7 +122,7 @@ func newNode(config Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
 	}
-	n.directory = directory
+	n.directory, n.trackedFS.FS = directory, pinnedFS{config.FS, directory}
 	return n, nil
 }
 
@@ -138,6 +140,7 @@ func Open(config Config) (*Node, error) {
 			n.config.Loop.Close()
 		}()
 	}
+	_ = n.directory.fs.RemoveAll(n.directory.getPath(partialCopyName)) // After an undo, no later copy replaces an interrupted one.
 	first, err := openIncarnation(n)
 	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
 		close(n.closed)

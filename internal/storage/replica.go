@@ -194,6 +194,10 @@ func (r *replica) stepRaft(message *raftpb.Message) {
 
 func (r *replica) handleTick() {
 	r.markDirty()
+	if r.isSuperseded() {
+		r.searchForLaterHistory()
+		return
+	}
 	r.searchForGroup()
 	if !r.recovery.isCaughtUp {
 		r.advanceRecovery()
@@ -379,6 +383,10 @@ func (r *replica) sendEncoded(peer *replicaPeer, message *storagepb.RaftMessage)
 func (r *replica) getCommitIndex() uint64 { return max(r.commitIndex, r.dispatchedIndex) }
 
 func (r *replica) publishStatus() {
+	if r.isSuperseded() {
+		r.hosted.publishStatus(r.newSupersededStatus(), r.incarnation.config)
+		return
+	}
 	status := ShardStatus{
 		Shard: int(r.shard), Role: r.getRole(), Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
 		CommitIndex: r.getCommitIndex(), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,

@@ -65,8 +65,10 @@ type ShardStatus struct {
 	WaitingFor []NodeID
 	// IsAwaitingBootstrap means that no voter has data, and that the replica waits for Config.MayStartEmpty or Node.BootstrapShard.
 	IsAwaitingBootstrap bool
-	// Configuration is the latest committed membership that this node knows.
+	// Configuration is the latest committed membership that this replica has adopted.
 	Configuration Configuration
+	// SupersedingConfiguration is set while the node knows of a later history, but of no replica with its data.
+	SupersedingConfiguration *Configuration
 	// Progress describes the other replicas. It is nil unless this replica is the leader.
 	Progress []ReplicaProgress
 }

@@ -103,7 +103,7 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 		if replica.Generation != latest.Generation || !slices.Contains(latest.Voters, replica.node) {
 			continue
 		}
-		isBlocked = isBlocked || replica.IsQuorumIncomplete || slices.ContainsFunc(replica.WaitingFor, isDown)
+		isBlocked = isBlocked || replica.IsQuorumIncomplete || (replica.IsAwaitingBootstrap && outage.hasData) || slices.ContainsFunc(replica.WaitingFor, isDown)
 		if replica.IsIncomplete {
 			outage.IncompleteNodes = append(outage.IncompleteNodes, replica.node)
 		}

@@ -34,3 +34,13 @@ func TestOutageIgnoresADemotedNodeThatNoVoterWaitsFor(t *testing.T) {
 	require.Contains(t, findOutage(replicas[:1], holders, map[topology.NodeID]bool{1: true}).describeOutage(),
 		"start one with an empty data directory and run `jubilee node accept-loss 2 3`")
 }
+
+// Node 4 has a superseded replica, and is no member of the bootstrapped history.
+func TestOutageNamesAcceptLossIfOnlyAFormerReplicaHasData(t *testing.T) {
+	voters := []topology.NodeID{1, 2, 3}
+	empty := &adminpb.ReplicaStatus{Voters: voters, IsIncomplete: true, IsAwaitingBootstrap: true}
+	replicas := []nodeReplica{{1, empty}, {2, empty}, {3, empty}, {4, &adminpb.ReplicaStatus{Voters: voters, LastIndex: 5}}}
+	outage := findOutage(replicas, voters, map[topology.NodeID]bool{1: true, 2: true, 3: true, 4: true})
+	require.EqualValues(t, 4, outage.survivors[0])
+	require.Contains(t, outage.describeOutage(), "`jubilee node accept-loss 1 2 3`")
+}

@@ -158,6 +158,13 @@ func newCacheWriter(table *topology.Placement) func(directory string) error {
 	return func(directory string) error { return placement.WriteCache(directory, table) }
 }
 
+func (n *Node) savePlacement(table *topology.Placement) error {
+	if err := n.store.Load().CheckDirectory(); err != nil {
+		return err
+	}
+	return placement.WriteCache(n.config.DataDirectory, table)
+}
+
 // savePlacements writes the tables apart from their installation, which a slow disk must not delay.
 func (n *Node) savePlacements(ctx context.Context) {
 	var current *topology.Placement
@@ -172,7 +179,7 @@ func (n *Node) savePlacements(ctx context.Context) {
 			return
 		}
 		retry = nil
-		if err := placement.WriteCache(n.config.DataDirectory, current); err != nil {
+		if err := n.savePlacement(current); err != nil {
 			n.config.Logger.Warn("cannot cache the placement table", "error", err)
 			retry = time.After(cacheRetryInterval)
 		}

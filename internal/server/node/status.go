@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -66,13 +67,14 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		status.ClockOffsetSeconds = float64(time.Now().UnixMilli()-status.ClusterTimeMs) / 1000
 	}
 	for _, shard := range storeStatus.Shards {
+		configuration := cmp.Or(shard.SupersedingConfiguration, &shard.Configuration)
 		replica := &adminpb.ReplicaStatus{
 			Shard: uint32(shard.Shard), Role: string(shard.Role), Leader: uint32(shard.Leader),
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
-			Generation: shard.Configuration.Generation, Voters: convertNodeIDs[topology.NodeID](shard.Configuration.Voters),
-			Learners: convertNodeIDs[topology.NodeID](shard.Configuration.Learners),
+			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
+			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
 		}
 		for _, progress := range shard.Progress {
 			if replica.SnapshotBytes += uint64(progress.SnapshotBytes); !progress.IsCurrent {

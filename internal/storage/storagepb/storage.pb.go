@@ -1059,8 +1059,10 @@ type ConfigurationNotice struct {
 	LastSample *LogSample `protobuf:"bytes,8,opt,name=last_sample,json=lastSample,proto3" json:"last_sample,omitempty"`
 	// In a request of a replica that has not joined Raft: the furthest entry of the recipient's StateReport.led_term that it has heard of.
 	LedTermSample *LogSample `protobuf:"bytes,9,opt,name=led_term_sample,json=ledTermSample,proto3" json:"led_term_sample,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender's replica has a log in the history of `configuration`, or may start that history empty.
+	HasHistoryData bool `protobuf:"varint,10,opt,name=has_history_data,json=hasHistoryData,proto3" json:"has_history_data,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfigurationNotice) Reset() {
@@ -1154,6 +1156,13 @@ func (x *ConfigurationNotice) GetLedTermSample() *LogSample {
 		return x.LedTermSample
 	}
 	return nil
+}
+
+func (x *ConfigurationNotice) GetHasHistoryData() bool {
+	if x != nil {
+		return x.HasHistoryData
+	}
+	return false
 }
 
 // LogSample identifies the contents of the entry at `position`, and of some preceding ones of its term. See logsample.go.
@@ -1808,7 +1817,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xae\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd8\x03\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
@@ -1819,7 +1828,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fawaited_node\x18\a \x01(\x04R\vawaitedNode\x12>\n" +
 	"\vlast_sample\x18\b \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\n" +
 	"lastSample\x12E\n" +
-	"\x0fled_term_sample\x18\t \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\rledTermSample\"\x9d\x01\n" +
+	"\x0fled_term_sample\x18\t \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\rledTermSample\x12(\n" +
+	"\x10has_history_data\x18\n" +
+	" \x01(\bR\x0ehasHistoryData\"\x9d\x01\n" +
 	"\tLogSample\x12;\n" +
 	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1c\n" +
 	"\tchecksums\x18\x03 \x03(\aR\tchecksums\x12/\n" +

@@ -999,6 +999,16 @@ func (m *ConfigurationNotice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasHistoryData {
+		i--
+		if m.HasHistoryData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.LedTermSample != nil {
 		size, err := m.LedTermSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1997,6 +2007,9 @@ func (m *ConfigurationNotice) SizeVT() (n int) {
 	if m.LedTermSample != nil {
 		l = m.LedTermSample.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasHistoryData {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4981,6 +4994,26 @@ func (m *ConfigurationNotice) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHistoryData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHistoryData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

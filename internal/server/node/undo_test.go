@@ -1,0 +1,49 @@
+package node
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/cluster/placement"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+)
+
+// One node keeps the table of the mistaken history, as an unaffected node does. The client is not restarted.
+func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2, 3}
+	restartNodes := func(directory string) {
+		for _, id := range ids {
+			c.stopNode(id)
+		}
+		c.directory = directory
+		for _, id := range ids {
+			c.startNode(id, false)
+		}
+	}
+	c.commitValue("card", "saved")
+	originalDirectory := c.directory
+	restartNodes(t.TempDir())
+	_, err := c.admin.Bootstrap(c.ctx)
+	require.NoError(t, err)
+	c.commitValue("card", "given up")
+	transporttest.WaitUntil(t, "the table has the new histories", func() bool {
+		return !slices.ContainsFunc(c.nodes[1].GetPlacement().GetTable().Shards, func(shard *topologypb.Shard) bool { return len(shard.Configuration) == 0 })
+	})
+	require.NoError(t, placement.WriteCache(filepath.Join(originalDirectory, "1"), c.nodes[1].GetPlacement()))
+
+	restartNodes(originalDirectory)
+	transporttest.WaitUntil(t, "the status names accept-loss for all shards", func() bool {
+		text := c.admin.GetClusterStatus(c.ctx, nil).Format(false)
+		return strings.Contains(text, "Shards [0 1 2] wait") && strings.Contains(text, "`jubilee node accept-loss 1 2 3`")
+	})
+	_, err = c.admin.AcceptLoss(c.ctx, ids)
+	require.NoError(t, err)
+	require.Equal(t, "saved", c.readValue("card"))
+}
