@@ -13,6 +13,8 @@ In the latency model, up to 111 of the others were refused at the cut, and 97 to
 **Fix.** An interval counts as a stall if stalled locks were the only ones that ended, or took most of it. A lock is stalled if it was interrupted, or if its call was parked or waited behind one that was.
 An agent cannot see the last two, so messages carry them. The model then refused no call at 46 rates from 76 to 747 per second.
 
+On real processes, healthy closures failed in 3 of 18 runs, against 5 of 18 before. That machine was overloaded and the capacity of the key varied threefold between runs, so they prove little.
+
 **Cost.** The healthy closures wait for the backlog instead: up to 1.5 s in the model, after a cut of 10 s. A real overload of the key is detected only after that backlog.
 
 **Test.** `TestCutOffShardCausesNoRefusalOnAHealthyKey`, with three mutations.
