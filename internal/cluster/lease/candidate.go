@@ -19,8 +19,11 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// expiryPolls is the number of consecutive reads without a renewal after which a lease is taken.
 	expiryPolls = 5
-	// requestTimeout bounds a read or a renewal. A holder without a renewal for so long stops its agent.
+	// requestTimeout is the longest supported duration of one call of the store, and bounds a poll that follows a fast one.
+	// After a failed poll, a holder without a renewal for so long stops its agent.
 	requestTimeout = 3 * time.Second
+	// callsPerPoll counts a read and a write, each of which can wait for a call that is in progress.
+	callsPerPoll = 4
 	// The preferred candidate takes its lease back after minFailbackPolls successful reads. The number
 	// doubles whenever it loses the lease, and starts over after it has held it for maxFailbackPolls.
 	minFailbackPolls = 50
@@ -65,7 +68,7 @@ type Candidate struct {
 
 	record  leaseRecord
 	version kv.Version // Of record; 0 if the record must be read again.
-	// unchangedPolls counts the consecutive reads that found version, and heldPolls the consecutive renewals.
+	// unchangedPolls counts the polls of the consecutive reads that found version, and heldPolls the consecutive renewals.
 	unchangedPolls, heldPolls int
 	// healthyPolls counts the consecutive reads since the last failure or loss of the lease.
 	healthyPolls, failbackPolls int
@@ -92,11 +95,17 @@ func (c *Candidate) GetStatus() Status { return *c.status.Load() }
 
 // Run competes until ctx ends, and then releases the lease.
 func (c *Candidate) Run(ctx context.Context) {
+	// Shutdown leaves requestTimeout for a renewal, whose version the release needs.
+	pollContext, cancelPolls := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelPolls()
+	context.AfterFunc(ctx, func() { time.AfterFunc(requestTimeout, cancelPolls) })
+	var pollDuration time.Duration
 	for ctx.Err() == nil {
-		// Shutdown does not cancel a renewal, whose version the release needs.
-		requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		startTime := time.Now()
+		requestContext, cancel := context.WithTimeout(pollContext, requestTimeout+callsPerPoll*min(pollDuration, requestTimeout))
 		err := c.runPoll(requestContext)
 		cancel()
+		pollDuration = time.Since(startTime)
 		if err != nil {
 			c.handleFailure(err)
 		}
@@ -186,7 +195,7 @@ func (c *Candidate) newAcquisition() leaseRecord {
 }
 
 func (c *Candidate) readLease(ctx context.Context) error {
-	guard := c.config.Guard
+	guard, startTime := c.config.Guard, time.Now()
 	_, floor := guard.getPositions(c.config.Shard)
 	current, version, err := readRecord(ctx, guard.store, guard.cluster, c.config.Shard)
 	if err == nil {
@@ -197,7 +206,8 @@ func (c *Candidate) readLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.unchangedPolls++; version != c.version {
+	// A slow read covers part of the delay that WritePolls adds, at most a quarter.
+	if c.unchangedPolls += 1 + min(int(time.Since(startTime)/pollInterval), int(current.WritePolls)/2); version != c.version {
 		c.unchangedPolls = 0
 	}
 	if current.Term != c.record.Term || current.Holder != c.config.NodeID || current.Incarnation == c.config.Incarnation {
@@ -238,9 +248,10 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	next.WriteCount, next.WritePolls, next.IsHalted = next.WriteCount+1, c.writePolls, false
 	next.RankWriteCounts[c.config.Rank]++
 	if !c.isHolder() { // The store is as slow for the successor.
-		next.WritePolls = c.record.WritePolls
+		next.WritePolls = max(c.record.WritePolls, c.writePolls)
 	}
 	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
+	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
 	if err != nil {
 		return err
 	}
@@ -251,7 +262,6 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 		return err
 	}
 	history.held.Store(&HeldTerm{next.HistoryID, next.Term, next.Incarnation, next.EndedTerms[0].WriteCount + 1, next.WriteCount})
-	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
 	c.record, c.version, c.renewedAt = next, result.Version, time.Now()
 	if c.heldPolls++; c.heldPolls >= maxFailbackPolls {
 		c.failbackPolls = minFailbackPolls

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,18 +29,22 @@ type testNode struct {
 	// isCutOff separates the node from the store, and isPartitioned from the other nodes.
 	isCutOff, isPartitioned, hasLoss atomic.Bool
 	isReadOnly, hasAtomicBatches     atomic.Bool
-	writeDelay                       atomic.Int64
+	readDelay, writeDelay            atomic.Int64
 	changeCount                      atomic.Int32
 }
 
 func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	delay := time.Duration(n.writeDelay.Load())
+	if batch.Operations[0].Kind == kv.Get {
+		delay = time.Duration(n.readDelay.Load())
+	}
 	switch {
 	case n.isCutOff.Load() || n.isReadOnly.Load() && batch.Operations[0].Kind == kv.CompareAndSwap:
 		done(nil, kv.ErrUnavailable)
-	case batch.Operations[0].Kind == kv.Get || n.writeDelay.Load() == 0: // In simulated time, concurrent timers of 0 s crash the race detector.
+	case delay == 0: // In simulated time, concurrent timers of 0 s crash the race detector.
 		n.store.Load().Submit(shard, batch, done)
 	default:
-		time.AfterFunc(time.Duration(n.writeDelay.Load()), func() { n.store.Load().Submit(shard, batch, done) })
+		time.AfterFunc(delay, func() { n.store.Load().Submit(shard, batch, done) })
 	}
 }
 
@@ -163,6 +168,28 @@ func TestOutageOrSlownessOfTheStoreMovesNoLease(t *testing.T) {
 		requireHolders(t, nodes, time.Second, 1)
 		require.EqualValues(t, 1, nodes[0].candidate.GetStatus().Term)
 	})
+}
+
+// Each request waits for a call that is in progress, and then for its own.
+func TestSlowestSupportedStoreKeepsOneHolder(t *testing.T) {
+	const delay = 2*requestTimeout - time.Millisecond
+	for _, readDelay := range []time.Duration{0, delay} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			for _, n := range nodes {
+				n.readDelay.Store(int64(readDelay))
+				n.writeDelay.Store(int64(delay))
+			}
+			for range 2 {
+				time.Sleep(2 * time.Minute)
+				index := slices.IndexFunc(nodes, func(n *testNode) bool { return n.candidate.GetStatus().IsHolder && !n.isCutOff.Load() })
+				require.NotEqual(t, -1, index, "no holder with readDelay %s", readDelay)
+				changeCount := nodes[index].changeCount.Load()
+				requireHolders(t, nodes, 30*time.Second, index+1)
+				require.Equal(t, changeCount, nodes[index].changeCount.Load())
+				nodes[index].isCutOff.Store(true)
+			}
+		})
+	}
 }
 
 // The writes of the other nodes are faster, so a takeover would overtake the renewal.
