@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -101,6 +102,27 @@ func TestSaturatedNodeGetsOnlyWhatItCanServe(t *testing.T) {
 	result.affected.requireNoCollapse(t)
 	result.others.requireUnaffected(t)
 	assert.Less(t, result.targetCounts["Copy"], sumCounts(result.targetCounts)/20)
+}
+
+func TestSlowStoreServerDoesNotDelayTheShardsOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var groups [2]callGroup // By server.
+		m := newModelWithServers(t, 3, 1, len(groups))
+		m.offerLoad(*modelRate, baselineDuration, nil)
+		m.group.Wait()
+		m.serverDelays[0].Store(int64(time.Second))
+		for index := range 10_000 {
+			time.Sleep(time.Millisecond)
+			m.group.Go(func() {
+				key, startTime := fmt.Sprint("card/", index), time.Now()
+				err := m.clients[0].runCall(map[string]bool{key: true}, index%2 == 0)
+				groups[record.GetKeyShard(key, m.placement.GetShardCount())%len(groups)].addResult(time.Since(startTime), err)
+			})
+		}
+		m.group.Wait()
+		t.Logf("slow server: %v\nother server: %v", &groups[0], &groups[1])
+		groups[1].requireUnaffected(t)
+	})
 }
 
 func TestSaturatedClientDoesNotCollapse(t *testing.T) {

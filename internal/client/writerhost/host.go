@@ -22,7 +22,6 @@ import (
 
 	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/client/router"
-	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/protocol/writer"
@@ -52,6 +51,8 @@ type Options struct {
 type Cluster struct {
 	// CredentialsID identifies the cluster and the files of its credentials.
 	CredentialsID string
+	// StoreServerCount is the length of topology.Store.Servers, or 0 without an outside store.
+	StoreServerCount int
 
 	ShardCount int
 	Tokens     *token.Codec
@@ -100,7 +101,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
-	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byID: map[topology.NodeID]*node{}}
+	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byKey: map[nodeKey]*node{}}
 	h.gate.limit.Store(initialLimit)
 	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {

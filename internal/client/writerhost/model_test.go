@@ -49,6 +49,8 @@ type model struct {
 	group     sync.WaitGroup
 	// hasUniqueKeys makes offerLoad free of conflicts.
 	hasUniqueKeys bool
+	// serverDelays is added to each request, by the server of the store that has its shard.
+	serverDelays []atomic.Int64
 	// replyTimeoutMs is the TimeoutMs of the latest reply to a Read.
 	replyTimeoutMs atomic.Uint32
 }
@@ -77,11 +79,15 @@ type process struct {
 }
 
 func newModel(t *testing.T, nodeCount, clientCount int) *model {
+	return newModelWithServers(t, nodeCount, clientCount, 1)
+}
+
+func newModelWithServers(t *testing.T, nodeCount, clientCount, serverCount int) *model {
 	config := &topology.Config{ShardCount: nodeCount * modelShardsPerNode}
 	for index := range nodeCount {
 		config.StorageNodes = append(config.StorageNodes, topology.Node{ID: topology.NodeID(index + 1), Zone: fmt.Sprint(index % 3)})
 	}
-	m := &model{t: t, origin: time.Now(), placement: topology.NewPlacement(config)}
+	m := &model{t: t, origin: time.Now(), placement: topology.NewPlacement(config), serverDelays: make([]atomic.Int64, serverCount)}
 	store := memory.NewStore(config.ShardCount)
 	for range nodeCount {
 		node := m.newProcess()
@@ -100,7 +106,7 @@ func newModel(t *testing.T, nodeCount, clientCount int) *model {
 		m.clients = append(m.clients, client)
 	}
 	for _, client := range m.clients {
-		_, err := New(Cluster{ShardCount: config.ShardCount, Connect: func(receiver router.Receiver) (router.Router, error) {
+		_, err := New(Cluster{ShardCount: config.ShardCount, StoreServerCount: serverCount, Connect: func(receiver router.Receiver) (router.Router, error) {
 			client.host = receiver.(*Host)
 			return clientRouter{client.table}, nil
 		}}, Options{DefaultTimeout: modelCallTimeout})
@@ -210,7 +216,7 @@ func (*process) CheckPath(topology.NodeID) {}
 func (p *process) GetFailure(topology.NodeID) error { return nil }
 
 func (p *process) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	p.postWork(modelStoreDelay+time.Duration(p.diskDelay.Load()), func() { p.store.Submit(shard, batch, done) })
+	p.postWork(modelStoreDelay+time.Duration(p.diskDelay.Load()+p.serverDelays[shard%len(p.serverDelays)].Load()), func() { p.store.Submit(shard, batch, done) })
 }
 
 func (p *process) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {

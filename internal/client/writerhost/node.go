@@ -15,9 +15,15 @@ import (
 // countLifetime is how long a count of the congested nodes is reused.
 const countLifetime = 50 * time.Millisecond
 
-// node is the client's state of one storage node.
+// nodeKey identifies the shards that share their queues: those of one node on one server of the store.
+type nodeKey struct {
+	id          topology.NodeID
+	serverIndex int
+}
+
+// node is the client's state of the shards of one nodeKey.
 type node struct {
-	id   topology.NodeID
+	nodeKey
 	peer writer.Peer
 	nodeGate
 }
@@ -28,9 +34,9 @@ type nodeTable struct {
 	// congestedCount is the result of countCongestedNodes until the time.Duration countExpiresAt.
 	congestedCount atomic.Int64
 	countExpiresAt atomic.Int64
-	// mutex serializes all changes. byID holds every node that has served a shard.
+	// mutex serializes all changes. byKey holds every node that has served a shard.
 	mutex sync.Mutex
-	byID  map[topology.NodeID]*node
+	byKey map[nodeKey]*node
 }
 
 // findNode is writer.PeerFinder, for the whole node.
@@ -41,10 +47,11 @@ func (h *Host) findNode(shard int) (found *node, expectedReplyInterval time.Dura
 	}
 	h.nodes.mutex.Lock()
 	defer h.nodes.mutex.Unlock()
-	if found = h.nodes.byID[id]; found == nil {
-		found = &node{id: id, nodeGate: nodeGate{client: &h.gate}}
+	key := nodeKey{id, shard % max(h.cluster.StoreServerCount, 1)}
+	if found = h.nodes.byKey[key]; found == nil {
+		found = &node{nodeKey: key, nodeGate: nodeGate{client: &h.gate}}
 		found.limit.Store(initialLimit)
-		found.peer.Observer, h.nodes.byID[id] = &found.nodeGate, found
+		found.peer.Observer, h.nodes.byKey[key] = &found.nodeGate, found
 	}
 	h.nodes.byShard[shard].Store(found)
 	return found, expectedReplyInterval
@@ -53,7 +60,7 @@ func (h *Host) findNode(shard int) (found *node, expectedReplyInterval time.Dura
 func (t *nodeTable) listNodes() []*node {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Collect(maps.Values(t.byID))
+	return slices.Collect(maps.Values(t.byKey))
 }
 
 // countCongestedNodes returns 0 unless they are more than a third of the nodes.

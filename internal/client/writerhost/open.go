@@ -45,6 +45,8 @@ func describeCluster(config *topology.Config, routers *router.Factory, logger *s
 	tokens.SetSecrets(*installedKeys)
 	tokens.ReadLatestSecrets = func() [][]byte { return *keys.ReadLatest() }
 	return Cluster{
+		StoreServerCount: len(cmp.Or(config.Store, &topology.Store{}).Servers),
+
 		CredentialsID: credentials.FormatID(config),
 		ShardCount:    config.ShardCount,
 		Tokens:        tokens,
