@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -22,9 +23,8 @@ type timeQuery struct {
 	hasEstimate bool
 }
 
-// refreshTime starts a query if the last one failed or is old. It returns the channel to wait on
-// for a first estimate, or nil.
-func (h *Host) refreshTime() <-chan struct{} {
+// refreshTime starts a query if the last one failed or is old. It returns the latest query.
+func (h *Host) refreshTime() *timeQuery {
 	h.timeMutex.Lock()
 	defer h.timeMutex.Unlock()
 	now, hasEstimate := h.getElapsed(), false
@@ -32,38 +32,64 @@ func (h *Host) refreshTime() <-chan struct{} {
 		select {
 		case <-last.done:
 		default:
-			return last.getFirstEstimate()
+			return last
 		}
 		if last.operation.Err == nil && now-last.startedAt < timeQueryInterval || now-last.startedAt < timeQueryTimeout {
-			return nil
+			return last
 		}
 		hasEstimate = last.hasEstimate || last.operation.Err == nil
 	}
 	query := &timeQuery{startedAt: now, done: make(chan struct{}), hasEstimate: hasEstimate}
 	h.timeQuery = query
 	h.chooseStripe().startOperation(&query.operation, writer.Call{Deadline: now + timeQueryTimeout, Done: func() { close(query.done) }})
-	return query.getFirstEstimate()
+	return query
 }
 
-func (q *timeQuery) getFirstEstimate() <-chan struct{} {
-	if q.hasEstimate {
-		return nil
+type requiresTimeReplyKey struct{}
+
+// RequireTimeReply returns a context with which NewID waits until a shard has answered a query of the cluster time.
+// It is for a caller that sets its own clock by the ID, and may use it through another Host.
+func RequireTimeReply(ctx context.Context) context.Context {
+	return context.WithValue(ctx, requiresTimeReplyKey{}, true)
+}
+
+// waitForTime waits for one query unless an earlier one succeeded, and for further ones as RequireTimeReply describes.
+func (h *Host) waitForTime(ctx context.Context) error {
+	for !h.isClosed.Load() {
+		query := h.refreshTime()
+		if query.hasEstimate {
+			return nil
+		}
+		if err := waitForChannel(ctx, query.done); err != nil || query.operation.HasReply || ctx.Value(requiresTimeReplyKey{}) == nil {
+			return err
+		}
+		if err := waitForChannel(ctx, time.After(query.startedAt+timeQueryTimeout-h.getElapsed())); err != nil {
+			return err
+		}
 	}
-	return q.done
+	return ErrClosed
+}
+
+// waitForChannel fails if ctx ends while channel is not ready.
+func waitForChannel[T any](ctx context.Context, channel <-chan T) error {
+	select {
+	case <-channel:
+		return nil
+	default:
+	}
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("no shard has reported the cluster time: %w", ctx.Err())
+	}
 }
 
 // NewID is writer.Writer.NewID. The caller keeps the ID, so a wrong local clock cannot be corrected
 // afterwards: NewID first waits, for at most timeQueryTimeout, until the cluster time is known.
 func (h *Host) NewID(ctx context.Context, homeKeys []string) (record.ID, error) {
-	if h.isClosed.Load() {
-		return record.ID{}, ErrClosed
-	}
-	if done := h.refreshTime(); done != nil {
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return record.ID{}, ctx.Err()
-		}
+	if err := h.waitForTime(ctx); err != nil {
+		return record.ID{}, err
 	}
 	s := h.chooseStripe()
 	s.mutex.Lock()

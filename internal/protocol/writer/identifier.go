@@ -126,6 +126,8 @@ func (c hotKeyCache) addReport(key string, weight int, now time.Duration) {
 type TimeQuery struct {
 	task
 	Err error
+	// HasReply means that a shard answered, with or without a cluster time.
+	HasReply bool
 }
 
 func (q *TimeQuery) startOperation() {
@@ -138,6 +140,7 @@ func (q *TimeQuery) startOperation() {
 }
 
 func (q *TimeQuery) handleReply(_ *request, reply *message.Message) {
+	q.HasReply = true
 	clusterTimeMs := getOutcome(reply).ClusterTimeMs
 	if q.writer.observeClusterTime(clusterTimeMs); clusterTimeMs != 0 {
 		q.finishTask()

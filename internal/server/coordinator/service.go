@@ -149,7 +149,7 @@ func (s *service) getOutcome(ctx context.Context, message *jubileev1.GetOutcomeR
 
 func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTransactionIdRequest, _ *tokenHeader) (_ *jubileev1.NewTransactionIdResponse, err error) {
 	defer s.metrics.newID.recordCall(time.Now(), &err)
-	id, err := s.client.NewTransactionID(ctx, message.GetHomeKey())
+	id, err := s.client.NewTransactionID(writerhost.RequireTimeReply(ctx), message.GetHomeKey())
 	if err != nil {
 		return nil, convertError(err)
 	}
