@@ -116,6 +116,7 @@ func (h *admissionHandler) newCallHandler(next http.Handler, call admittedCall) 
 func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, writer http.ResponseWriter, request *http.Request) {
 	body := &admittedBody{ReadCloser: request.Body, admittedCall: call, contentLength: request.ContentLength, controller: http.NewResponseController(writer)}
 	defer body.releaseCapacity()
+	defer body.upload.share.ReduceTo(0)
 	if err := h.authenticateCaller(request.Header); err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writer.Header().Set("Connection", "close") // Otherwise an HTTP/1.1 reply waits for the body.
@@ -132,6 +133,8 @@ func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, write
 		body.isStream, body.hasEnvelopes = true, true
 		stream := body.takeReservation()
 		defer stream.releaseCapacity()
+		h.budget.streamCount.Add(1)
+		defer h.budget.streamCount.Add(-1)
 	}
 	ctx := request.Context()
 	if request.Header["Traceparent"] != nil {

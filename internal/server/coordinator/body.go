@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +16,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
+	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
 
 type admittedBodyKey struct{}
@@ -22,8 +25,8 @@ func getAdmittedBody(ctx context.Context) *admittedBody {
 	return ctx.Value(admittedBodyKey{}).(*admittedBody)
 }
 
-// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read. A large one waits, and so
-// does a large message of a stream.
+// admittedBody is a request body that reserves its share of MaxBufferedBytes as it is read. It may first wait, and so
+// may each message of a stream. See uploads.go.
 type admittedBody struct {
 	io.ReadCloser
 	admittedCall
@@ -37,28 +40,24 @@ type admittedBody struct {
 	// If hasEnvelopes is set, envelopePrefix holds the flags and the length of the current message.
 	hasEnvelopes   bool
 	envelopePrefix [5]byte
-	// largeDeadline ends the transferTimeout of a message that holds a large share.
-	largeDeadline time.Time
+	upload         upload
+	// hasEarlierMessage is set after the first message of a stream.
+	hasEarlierMessage bool
+	isStalled         atomic.Bool
 }
 
 func (b *admittedBody) Read(buffer []byte) (count int, err error) {
-	if b.largeShare.IsEmpty() && b.callContext != nil {
-		switch smallBytes := minLargeBytes - b.reader.readBytes; {
-		case b.contentLength >= minLargeBytes && b.reader.readBytes == 0 && !b.isStream:
-			err = b.waitForLargeShare(b.callContext, b.contentLength)
-		case smallBytes == 0 && b.hasEnvelopes:
-			err = b.waitForLargeShare(b.callContext, min(int64(binary.BigEndian.Uint32(b.envelopePrefix[1:])), record.MaxRequestBytes))
-		case smallBytes == 0:
-			err = b.waitForLargeShare(b.callContext, record.MaxRequestBytes)
-		case smallBytes > 0:
-			buffer = buffer[:min(int64(len(buffer)), smallBytes)]
-		}
-		if !b.largeShare.IsEmpty() {
-			b.largeDeadline = time.Now().Add(transferTimeout)
-		}
+	if byteCount := b.estimateMessageBytes(); byteCount >= minMediumBytes && byteCount > b.upload.admittedBytes && b.callContext != nil {
+		err = b.admitUpload(byteCount)
+	}
+	if b.largeShare.IsEmpty() { // The estimate may grow.
+		buffer = buffer[:min(len(buffer), minMediumBytes)]
 	}
 	if err == nil {
 		count, err = b.readSource(buffer)
+	}
+	if err != nil {
+		b.upload.share.ReduceTo(0)
 	}
 	if errors.Is(err, io.EOF) {
 		b.largeShare.ReduceTo(b.reader.readBytes)
@@ -68,18 +67,53 @@ func (b *admittedBody) Read(buffer []byte) (count int, err error) {
 	return count, err
 }
 
-// readSource records envelopePrefix, and limits the time for which a slow sender holds a large share.
+// estimateMessageBytes returns the declared size of the current message, or else the largest size of the class that it has reached.
+func (b *admittedBody) estimateMessageBytes() int64 {
+	payloadBytes := b.reader.readBytes - int64(len(b.envelopePrefix))
+	switch envelopeLength := int64(binary.BigEndian.Uint32(b.envelopePrefix[1:])); {
+	case b.contentLength >= 0 && !b.isStream:
+		return b.contentLength
+	case b.hasEnvelopes && payloadBytes >= 0 && payloadBytes <= envelopeLength:
+		return min(envelopeLength, record.MaxRequestBytes)
+	case b.reader.readBytes >= minLargeBytes:
+		return record.MaxRequestBytes
+	case b.reader.readBytes >= minMediumBytes:
+		return minLargeBytes - 1
+	}
+	return minMediumBytes - 1
+}
+
+// readSource records envelopePrefix, and limits the time for which a slow or stalled sender holds its reservation.
+// A stream between messages counts as stalled only if streams use more than a quarter of MaxCalls.
 func (b *admittedBody) readSource(buffer []byte) (int, error) {
-	if !b.largeShare.IsEmpty() {
-		if time.Now().After(b.largeDeadline) {
-			return 0, os.ErrDeadlineExceeded
-		}
-		defer b.handler.budget.getStallPolicy().WatchTransfer(b.stopReading)()
+	isBetweenMessages := b.isStream && b.reader.readBytes == 0
+	switch {
+	case isBetweenMessages:
+	case b.upload.deadline.IsZero():
+		b.upload.deadline = time.Now().Add(transferTimeout)
+	case time.Until(b.upload.deadline) < 0:
+		return 0, os.ErrDeadlineExceeded
+	}
+	if !isBetweenMessages || b.handler.budget.streamCount.Load() > int64(b.handler.options.MaxCalls/4) {
+		defer b.watchUpload()()
 	}
 	offset := min(b.reader.readBytes, int64(len(b.envelopePrefix)))
 	count, err := b.reader.Read(buffer)
 	copy(b.envelopePrefix[offset:], buffer[:count])
+	if err != nil && b.isStalled.Load() {
+		err = newAPIError(connect.CodeUnavailable, fmt.Errorf("request sent no data for %s while other calls needed its capacity", stallTimeout))
+	}
 	return count, err
+}
+
+// watchUpload applies the stall policy to one Read. The limiter of the connection counts too, because a proxy shares it among callers.
+func (b *admittedBody) watchUpload() (stop func()) {
+	limit, limiter := b.handler.budget, b.upload.limiter
+	isCapacityLow := func() bool { return limit.isLow() || limiter != nil && isExhausted(limiter) }
+	return httpserver.StallPolicy{Timeout: limit.uploadStallTimeout, IsCapacityLow: isCapacityLow}.WatchTransfer(func() {
+		b.isStalled.Store(true)
+		b.stopReading()
+	})
 }
 
 // stopReading fails the Read in progress, and all later ones.
@@ -90,6 +124,8 @@ func (b *admittedBody) stopReading() {
 // takeReservation moves the reservation to the caller. The next message of the stream costs only its bytes.
 func (b *admittedBody) takeReservation() (taken reservation) {
 	b.largeShare.ReduceTo(b.reader.readBytes)
+	b.upload.share.ReduceTo(0)
+	b.upload, b.hasEarlierMessage = upload{}, b.isMessage
 	taken, b.reservation, b.reader.readBytes = b.reservation, reservation{handler: b.handler, isMessage: true}, 0
 	return taken
 }

@@ -23,6 +23,11 @@ type budget struct {
 	parked atomic.Int64
 	// largeCalls is the half of capacity for which large calls wait. See largecalls.go.
 	largeCalls *bulk.Limiter
+	// messageCost is the part of used that belongs to messages of streams.
+	messageCost atomic.Int64
+	// waitingUploadCount counts the messages that wait for their uploadLimiters, and streamCount the calls of Execute.
+	waitingUploadCount, streamCount atomic.Int64
+	uploadStallTimeout              time.Duration
 
 	gracePeriod time.Duration
 	graceMutex  sync.Mutex
@@ -32,7 +37,7 @@ type budget struct {
 func newBudget(maxCalls int, maxBytes int64) *budget {
 	minCost := max(maxBytes/int64(maxCalls), 1)
 	capacity := minCost * int64(maxCalls)
-	return &budget{capacity: capacity, minCost: minCost, largeCalls: bulk.NewLimiter(capacity / 2), gracePeriod: outageGracePeriod}
+	return &budget{capacity: capacity, minCost: minCost, largeCalls: bulk.NewLimiter(capacity / 2), gracePeriod: outageGracePeriod, uploadStallTimeout: stallTimeout}
 }
 
 // recordOutage returns the rest of the grace period, which it starts unless an outage is in progress or was a gracePeriod ago.
@@ -47,9 +52,7 @@ func (b *budget) recordOutage() time.Duration {
 
 // isLow reports whether more than half of the budget is used, or a large call would wait.
 func (b *budget) isLow() bool {
-	share, isAcquired := b.largeCalls.TryAcquire(minLargeBytes)
-	share.ReduceTo(0)
-	return !isAcquired || b.used.Load() > b.capacity/2
+	return isExhausted(b.largeCalls) || b.used.Load() > b.capacity/2
 }
 
 func (b *budget) getStallPolicy() httpserver.StallPolicy {
@@ -58,11 +61,13 @@ func (b *budget) getStallPolicy() httpserver.StallPolicy {
 
 // getLimit returns how much of the budget may be used after a reservation has grown to cost. The larger
 // the reservation, the more it must leave free, so no size of call can exclude a smaller one.
+// Messages have a further quarter of capacity, and what they use of it does not count against calls.
 func (b *budget) getLimit(cost int64, isMessage bool) int64 {
-	if isMessage && cost <= b.capacity/64 { // A refusal would end the stream, whereas its calls can be refused singly.
-		return b.capacity + min(b.capacity/4, math.MaxInt64-b.capacity)
+	extraCapacity := min(b.capacity/4, math.MaxInt64-b.capacity)
+	if !isMessage || cost > b.capacity/64 { // The refusal of a message would end the stream, whereas its calls can be refused singly.
+		extraCapacity = min(extraCapacity, b.messageCost.Load())
 	}
-	return b.capacity - 4*min(max(cost-b.minCost, 0), b.capacity/16)
+	return b.capacity + extraCapacity - 4*min(max(cost-b.minCost, 0), b.capacity/16)
 }
 
 // changeCost reports whether the cost of a reservation may change from previousCost to cost, and if so records it.
@@ -103,10 +108,22 @@ func (r *reservation) tryReserve(byteCount int64) bool {
 	if !r.isMessage {
 		cost = max(cost, r.handler.budget.minCost)
 	}
+	if !r.trySetCost(cost) {
+		return false
+	}
+	r.reservedBytes = byteCount
+	return true
+}
+
+// trySetCost fails only for an increase.
+func (r *reservation) trySetCost(cost int64) bool {
 	if cost != r.cost && !r.handler.budget.changeCost(r.cost, cost, r.isMessage) {
 		return false
 	}
-	r.reservedBytes, r.cost = byteCount, cost
+	if r.isMessage {
+		r.handler.budget.messageCost.Add(cost - r.cost)
+	}
+	r.cost = cost
 	return true
 }
 
@@ -134,7 +151,7 @@ func (r *reservation) releaseCapacity() {
 		r.handler.budget.parked.Add(-r.parkedCost)
 		r.parkedCost = 0
 	}
-	r.handler.budget.changeCost(r.cost, 0, r.isMessage)
-	r.reservedBytes, r.cost = 0, 0
+	r.trySetCost(0)
+	r.reservedBytes = 0
 	r.largeShare.ReduceTo(0)
 }

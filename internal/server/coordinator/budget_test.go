@@ -26,3 +26,13 @@ func TestLargeCallsLeaveCapacityForSmallerOnes(t *testing.T) {
 	handler.budget = newBudget(maxCalls, maxBytes)
 	require.Equal(t, 1, countAdmitted(2*maxBytes))
 }
+
+func TestStreamMessagesLeaveCapacityForSmallerCallsAndMessages(t *testing.T) {
+	const maxBytes = 256 << 20
+	handler := &admissionHandler{budget: newBudget(8192, maxBytes)}
+	for (&reservation{handler: handler, isMessage: true}).tryReserve(256 << 10) {
+		require.LessOrEqual(t, handler.budget.used.Load(), int64(maxBytes/4*5))
+	}
+	require.True(t, (&reservation{handler: handler}).tryReserve(1000))
+	require.True(t, (&reservation{handler: handler, isMessage: true}).tryReserve(1000))
+}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/base/bulk"
 )
 
 // minLargeBytes is the size from which a request or a reply waits for other large ones. If all were admitted at once,
@@ -16,16 +17,34 @@ import (
 const minLargeBytes = 512 << 10
 
 // waitForLargeShare replaces r.largeShare. If it fails, r has none.
-func (r *reservation) waitForLargeShare(ctx context.Context, byteCount int64) error {
+func (r *reservation) waitForLargeShare(ctx context.Context, byteCount int64) (err error) {
 	r.largeShare.ReduceTo(0)
-	timeout, isAcquired := r.handler.options.DefaultTimeout, false
+	r.largeShare, err = r.handler.acquireShare(ctx, r.handler.budget.largeCalls, byteCount, r.handler.getWaitTimeout(ctx))
+	return err
+}
+
+// getWaitTimeout returns the timeout parameter of acquireShare for a call with ctx.
+func (h *admissionHandler) getWaitTimeout(ctx context.Context) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline))
+		return min(h.options.DefaultTimeout, time.Until(deadline))
 	}
-	if r.largeShare, isAcquired = r.handler.budget.largeCalls.Acquire(ctx, byteCount, timeout); !isAcquired {
-		return r.handler.byteRefusal.countError()
+	return h.options.DefaultTimeout
+}
+
+// acquireShare is limiter.Acquire, and counts a refusal.
+func (h *admissionHandler) acquireShare(ctx context.Context, limiter *bulk.Limiter, byteCount int64, timeout time.Duration) (bulk.Share, error) {
+	share, isAcquired := limiter.Acquire(ctx, byteCount, timeout)
+	if !isAcquired {
+		return share, h.byteRefusal.countError()
 	}
-	return nil
+	return share, nil
+}
+
+// isExhausted reports whether a call of minLargeBytes would wait for limiter.
+func isExhausted(limiter *bulk.Limiter) bool {
+	share, isAcquired := limiter.TryAcquire(minLargeBytes)
+	share.ReduceTo(0)
+	return !isAcquired
 }
 
 // tryAcquireLargeShare is waitForLargeShare without the wait.

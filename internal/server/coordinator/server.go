@@ -91,6 +91,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &httpserver.Server{
 		SelectHandler: s.newHandlerSelector(ctx), IsAuthenticated: s.admission.isAuthenticated, Workers: s.service.workers, Logger: s.options.Logger,
 		HandlerTimeout:  max(maxCallTimeout, s.options.DefaultTimeout) + s.options.DefaultTimeout,
+		NewHTTP2Context: s.admission.budget.attachUploadLimiters,
 		StallPolicy:     s.admission.budget.getStallPolicy(),
 		TransferTimeout: transferTimeout, IdleTimeout: idleTimeout, ShutdownTimeout: s.options.ShutdownTimeout, MaxDiscardedBytes: maxDiscardedBytes,
 	}

@@ -1,14 +1,13 @@
 package coordinator
 
 import (
-	"bytes"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,26 +24,39 @@ const stallTestTimeout = transferTimeout * 3 / 4
 
 // startStalledUpload sends the beginning of a gRPC message of messageBytes, and returns once it holds a large share.
 func (s *testServer) startStalledUpload(procedure string, messageBytes uint32) {
-	ctx, cancel := context.WithCancel(context.Background())
-	rest, restWriter := io.Pipe()
-	start := append(binary.BigEndian.AppendUint32([]byte{0}, messageBytes), make([]byte, minLargeBytes*3/2)...)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.clientOptions.URL+procedure, io.MultiReader(bytes.NewReader(start), rest))
-	require.NoError(s, err)
-	request.Header = http.Header{"Authorization": {"Bearer " + testAPIToken}, "Content-Type": {"application/grpc"}}
+	s.startPartialRequests(procedure, 1, newPartialMessage(messageBytes, minLargeBytes*3/2))
+	s.waitForUsedBytes(minLargeBytes * 3 / 2)
+}
+
+// newPartialMessage returns the envelope of a message of messageBytes, and its first sentBytes.
+func newPartialMessage(messageBytes uint32, sentBytes int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, messageBytes), make([]byte, sentBytes)...)
+}
+
+// startPartialRequests opens requestCount gRPC requests on one new connection. Each sends start, and then stalls.
+// The result counts those that the server has ended.
+func (s *testServer) startPartialRequests(procedure string, requestCount int, start []byte) (endedCount *atomic.Int64) {
 	transport := &http.Transport{Protocols: &http.Protocols{}}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	s.Cleanup(func() {
-		cancel()
-		restWriter.Close()
-		transport.CloseIdleConnections()
-	})
-	go func() {
-		if response, err := transport.RoundTrip(request); err == nil {
-			<-ctx.Done()
-			response.Body.Close()
-		}
-	}()
-	s.waitForUsedBytes(minLargeBytes * 3 / 2)
+	connection, err := transport.NewClientConn(s.Context(), "http", strings.TrimPrefix(s.clientOptions.URL, "http://"))
+	require.NoError(s, err)
+	s.Cleanup(func() { connection.Close() })
+	endedCount = &atomic.Int64{}
+	for range requestCount {
+		body, bodyWriter := io.Pipe()
+		s.Cleanup(func() { bodyWriter.Close() })
+		request, err := http.NewRequestWithContext(s.Context(), http.MethodPost, s.clientOptions.URL+procedure, body)
+		require.NoError(s, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + testAPIToken}, "Content-Type": {"application/grpc"}}
+		go func() { _, _ = bodyWriter.Write(start) }() // It fails if the server ends the request.
+		go func() {
+			if response, err := connection.RoundTrip(request); err == nil {
+				response.Body.Close()
+			}
+			endedCount.Add(1)
+		}()
+	}
+	return endedCount
 }
 
 func (s *testServer) waitForUsedBytes(minBytes int64) {

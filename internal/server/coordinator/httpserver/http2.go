@@ -40,6 +40,8 @@ type http2Connection struct {
 	input    io.Reader
 	header   *headerDecoder
 	handlers sync.WaitGroup
+	// baseContext is the parent of the context of each request.
+	baseContext context.Context
 
 	// mutex guards the remaining fields, and those of the streams.
 	mutex sync.Mutex
@@ -67,6 +69,9 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(c.input, preface); err != nil || string(preface) != http2.ClientPreface {
 		return
+	}
+	if c.baseContext = context.Background(); s.NewHTTP2Context != nil {
+		c.baseContext = s.NewHTTP2Context(c.baseContext)
 	}
 	c.initializeOutput()
 	var writer sync.WaitGroup

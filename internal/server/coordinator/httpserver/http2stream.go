@@ -56,7 +56,7 @@ func (c *http2Connection) openStream(id uint32) error {
 		return nil
 	}
 	request, isValid := fields.newRequest()
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(c.baseContext)
 	s := &http2Stream{
 		connection: c, id: id, cancel: cancel, isAnonymous: isAnonymous, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{sizeBytes: minStreamWindowBytes},
 		missingBytes: request.ContentLength, hasLength: request.ContentLength >= 0, readDeadline: time.Now().Add(c.server.TransferTimeout),

@@ -33,13 +33,15 @@ const (
 	lingerTimeout = 500 * time.Millisecond
 )
 
-// Server must not be changed after Serve is called. Only TLSConfig is optional.
+// Server must not be changed after Serve is called. Only TLSConfig and NewHTTP2Context are optional.
 type Server struct {
 	// SelectHandler runs on the goroutine that reads the connection, so it must not block. The Server calls the
 	// result exactly once, unless it is a *FixedReply. path has no query, and is not unescaped.
 	SelectHandler func(path, contentType string) http.Handler
 	// IsAuthenticated checks the header Authorization of a request, to limit anonymous callers. It must not block.
 	IsAuthenticated func(authorization string) bool
+	// NewHTTP2Context derives the parent context of the requests of one HTTP/2 connection.
+	NewHTTP2Context func(context.Context) context.Context
 	// Workers runs the handlers of HTTP/2 requests.
 	Workers   *workerpool.Pool
 	TLSConfig *tls.Config

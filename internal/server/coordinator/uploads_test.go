@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/verify/apiclient"
+)
+
+// runOnUploadProcedures runs test in parallel for a stream and for a unary method, with each of starts.
+func runOnUploadProcedures(t *testing.T, options Options, starts map[string][]byte, test func(s *testServer, procedure string, start []byte)) {
+	t.Parallel()
+	options.ShutdownTimeout = time.Second
+	for name, start := range starts {
+		for _, procedure := range []string{jubileev1connect.TransactionServiceExecuteProcedure, jubileev1connect.TransactionServiceCommitProcedure} {
+			t.Run(name+procedure, func(t *testing.T) {
+				t.Parallel()
+				test(startTestServer(t, apiclient.ClientOptions{}, options), procedure, start)
+			})
+		}
+	}
+}
+
+func TestStalledRequestsOfAnySizeReleaseTheBudget(t *testing.T) {
+	const maxCalls = 16
+	starts := map[string][]byte{"empty": nil, "prefix": {0, 0}, "small": newPartialMessage(100, 50), "medium": newPartialMessage(480<<10, 20<<10)}
+	runOnUploadProcedures(t, Options{MaxCalls: maxCalls}, starts, func(s *testServer, procedure string, start []byte) {
+		endedCount := s.startPartialRequests(procedure, maxCalls-1, start)
+		require.Eventually(s, func() bool { return endedCount.Load() > 0 && !s.server.admission.budget.isLow() }, stallTestTimeout, time.Millisecond)
+		s.mustCommit(incrementViews)
+	})
+}
+
+// No request stalls within the test, so the uploads behave like those on a slow link.
+func TestSlowUploadsOfOneConnectionLeaveCapacityForOthers(t *testing.T) {
+	const maxCalls, uploadCount = 256, 100
+	starts := map[string][]byte{"medium": newPartialMessage(480<<10, 400<<10), "large": newPartialMessage(1<<20, 600<<10)}
+	runOnUploadProcedures(t, Options{MaxCalls: maxCalls, MaxBufferedBytes: 16 << 20}, starts, func(s *testServer, procedure string, start []byte) {
+		limit := s.server.admission.budget
+		limit.uploadStallTimeout = time.Hour
+		endedCount := s.startPartialRequests(procedure, uploadCount, start)
+		const receivedCount, waitingCount = 4, maxCalls / 8
+		require.Eventually(s, func() bool { return endedCount.Load() >= uploadCount-receivedCount-waitingCount }, stallTestTimeout, time.Millisecond)
+		for _, valueBytes := range []int{1, 480 << 10, 1 << 20} {
+			require.NoError(s, commitWrites(s, s.client, newPuts("other", 1, valueBytes)...))
+		}
+		require.False(s, limit.isLow())
+	})
+}
