@@ -1,10 +1,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { needsOwnStream } from "./connection.js";
 import type { Coordinator } from "./coordinator.js";
 import { checkInteger, checkProperties, type ErrorCode, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import type { Attempt } from "./stream.js";
+import { UploadQueue } from "./uploads.js";
 
 export const maxTimeoutMs = 2 ** 31 - 1;
 /** Above every valid request, and below the 32 MiB at which a coordinator ends the stream. */
@@ -14,6 +16,8 @@ const firstAttemptTimeoutMs = 2000;
 /** It applies while unavailable shards are filling the client, because only its end shows that a call waits for one. */
 const shortAttemptTimeoutMs = 250;
 const maxAttemptTimeoutMs = 60_000;
+/** The part of a request's timeout that is kept for one attempt, so that retries do not make a slow call fail. */
+const lastAttemptShare = 0.6;
 const maxBackoffMs = 1000;
 
 const retryableCodes: readonly ErrorCode[] = ["unavailable", "resource_exhausted"];
@@ -70,12 +74,18 @@ function convertCallError(error: api.CallError): JubileeError {
   });
 }
 
+/** Doubles `previousMs` within `spareMs`, the time until the last attempt must start. If too little is left, the next attempt is the last. */
+function getNextAttemptTimeout(previousMs: number, spareMs: number): number {
+  return spareMs < previousMs * 0.75 ? maxAttemptTimeoutMs : Math.min(2 * previousMs, Math.floor(spareMs), maxAttemptTimeoutMs);
+}
+
 /** Spreads requests over the coordinators, and repeats them until their deadline. */
 export class CoordinatorPool {
   #nextIndex: number;
   #inFlightCount = 0;
   /** The calls in progress that have waited for an unavailable shard. They get half of `maxInFlight`. */
   readonly #parkedCalls = new Set<symbol>();
+  readonly #uploads = new UploadQueue();
   #isClosed = false;
 
   constructor(private readonly coordinators: readonly Coordinator[], private readonly timeoutMs: number, private readonly maxInFlight: number) {
@@ -109,16 +119,21 @@ export class CoordinatorPool {
     const request = { no: api.CallSchema.field[method].number, wireType: WireType.LengthDelimited, data };
     const isFilling = this.#parkedCalls.size > this.maxInFlight / 4 && this.#inFlightCount > (this.maxInFlight * 5) / 8;
     let attemptTimeoutMs = isFilling ? shortAttemptTimeoutMs : firstAttemptTimeoutMs;
+    const lastAttemptMs = (context.deadline - performance.now()) * lastAttemptShare;
     let lastError: JubileeError | undefined;
     const unavailableCoordinators = new Set<Coordinator>();
     for (let attemptCount = 1; ; attemptCount++) {
+      // A timer can fire 1 ms early.
+      const endUpload = needsOwnStream(request) ? await this.#uploads.waitForTurn(byteCount, Math.min(context.deadline - performance.now() + 1, maxTimeoutMs), context.signal) : undefined;
       const startTime = performance.now();
       const remainingMs = Math.floor(context.deadline - startTime);
-      if (this.#isClosed) throw new JubileeError("canceled", `${method}: the client is closed`);
-      if (context.signal?.aborted) throw new JubileeError("canceled", `${method}: the signal is aborted`, { cause: context.signal.reason });
-      if (remainingMs < 1) throw lastError ?? new JubileeError("deadline_exceeded", `${method}: the timeout has passed`);
+      const finalError = this.#getCancellation(method, context) ?? (remainingMs < 1 && (lastError ?? new JubileeError("deadline_exceeded", `${method}: the timeout has passed`)));
+      if (finalError) {
+        endUpload?.();
+        throw finalError;
+      }
       const coordinator = this.#chooseCoordinator(unavailableCoordinators);
-      const attempt: Attempt = { timeoutMs: Math.min(attemptTimeoutMs, remainingMs), signal: context.signal, isSent: false };
+      const attempt: Attempt = { timeoutMs: Math.min(attemptTimeoutMs, remainingMs), signal: context.signal, isSent: false, onWritten: endUpload };
       context.onAttempt?.();
       try {
         const { response } = await coordinator.sendCall(request, attempt);
@@ -138,11 +153,18 @@ export class CoordinatorPool {
         }
         // The last attempt is often too short to learn which shard is unavailable.
         if (error.unavailableShard !== undefined || lastError?.unavailableShard === undefined) lastError = error;
+      } finally {
+        endUpload?.();
       }
-      if (performance.now() - startTime > attemptTimeoutMs / 2) attemptTimeoutMs = Math.min(2 * attemptTimeoutMs, maxAttemptTimeoutMs);
+      if (performance.now() - startTime > attemptTimeoutMs / 2) attemptTimeoutMs = getNextAttemptTimeout(attemptTimeoutMs, context.deadline - performance.now() - lastAttemptMs);
       const backoffMs = Math.min(Math.random() * Math.min(5 * 2 ** attemptCount, maxBackoffMs), context.deadline - performance.now());
       await sleep(Math.max(backoffMs, 0), undefined, { signal: context.signal }).catch(() => undefined); // The loop reports the abort.
     }
+  }
+
+  #getCancellation(method: Method, { signal }: CallContext): JubileeError | undefined {
+    if (this.#isClosed) return new JubileeError("canceled", `${method}: the client is closed`);
+    return signal?.aborted ? new JubileeError("canceled", `${method}: the signal is aborted`, { cause: signal.reason }) : undefined;
   }
 
   /** Returns the next coordinator without a recent failure, if possible none of `tried`, or else the one whose failure is oldest. */

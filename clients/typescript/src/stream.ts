@@ -14,6 +14,8 @@ export interface Attempt {
   readonly signal: AbortSignal | undefined;
   /** Set when an open stream takes the request. Otherwise it never leaves the process. */
   isSent: boolean;
+  /** Called once HTTP/2 has written the whole request. */
+  readonly onWritten: (() => void) | undefined;
 }
 
 interface PendingCall {
@@ -85,7 +87,8 @@ export class CallStream {
         byteCount += call.$unknown?.[0]?.data.length ?? 0;
         if (byteCount >= batchBytes) break;
       }
-      yield { calls };
+      yield { calls }; // connect-node takes the next message after it has written this one.
+      for (const { callId } of calls) this.#pendingCalls.get(callId)?.attempt.onWritten?.();
     }
   }
 

@@ -13,7 +13,7 @@ export interface MockCoordinator {
   readonly url: string;
   readonly sessions: http2.ServerHttp2Session[];
   /** While it is set, each new stream goes to it, and is not read. */
-  onStalledStream?: (() => void) | undefined;
+  onStalledStream?: ((request: http2.Http2ServerRequest) => void) | undefined;
 }
 
 /** Starts a server whose `Execute` answers `newTransactionId` with an ID of the time `getClusterTime()`, and each other call with the result of `answerCall`. */
