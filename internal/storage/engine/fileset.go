@@ -20,14 +20,18 @@ type sortedRun struct {
 }
 
 func newSortedRun(level uint32, baseState []byte, files []*tableFile) *sortedRun {
-	run := &sortedRun{files: files, level: level, baseState: baseState}
+	run := &sortedRun{files: files, level: level, baseState: baseState, sizeBytes: sumFileBytes(files)}
 	if len(files) == 1 {
 		run.onlyFile = files[0]
 	}
-	for _, file := range files {
-		run.sizeBytes += file.getSizeBytes()
-	}
 	return run
+}
+
+func sumFileBytes(files []*tableFile) (sizeBytes int64) {
+	for _, file := range files {
+		sizeBytes += file.getSizeBytes()
+	}
+	return sizeBytes
 }
 
 // listFilesFrom returns the files that have a key at or after key.

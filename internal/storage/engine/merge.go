@@ -58,6 +58,17 @@ func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCom
 // mergeStepFileCount is the number of files of the oldest run that one step of a fullMerge covers.
 const mergeStepFileCount = 16
 
+// GetMaxMergeStepBytes returns the free space that the next merge of any shard may need before it releases a file.
+func (e *Engine) GetMaxMergeStepBytes() (maxBytes int64) {
+	for _, shard := range e.listShards() {
+		if runs := shard.getManifest().runs; len(runs) > 0 {
+			last := len(runs) - 1
+			maxBytes = max(maxBytes, sumRunBytes(runs[:last])+min(runs[last].sizeBytes, mergeStepFileCount*e.options.fileBytes))
+		}
+	}
+	return maxBytes
+}
+
 // fullMerge is a merge of all runs of a shard.
 type fullMerge struct {
 	*Shard

@@ -19,9 +19,10 @@ type SnapshotReader struct {
 	shard    *Shard
 	job      *backgroundJob
 	iterator *mergingIterator
-	// files holds what the current round reads.
+	// files holds what the current round has yet to read.
 	files            []*fileSet
 	isReadingChanges bool
+	hasReadPage      bool
 	// The receiver has every present key whose version is at most knownVersion.
 	knownVersion kv.Version
 	// flushes holds the output of each later flush, from the oldest to the newest. The shard's mutex guards it.
@@ -59,7 +60,7 @@ func (r *SnapshotReader) startIterator() {
 
 // RestartFromKnownState replaces the first round by the changes since the latest state that isKnown accepts, except for the
 // writes through knownVersion. They lead to State from any state that follows both. It returns false and has no effect if the runs
-// do not reach back that far.
+// do not reach back that far. It must precede the second call of ReadPage.
 func (r *SnapshotReader) RestartFromKnownState(isKnown func(state []byte) bool, knownVersion kv.Version) bool {
 	if r.isReadingChanges {
 		return false
@@ -114,9 +115,47 @@ func (r *SnapshotReader) releaseFiles() {
 	r.files = nil
 }
 
+// releaseFinishedFiles keeps only the files that the iterator has not passed.
+func (r *SnapshotReader) releaseFinishedFiles() {
+	finishedCount := 0
+	for _, files := range r.files {
+		for _, run := range files.runs {
+			finishedCount += len(run.files)
+		}
+	}
+	for _, input := range r.iterator.inputs {
+		finishedCount -= 1 + len(input.files)
+	}
+	if finishedCount == 0 || r.iterator.err != nil {
+		return
+	}
+	var remaining manifest
+	for _, input := range r.iterator.inputs {
+		remaining.runs = append(remaining.runs, newSortedRun(0, nil, append([]*tableFile{input.reader.tableFile}, input.files...)))
+	}
+	files := newFileSet(remaining)
+	r.releaseFiles()
+	r.files = []*fileSet{files}
+}
+
+// EstimateSize returns the range of the disk space that the receiver needs for the current round. The newer runs may
+// replace or add keys, so minBytes counts only the oldest. It must precede the second call of ReadPage.
+func (r *SnapshotReader) EstimateSize() (minBytes, maxBytes int64) {
+	for _, input := range r.iterator.inputs {
+		runBytes := input.reader.getSizeBytes() + sumFileBytes(input.files)
+		if maxBytes += runBytes; !r.isReadingChanges && input.age == len(r.files[0].runs)-1 {
+			minBytes = runBytes
+		}
+	}
+	return minBytes, maxBytes
+}
+
 // ReadPage returns the next entries of the round, and stops after the entry that reaches maxBytes.
 func (r *SnapshotReader) ReadPage(maxBytes int) (page kv.ScanResult, err error) {
-	r.job.startSlice()
+	if r.job.startSlice(); r.hasReadPage {
+		r.releaseFinishedFiles()
+	}
+	r.hasReadPage = true
 	for pageBytes := 0; ; r.iterator.advanceToNextKey() {
 		if !r.isReadingChanges {
 			r.iterator.skipDeletions()
@@ -175,6 +214,14 @@ func (w *SnapshotWriter) StartNextRound(state []byte) error {
 func (w *SnapshotWriter) AddEntry(key []byte, version kv.Version, value []byte) error {
 	w.record = append(startRecord(w.record[:0], key, version), value...)
 	return w.getCurrentRound().addRecord(w.record)
+}
+
+// GetWrittenBytes returns the size of the files so far.
+func (w *SnapshotWriter) GetWrittenBytes() (sizeBytes int64) {
+	for _, round := range w.rounds {
+		sizeBytes += sumFileBytes(round.files) + round.current.GetBlockBytes()
+	}
+	return sizeBytes
 }
 
 // Discard deletes the files unless they were installed.
