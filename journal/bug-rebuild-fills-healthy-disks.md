@@ -8,9 +8,8 @@ Found by a model testing recovery. A shard of 70 MB was overwritten at 25 MiB/s 
 kept 8 spare log segments, and a small shard was merged only at 8 to 16 runs, whatever the free space.
 
 **Fix.** Both nodes suspend the rate limit while the transfer is slower than twice the flushes, or pins over a quarter of the free space. A transfer that is still too slow is canceled
-before its files fill the disk. With low space the log keeps one spare. Once the runs exceed the free space, a merge needs no minimum number of them.
+before its files fill the disk. It releases each file once it has sent it. With low space the log keeps one spare. Once the runs exceed the free space, a merge needs no minimum number of them.
 
-**Cost.** The rebuild of a shard that flushes over half of `--rebuild-mib-per-second` exceeds that limit. On a link or a disk that is slower than the writes, the transfer keeps starting again.
-So it does if merges rewrite more than the free space during every attempt.
+**Cost.** The rebuild of a shard that flushes over half of `--rebuild-mib-per-second` exceeds that limit. On a link or a disk that is slower than the writes, [the transfer does not end](bug-slow-rebuild-never-ends.md).
 
-**Tests.** `TestSlowRebuildDoesNotFillTheDiskOfTheLeader`, `TestLowSpaceLeavesOneSpare`, `TestOverwritesOfASmallShardDoNotFillTheDisk`.
+**Tests.** `TestSlowRebuildDoesNotFillTheDiskOfTheLeader`, `TestSnapshotReaderReleasesTheFilesThatItHasRead`, `TestLowSpaceLeavesOneSpare`, `TestOverwritesOfASmallShardDoNotFillTheDisk`.

@@ -39,6 +39,7 @@ type applier struct {
 	// appliedIndex is the last entry whose effect every read observes. A snapshot can put it ahead of Raft.
 	appliedIndex atomic.Uint64
 	incoming     incomingSnapshot
+	overflow     spaceOverflow
 	// isDeleted is set before the replica's log is discarded.
 	isDeleted atomic.Bool
 
@@ -57,7 +58,7 @@ func decodeShardState(encoded []byte) (*storagepb.ShardState, error) {
 }
 
 func (a *applier) runTasks() error {
-	defer a.incoming.discardFiles()
+	defer a.discardIncoming()
 	return a.tasks.consumeBatches(a.lifetime.Done(), runTasks)
 }
 
@@ -91,7 +92,7 @@ func (r *replica) dispatchEntries(message *raftpb.Message) {
 			return err
 		}
 		if a.appliedIndex.Load() >= a.incoming.index {
-			a.incoming.discardFiles()
+			a.discardIncoming()
 		}
 		r.partition.events.pushItem(func() {
 			r.queuedApplyCount--

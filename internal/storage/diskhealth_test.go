@@ -8,6 +8,7 @@ import (
 	"testing"
 	"weak"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -126,9 +127,16 @@ func TestHeldResponseDoesNotRetainARepeatedAppend(t *testing.T) {
 	})
 }
 
+// unknownUsageFS does not report its free space, so a node accepts a snapshot that does not fit.
+type unknownUsageFS struct{ vfs.FS }
+
+func (unknownUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{}, vfs.ErrUnsupported
+}
+
 func TestDiskThatFillsAfterEachReopeningIsNeverReportedHealthy(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startClusterWithOptions(t, clusterOptions{})
+		c := startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) { config.FS = unknownUsageFS{config.FS} }})
 		c.crashNode(nodeC)
 		c.overwriteKeys(100, 1)
 		disk := newDisk()

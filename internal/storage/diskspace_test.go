@@ -15,12 +15,14 @@ import (
 )
 
 // overwriteKeys writes incompressible values of 1 KiB to each of keyCount keys of shard 0, roundCount times.
-func (c *cluster) overwriteKeys(keyCount, roundCount int) {
+func (c *cluster) overwriteKeys(keyCount, roundCount int) { c.overwriteShard(0, keyCount, roundCount) }
+
+func (c *cluster) overwriteShard(shard, keyCount, roundCount int) {
 	for index := range keyCount * roundCount {
 		key, value := fmt.Sprint("random", index%keyCount), make([]byte, 1<<10)
-		version := c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: key}).Version
+		version := c.executeOnShard(shard, kv.Operation{Kind: kv.Get, Key: key}).Version
 		_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, key, version))).Read(value)
-		c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: version, Value: value})
+		c.executeOnShard(shard, kv.Operation{Kind: kv.CompareAndSwap, Key: key, ExpectedVersion: version, Value: value})
 		advanceClock(c.t, testTick)
 	}
 }

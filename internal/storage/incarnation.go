@@ -47,7 +47,8 @@ type incarnation struct {
 	unsyncedBytes     atomic.Int64
 	maxUnsyncedBytes  int64
 	// freeBytes is the free space of the disk at the last poll, or math.MaxInt64 if that is unknown.
-	freeBytes atomic.Int64
+	freeBytes     atomic.Int64
+	snapshotSpace snapshotSpace
 	// hasUnverifiedFiles means that the start has skipped table files, and that the first scrub has not ended.
 	hasUnverifiedFiles atomic.Bool
 	// syncRecords and logUpdates belong to the log writer.

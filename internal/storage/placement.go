@@ -21,6 +21,8 @@ type Assignment struct {
 	// Configuration is the latest Configuration.Encoded that any node has reported, or nil. It lets a node
 	// with an old or empty disk find the shard although its former peers are gone.
 	Configuration []byte
+	// PausedTarget is the target of a paused move, or zero. It accepts no snapshot of the shard.
+	PausedTarget NodeID
 }
 
 // Configuration is a committed membership of a shard's Raft group. Its slices must not be modified.
@@ -98,6 +100,12 @@ func (inc *incarnation) followPlacement() {
 	for _, r := range inc.replicas {
 		r.updatePreference()
 	}
+}
+
+// isMovePaused reports whether this node is the Assignment.PausedTarget. It is safe for concurrent use.
+func (r *replica) isMovePaused() bool {
+	table := r.incarnation.node.placement.Load()
+	return table != nil && table.Shards[r.shard].PausedTarget == r.incarnation.config.NodeID
 }
 
 func (r *replica) updatePreference() {

@@ -136,6 +136,8 @@ type replicaPeer struct {
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
 	deferredHeartbeatResponse *raftpb.Message
 	transfer                  *snapshotTransfer
+	// snapshotRetryTick is zero unless it has refused a snapshot since the last complete one.
+	snapshotRetryTick uint64
 	// wasOfferedChanges means that an optional transfer has been started for its present backlog.
 	wasOfferedChanges bool
 	// hasLargeAppend means that one is in the session's queue. deliveredPosition is the end of the last one
@@ -205,6 +207,7 @@ func (r *replica) handleTick() {
 	if r.raft == nil {
 		return
 	}
+	r.reclaimIdleSnapshot()
 	isHeartbeatTick := r.incarnation.tickCount%heartbeatTicks == 0
 	if r.leadership == nil {
 		r.raft.Tick()

@@ -28,6 +28,10 @@ const (
 	urgentPinnedDivisor = 4
 	// maxPinnedFactor bounds the files that a transfer pins, relative to the free space.
 	maxPinnedFactor = 8
+	// sizeSequenceNumber is the chunk that announces the size of a snapshot, which depends on the answer to the first.
+	sizeSequenceNumber = 1
+	// refusalRetryTicks is the delay before a refused snapshot is offered again.
+	refusalRetryTicks = 4 * electionTicks
 )
 
 // snapshotTransfer is a snapshot being sent.
@@ -75,7 +79,7 @@ func (r *replica) startSnapshotTransfer(peer *replicaPeer, term uint64) {
 		return // Its end is reported to Raft, which asks again if that is still necessary.
 	}
 	peer.cancelTransfer()
-	if inc.activeTransferCount >= maxOutgoingTransfers {
+	if inc.activeTransferCount >= maxOutgoingTransfers || inc.tickCount < peer.snapshotRetryTick {
 		r.raft.ReportSnapshot(peer.session.peer, raft.SnapshotFailure)
 		return
 	}
@@ -90,11 +94,12 @@ func (r *replica) runTransfer(peer *replicaPeer, term uint64, isOptional bool) {
 	ctx, cancel := context.WithCancel(inc.lifetime)
 	transfer := &snapshotTransfer{number: inc.transferCount, cancel: cancel, acks: make(chan *storagepb.SnapshotAck, 16), isOptional: isOptional}
 	peer.transfer = transfer
+	wasRefused := peer.snapshotRetryTick > 0
 	inc.startWorker(func() error {
 		defer cancel()
 		status, window := raft.SnapshotFailure, &chunkWindow{replica: r, peer: peer, transfer: transfer}
 		isFinalRound := func(index uint64) bool { return r.finishRound(ctx, transfer, index) }
-		err := r.readRounds(isFinalRound, func(chunk *storagepb.SnapshotChunk) (uint64, bool) {
+		err := r.readRounds(wasRefused, isFinalRound, func(chunk *storagepb.SnapshotChunk) (uint64, bool) {
 			if isOptional && chunk.SequenceNumber > 0 && !chunk.IsIncremental {
 				return 0, false
 			}
@@ -112,7 +117,11 @@ func (r *replica) runTransfer(peer *replicaPeer, term uint64, isOptional bool) {
 		}
 		inc.events.pushItem(func() {
 			if peer.transfer == transfer {
-				peer.transfer = nil
+				if peer.transfer = nil; status == raft.SnapshotFinish {
+					peer.snapshotRetryTick = 0
+				} else if window.lastAck != nil && isFinalAck(window.lastAck) {
+					peer.snapshotRetryTick = inc.tickCount + refusalRetryTicks
+				}
 				r.raft.ReportSnapshot(peer.session.peer, status)
 			}
 		})
@@ -143,13 +152,14 @@ func (r *replica) finishRound(ctx context.Context, transfer *snapshotTransfer, i
 
 // readSnapshot is readRounds with one round.
 func (r *replica) readSnapshot(consume func(*storagepb.SnapshotChunk) bool) error {
-	return r.readRounds(func(uint64) bool { return true }, func(chunk *storagepb.SnapshotChunk) (uint64, bool) { return 0, consume(chunk) })
+	return r.readRounds(false, func(uint64) bool { return true }, func(chunk *storagepb.SnapshotChunk) (uint64, bool) { return 0, consume(chunk) })
 }
 
 // readRounds passes the applied state to consume in chunks, until it returns false. It then passes the later changes,
 // until isFinalRound accepts the applied index of a round. If the receiver of the first chunk has an earlier state, the others
 // have only the changes since then, provided that the engine can tell those. It is safe for concurrent use.
-func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(*storagepb.SnapshotChunk) (receiverIndex uint64, shouldContinue bool)) error {
+// If wasRefused is set, the chunks through sizeSequenceNumber have no records.
+func (r *replica) readRounds(wasRefused bool, isFinalRound func(index uint64) bool, consume func(*storagepb.SnapshotChunk) (receiverIndex uint64, shouldContinue bool)) error {
 	reader, err := r.applier.store.NewSnapshotReader()
 	if err != nil {
 		return err
@@ -157,14 +167,22 @@ func (r *replica) readRounds(isFinalRound func(index uint64) bool, consume func(
 	defer reader.Close()
 	for sequenceNumber, isIncremental := uint64(0), false; ; sequenceNumber++ {
 		state, stateErr := decodeShardState(reader.State)
-		page, err := reader.ReadPage(int(r.incarnation.config.SnapshotChunkBytes))
+		chunk := &storagepb.SnapshotChunk{Shard: r.shard, SequenceNumber: sequenceNumber, State: state, IsIncremental: isIncremental}
+		if sequenceNumber == sizeSequenceNumber {
+			chunk.MinSizeBytes, chunk.MaxSizeBytes = reader.EstimateSize()
+		}
+		pageBytes := int(r.incarnation.config.SnapshotChunkBytes)
+		if wasRefused && sequenceNumber <= sizeSequenceNumber {
+			pageBytes = 0
+		}
+		page, err := reader.ReadPage(pageBytes)
 		if err = cmp.Or(stateErr, err); err == nil && !page.HasMore && !isFinalRound(state.GetApplied().GetIndex()) {
 			page.HasMore, err = reader.StartNextRound()
 		}
 		if err != nil {
 			return err
 		}
-		chunk := &storagepb.SnapshotChunk{Shard: r.shard, SequenceNumber: sequenceNumber, State: state, IsLast: !page.HasMore, IsIncremental: isIncremental}
+		chunk.IsLast = !page.HasMore
 		chunk.IsUrgent = reader.IsLate() || r.applier.store.GetPinnedBytes() > r.incarnation.freeBytes.Load()/urgentPinnedDivisor
 		for _, entry := range page.Entries {
 			chunk.Records = append(chunk.Records, &storagepb.SnapshotRecord{Key: []byte(entry.Key), Version: uint64(entry.Version), Value: entry.Value})
@@ -262,13 +280,10 @@ type incomingSnapshot struct {
 	// writer is nil, and chunkCount zero, unless the transfer is in progress.
 	writer     *engine.SnapshotWriter
 	chunkCount uint64
-}
-
-func (s *incomingSnapshot) discardFiles() {
-	if s.writer != nil {
-		s.writer.Discard()
-		s.writer, s.chunkCount = nil, 0
-	}
+	// The files may grow to grantedBytes, of which reservedBytes are not written yet.
+	grantedBytes, reservedBytes int64
+	// startTime and chunkTime are when the first and the latest chunk arrived.
+	startTime, chunkTime time.Time
 }
 
 func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.SnapshotAck, error) {
@@ -279,9 +294,9 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 		return ack, nil
 	}
 	if order > 0 {
-		incoming.discardFiles()
+		a.discardIncoming()
 		writer := a.store.NewSnapshotWriter(encodeMessage(chunk.State))
-		*incoming = incomingSnapshot{term: chunk.Term, transferNumber: chunk.TransferNumber, index: index, writer: writer}
+		*incoming = incomingSnapshot{term: chunk.Term, transferNumber: chunk.TransferNumber, index: index, writer: writer, startTime: time.Now()}
 	}
 	if incoming.writer == nil || chunk.SequenceNumber != incoming.chunkCount {
 		ack.ChunkCount = incoming.chunkCount
@@ -290,6 +305,10 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	if chunk.IsIncremental && !incoming.isIncremental {
 		incoming.writer.Discard()
 		incoming.writer, incoming.isIncremental = a.store.NewIncrementalWriter(encodeMessage(chunk.State)), true
+	}
+	if incoming.chunkTime = time.Now(); a.replica.isMovePaused() || !a.reserveSpace(chunk) {
+		a.discardIncoming()
+		return ack, nil
 	}
 	if index != incoming.index {
 		incoming.index, incoming.roundNumber = index, incoming.roundNumber+1
@@ -312,11 +331,11 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	if !chunk.IsLast {
 		return ack, nil
 	}
-	defer incoming.discardFiles()
+	defer a.discardIncoming()
 	if err := a.store.InstallSnapshot(incoming.writer); err != nil {
 		return nil, err
 	}
-	a.configuration = chunk.State.Configuration
+	a.configuration, a.overflow = chunk.State.Configuration, spaceOverflow{}
 	a.appliedIndex.Store(index)
 	node.installedSnapshotCount.Add(1)
 	node.config.Logger.Info("installed a snapshot", "shard_id", chunk.Shard, "applied_index", index,

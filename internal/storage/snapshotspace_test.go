@@ -1,11 +1,16 @@
 package storage
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // The writes take 100 KiB/s, and the shard has 40 KiB.
@@ -27,4 +32,162 @@ func TestSlowRebuildDoesNotFillTheDiskOfTheLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *cluster) setFreeBytes(id NodeID, freeBytes uint64) {
+	for _, file := range c.machines[id].disk.ListFiles("/") {
+		freeBytes += uint64(file.SizeBytes)
+	}
+	c.setDiskFaults(faultfs.Faults{CapacityBytes: freeBytes}, id)
+}
+
+func (c *cluster) countSnapshotRecords() *atomic.Int64 {
+	var recordCount atomic.Int64
+	c.network.setFilter(func(sent sentMessage) bool {
+		for _, chunk := range sent.frame.SnapshotChunks {
+			recordCount.Add(int64(len(chunk.Records)))
+		}
+		return true
+	})
+	return &recordCount
+}
+
+// startClusterWithStaleNode leaves node C stopped. It needs a whole snapshot of 100 KiB for each shard.
+func startClusterWithStaleNode(t *testing.T, shardCount int, freeBytes uint64) *cluster {
+	c := startCluster(t, shardCount, func(config *Config) { config.RebuildBytesPerSecond = 200 << 10 })
+	overwriteAndPurge := func(ids ...NodeID) {
+		for shard := range shardCount {
+			c.overwriteShard(shard, 100, 1)
+		}
+		advanceClock(t, quietPeriod)
+		for _, id := range ids {
+			require.NoError(t, c.getNode(id).Purge(t.Context()))
+		}
+	}
+	overwriteAndPurge(c.ids...)
+	c.closeNode(nodeC)
+	overwriteAndPurge(nodeA, nodeB)
+	c.setFreeBytes(nodeC, freeBytes)
+	return c
+}
+
+func TestSnapshotsThatFitOneAtATimeAreInstalled(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 4, 280<<10)
+		var shardOrder []uint32
+		c.network.setFilter(func(sent sentMessage) bool {
+			for _, chunk := range sent.frame.SnapshotChunks {
+				if chunk.SequenceNumber > sizeSequenceNumber {
+					shardOrder = append(shardOrder, chunk.Shard)
+				}
+			}
+			return true
+		})
+		c.startNodes(nodeC)
+		c.waitUntil("node C has installed all snapshots", func() bool {
+			require.Zero(t, c.getStatus(nodeC).DiskFailureCount)
+			return c.getStatus(nodeC).InstalledSnapshotCount == 4
+		})
+		c.network.setFilter(nil)
+		require.Len(t, slices.Compact(shardOrder), 4, "no transfers overlap")
+		require.Empty(t, c.getStatus(nodeC).SnapshotError)
+		c.requireEqualReplicas()
+	})
+}
+
+func TestSnapshotThatFitsIsInstalledAlthoughTheRunsOfTheSenderDoNot(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 1, 270<<10)
+		c.overwriteKeys(45, 1)
+		c.startNodes(nodeC)
+		c.requireEqualReplicas()
+	})
+}
+
+func TestSnapshotThatDoesNotFitWaitsWithoutTraffic(t *testing.T) {
+	for name, freeBytes := range map[string]uint64{"no space for the snapshot": 80 << 10, "no space for a merge beside it": 180 << 10} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithStaleNode(t, 1, freeBytes)
+				recordCount := c.countSnapshotRecords()
+				c.startNodes(nodeC)
+				advanceClock(t, 10*quietPeriod)
+				require.Zero(t, c.getStatus(nodeC).DiskFailureCount)
+				require.LessOrEqual(t, recordCount.Load(), int64(4), "the first two chunks")
+				require.Contains(t, c.getStatus(nodeC).SnapshotError, "shard 0 waits for disk space")
+				c.setFreeBytes(nodeC, 280<<10)
+				c.requireEqualReplicas()
+			})
+		})
+	}
+}
+
+// holdChunks drops the chunks with sequenceNumber of the first shard that sends one, and waits for that.
+func (c *cluster) holdChunks(sequenceNumber uint64) {
+	var first atomic.Pointer[storagepb.SnapshotChunk]
+	c.network.setFilter(func(sent sentMessage) bool {
+		return !slices.ContainsFunc(sent.frame.SnapshotChunks, func(chunk *storagepb.SnapshotChunk) bool {
+			return chunk.SequenceNumber == sequenceNumber && (first.CompareAndSwap(nil, chunk) || first.Load().Shard == chunk.Shard)
+		})
+	})
+	c.waitUntil("a transfer is in progress", func() bool { return first.Load() != nil })
+}
+
+func TestLaterRoundDoesNotFillTheDiskOfTheReceiver(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 1, 280<<10)
+		c.startNodes(nodeC)
+		c.holdChunks(20)
+		c.overwriteKeys(300, 1)
+		c.network.setFilter(nil)
+		advanceClock(t, 10*quietPeriod)
+		require.Zero(t, c.getStatus(nodeC).DiskFailureCount)
+		require.NotEmpty(t, c.getStatus(nodeC).SnapshotError)
+	})
+}
+
+func TestStalledTransferReleasesItsSpaceForAnother(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 2, 280<<10)
+		c.startNodes(nodeC)
+		c.holdChunks(20)
+		c.waitUntil("node C has installed the other snapshot", func() bool { return c.getStatus(nodeC).InstalledSnapshotCount == 1 })
+	})
+}
+
+func TestPausedMoveTransfersNothing(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 1, 1<<20)
+		c.startNodes(nodeC)
+		c.holdChunks(20)
+		require.NoError(t, c.getNode(nodeC).SetPlacement(Placement{Shards: []Assignment{{Replicas: c.ids, PausedTarget: nodeC}}}))
+		recordCount := c.countSnapshotRecords()
+		advanceClock(t, 10*quietPeriod)
+		require.LessOrEqual(t, recordCount.Load(), int64(2), "the held chunk")
+		c.startMove(c.ids...)
+		c.requireEqualReplicas()
+	})
+}
+
+// The writes take 100 KiB/s, and the link carries 20 KiB/s.
+func TestRebuildEndsOnALinkThatIsSlowerThanTheWrites(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 1, 1<<20)
+		var linkIdleTime time.Time
+		c.network.setFilter(func(sent sentMessage) bool {
+			chunkCount := len(sent.frame.SnapshotChunks)
+			if chunkCount == 0 || time.Now().Before(linkIdleTime) {
+				return chunkCount == 0
+			}
+			linkIdleTime = time.Now().Add(time.Duration(chunkCount) * 10 * testTick)
+			return true
+		})
+		c.startNodes(nodeC)
+		c.overwriteKeys(100, 10)
+		knownbug.ExpectFailure(t, "slow-rebuild-never-ends", func(t require.TestingT) {
+			require.Positive(t, c.getStatus(nodeC).InstalledSnapshotCount)
+		})
+		c.network.setFilter(nil)
+		c.requireEqualReplicas()
+	})
 }

@@ -85,6 +85,8 @@ type Status struct {
 	DiskError string
 	// RecurringDiskError describes a failure that has recurred, until the disk has worked for long enough to count as healthy.
 	RecurringDiskError string
+	// SnapshotError describes a snapshot that waits for disk space, if any does.
+	SnapshotError string
 	// HasUnverifiedFiles means that some table files have not been verified since the disk was opened.
 	HasUnverifiedFiles bool
 	// LogBytes and EngineBytes are the disk space in use. LogBytes counts whole segments.
@@ -130,6 +132,7 @@ func (n *Node) GetStatus() Status {
 	if current := n.current.Load(); current != nil {
 		status.LogBytes = int64(current.log.GetUsage().SegmentCount) * n.config.LogSegmentBytes
 		status.EngineBytes, status.HasUnverifiedFiles = current.engine.GetDiskBytes(), current.hasUnverifiedFiles.Load()
+		status.SnapshotError = current.describeSnapshotWait()
 	}
 	return status
 }

@@ -25,7 +25,7 @@ func (s *simulation) undoHistory(nodes []*simulatedNode) {
 		s.forceConfiguration(voters[2], voters[0])
 	}
 	s.waitUntilConverged()
-	s.placement = Placement{Version: s.placement.Version + 1, Shards: []Assignment{{s.placement.Shards[0].Replicas, encodeConfiguration(s.history.latest)}}}
+	s.placement = Placement{Version: s.placement.Version + 1, Shards: []Assignment{{Replicas: s.placement.Shards[0].Replicas, Configuration: encodeConfiguration(s.history.latest)}}}
 
 	s.crashNodes(voters...)
 	s.partitionNodes(s.nodes, s.nodes) // Until a node has the table, it cannot know of the mistaken history.
@@ -66,7 +66,7 @@ func TestSupersededLeaderStopsServingAndKeepsItsLog(t *testing.T) {
 		voters := s.selectConvergedVoters(slices.Clone(s.nodes))
 		later := newInitialConfiguration([]NodeID{1, 2, 3})
 		later.Generation, later.HistoryId = 2*minForcedGenerationStep, 2*minForcedGenerationStep
-		s.placement = Placement{Version: 1, Shards: []Assignment{{later.Voters, encodeConfiguration(later)}}}
+		s.placement = Placement{Version: 1, Shards: []Assignment{{Replicas: later.Voters, Configuration: encodeConfiguration(later)}}}
 		index := slices.IndexFunc(voters, func(node *simulatedNode) bool { return node.getStatus().Role == RoleFollower })
 		s.deliverPlacement(voters[index : index+1])
 		s.runForDuration(3 * time.Second)

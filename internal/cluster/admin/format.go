@@ -116,8 +116,8 @@ func describeState(status *adminpb.NodeStatus) string {
 	if status.StoreError != "" {
 		return "store error: " + status.StoreError
 	}
-	if status.BootstrapError != "" {
-		return status.BootstrapError
+	if reason := cmp.Or(status.BootstrapError, status.SnapshotError); reason != "" {
+		return reason
 	}
 	for _, replica := range status.Replicas {
 		switch {

@@ -109,6 +109,7 @@ func ComputePlan(current *topologypb.Table, observation Observation) Plan {
 		}
 		p.removeEmptyNodes()
 		if moveCount := CountMoves(p.table); moveCount > 0 {
+			p.notePausedMoves()
 			p.notePendingWork("%d moves are in progress", moveCount)
 		} else if p.table.Settings.GetMaxMoves() > 0 {
 			p.balanceLeaders()
@@ -268,11 +269,15 @@ func (p *planner) getSourceNode(move candidateMove) *nodeState {
 	return p.replicas[move.shard][move.position]
 }
 
-// canStart reports whether the limits on concurrent moves permit another one to target.
-func (p *planner) canStart(target *nodeState) bool {
+func (p *planner) notePausedMoves() {
 	if p.table.Settings.GetMaxMoves() == 0 {
 		p.notePendingWork("moves are paused: max moves is 0")
 	}
+}
+
+// canStart reports whether the limits on concurrent moves permit another one to target.
+func (p *planner) canStart(target *nodeState) bool {
+	p.notePausedMoves()
 	return p.freeMoveCount > 0 && target.incomingCount < maxIncomingMoves
 }
 

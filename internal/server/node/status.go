@@ -44,6 +44,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		HasExternalAgents:      n.config.External.ServesRawStore,
 		RecurringDiskError:     storeStatus.RecurringDiskError,
 		DiskError:              storeStatus.DiskError,
+		SnapshotError:          storeStatus.SnapshotError,
 		BootstrapError:         describeBootstrapWait(storeStatus.Shards),
 		HasUnverifiedFiles:     storeStatus.HasUnverifiedFiles,
 		LogBytes:               uint64(storeStatus.LogBytes),

@@ -216,12 +216,12 @@ func (w *SnapshotWriter) AddEntry(key []byte, version kv.Version, value []byte) 
 	return w.getCurrentRound().addRecord(w.record)
 }
 
-// GetWrittenBytes returns the size of the files so far.
-func (w *SnapshotWriter) GetWrittenBytes() (sizeBytes int64) {
+// GetSize returns the size of the files so far, and of the data that awaits the next write.
+func (w *SnapshotWriter) GetSize() (writtenBytes, bufferedBytes int64) {
 	for _, round := range w.rounds {
-		sizeBytes += sumFileBytes(round.files) + round.current.GetBlockBytes()
+		writtenBytes += sumFileBytes(round.files) + round.current.GetBlockBytes()
 	}
-	return sizeBytes
+	return writtenBytes, int64(len(w.getCurrentRound().buffer))
 }
 
 // Discard deletes the files unless they were installed.

@@ -1451,7 +1451,10 @@ type SnapshotChunk struct {
 	// The chunk counts toward no rate limit, because the transfer would otherwise pin too many of the sender's files.
 	IsUrgent bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The entry at state.applied.
-	LogSample     *LogSample `protobuf:"bytes,11,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
+	LogSample *LogSample `protobuf:"bytes,11,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
+	// The estimated range of the disk space for the rest of the round. Only sequence number 1 has it.
+	MinSizeBytes  int64 `protobuf:"varint,12,opt,name=min_size_bytes,json=minSizeBytes,proto3" json:"min_size_bytes,omitempty"`
+	MaxSizeBytes  int64 `protobuf:"varint,13,opt,name=max_size_bytes,json=maxSizeBytes,proto3" json:"max_size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1563,6 +1566,20 @@ func (x *SnapshotChunk) GetLogSample() *LogSample {
 	return nil
 }
 
+func (x *SnapshotChunk) GetMinSizeBytes() int64 {
+	if x != nil {
+		return x.MinSizeBytes
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetMaxSizeBytes() int64 {
+	if x != nil {
+		return x.MaxSizeBytes
+	}
+	return 0
+}
+
 // SnapshotRecord is one key of a snapshot. Keys are in ascending order among the chunks with one state.
 // Version 0 is a deletion.
 type SnapshotRecord struct {
@@ -1630,7 +1647,7 @@ type SnapshotAck struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	TransferNumber uint64                 `protobuf:"varint,2,opt,name=transfer_number,json=transferNumber,proto3" json:"transfer_number,omitempty"`
-	// The number of chunks that the receiver has staged. Zero means that it abandoned the transfer.
+	// The number of chunks that the receiver has staged. Zero means that it refused or abandoned the transfer.
 	ChunkCount uint64 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	// The receiver has the snapshot's state or a later one.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
@@ -1860,7 +1877,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x11lost_commit_index\x18\x11 \x01(\x04R\x0flostCommitIndex\x12>\n" +
 	"\vlast_sample\x18\x12 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\n" +
 	"lastSample\x12B\n" +
-	"\rcommon_sample\x18\x13 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\fcommonSample\"\xba\x03\n" +
+	"\rcommon_sample\x18\x13 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\fcommonSample\"\x86\x04\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -1876,7 +1893,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tis_urgent\x18\n" +
 	" \x01(\bR\bisUrgent\x12<\n" +
 	"\n" +
-	"log_sample\x18\v \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"R\n" +
+	"log_sample\x18\v \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\x12$\n" +
+	"\x0emin_size_bytes\x18\f \x01(\x03R\fminSizeBytes\x12$\n" +
+	"\x0emax_size_bytes\x18\r \x01(\x03R\fmaxSizeBytes\"R\n" +
 	"\x0eSnapshotRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

@@ -1383,6 +1383,16 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSizeBytes))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.MinSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSizeBytes))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LogSample != nil {
 		size, err := m.LogSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2157,6 +2167,12 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	if m.LogSample != nil {
 		l = m.LogSample.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MinSizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSizeBytes))
+	}
+	if m.MaxSizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSizeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6126,6 +6142,44 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSizeBytes", wireType)
+			}
+			m.MinSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSizeBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSizeBytes", wireType)
+			}
+			m.MaxSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSizeBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

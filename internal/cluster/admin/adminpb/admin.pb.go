@@ -727,6 +727,8 @@ type NodeStatus struct {
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Set from a repeated failure until the disk has worked for long enough.
 	RecurringDiskError string `protobuf:"bytes,81,opt,name=recurring_disk_error,json=recurringDiskError,proto3" json:"recurring_disk_error,omitempty"`
+	// Why a snapshot waits for disk space, if one does.
+	SnapshotError string `protobuf:"bytes,90,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
 	// Why the outside store of an agent node does not serve one of its shards, if it does not.
 	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Why a shard of which no replica has data does not start, if there is one.
@@ -878,6 +880,13 @@ func (x *NodeStatus) GetDiskError() string {
 func (x *NodeStatus) GetRecurringDiskError() string {
 	if x != nil {
 		return x.RecurringDiskError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSnapshotError() string {
+	if x != nil {
+		return x.SnapshotError
 	}
 	return ""
 }
@@ -1760,8 +1769,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xdd\n" +
-	"\n" +
+	"durationMs\"\x84\v\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1781,7 +1789,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x13has_external_agents\x18P \x01(\bR\x11hasExternalAgents\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x120\n" +
-	"\x14recurring_disk_error\x18Q \x01(\tR\x12recurringDiskError\x12\x1f\n" +
+	"\x14recurring_disk_error\x18Q \x01(\tR\x12recurringDiskError\x12%\n" +
+	"\x0esnapshot_error\x18Z \x01(\tR\rsnapshotError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
 	"storeError\x12'\n" +
 	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12'\n" +

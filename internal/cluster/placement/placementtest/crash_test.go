@@ -79,6 +79,13 @@ func (c *testCluster) startOneMove() (shard int) {
 	return shard
 }
 
+// waitForMove waits until the move of shard satisfies condition, or has ended.
+func (c *testCluster) waitForMove(shard int, condition func(admin.Move) bool) {
+	c.waitForStatus("the move has advanced", func(status *admin.ClusterStatus) bool {
+		return !slices.ContainsFunc(status.Membership.Moves, func(move admin.Move) bool { return move.Shard == shard && !condition(move) })
+	})
+}
+
 // crashDuringMoves kills and restarts the node of each role during a move of its own. The caller has
 // paused the moves.
 func (c *testCluster) crashDuringMoves(roles []role) {
@@ -94,11 +101,15 @@ func (c *testCluster) crashDuringMoves(roles []role) {
 			}
 			return id != 0
 		})
+		c.setMaxMoves(1)
+		c.waitForMove(shard, func(move admin.Move) bool { return move.SnapshotBytes >= 1<<20 })
 		require.NoError(c.t, victim.Kill())
 		time.Sleep(500 * time.Millisecond)
 		require.NoError(c.t, victim.Start())
-		c.waitForStatus("the move has ended and every replica votes", func(status *admin.ClusterStatus) bool {
-			return len(status.Membership.Moves) == 0 && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool {
+		c.waitForMove(shard, func(admin.Move) bool { return false })
+		c.setMaxMoves(0)
+		c.waitForStatus("every replica votes", func(status *admin.ClusterStatus) bool {
+			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool {
 				return shard.VotingReplicaCount < topology.ReplicaCount
 			})
 		})
