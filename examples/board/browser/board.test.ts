@@ -142,7 +142,7 @@ test("users' text stays text", async () => {
 test("scripts cannot read the cookies, and another origin cannot post with them", async () => {
   const { manager, path } = await createBoard("Launch plan");
   const cookies = await manager.context().cookies();
-  assert.equal(cookies.filter((cookie) => cookie.name.startsWith("board_token_") && cookie.value.length === 36).length, 1);
+  assert.equal(cookies.filter((cookie) => cookie.name.startsWith("board_token_") && cookie.value.length === 100).length, 1);
   assert.ok(cookies.every((cookie) => cookie.httpOnly && cookie.secure && cookie.sameSite === "Lax"));
   const form = `<form method="post" action="${firstUrl + path}/cards"><button name="text" value="forged">Send</button></form>`;
   await manager.goto(await startHttpServer((_, response) => response.setHeader("Content-Type", "text/html").end(form)));
