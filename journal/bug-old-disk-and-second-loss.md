@@ -2,7 +2,7 @@
 
 State: impossible.
 
-That state applies only to a node without sync records. The other cases are fixed, including that in which [only the second node has them](bug-sync-record-proves-loss-but-shard-serves.md).
+That state applies only to a node without sync records. If [only the second node has them](bug-sync-record-proves-loss-but-shard-serves.md), the last writes are still lost silently, and [a fix is left to try](impossibility-review.md#fixes-left-to-try).
 
 A model found it among the manual's limits, and showed it on three processes: node 3 is down, nodes 1 and 2 commit, node 1 returns with an old copy and node 2 with an empty disk. Release 1217076 served the old values.
 

@@ -11,3 +11,23 @@ State: open after an attempt.
   Its retry equals a new commit after the import of another store's dump with the same lines, which must succeed. Only a wait of 11 minutes before every import would
   separate them. That was rejected, because a move from another store has its writes stopped meanwhile.
 - **Tests.** `TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain`. `TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain` is expected to fail.
+
+## Why every complete fix delays someone
+
+A second model looked for a fix that neither delays the import of a handwritten file, nor refuses the IDs of live applications. It repeated the bug on real processes:
+release 1217076 committed an addition under an ID that was 20 s ahead, and exported `{"key":"c","counters":{"n":"1"}}`. After the import and a retry 21 s later, the counter was 2.
+
+1. That line is an export. The retry arrives when the cluster time reaches the time in its ID. It must never commit.
+2. The line is handwritten. An application with a correct clock sends a new commit with the same ID and writes, at the same instant. It must commit.
+
+The target gets the same bytes at the same times. So either the import ends after every such ID's time, or the target refuses the live application's ID.
+
+| Partial fix | Why it was not built |
+|---|---|
+| Wait until the file is 11 minutes old | Every new file waits. |
+| Do so only if each line has the bytes that `export` writes | So has `{"key":"a","value":"b"}`. A filtered export need not. |
+| Do so only if the keys are also grouped by shard, as in an export | Untried. It would spare handwritten files, but misses small, sorted and reformatted exports. |
+| Refuse IDs that are ahead of the cluster time, for 11 minutes | It misses the retry above, and refuses live applications with fast clocks. |
+| Expire 11 minutes of IDs if the target is empty | The applications that start after a migration get their own IDs refused. |
+
+An operator avoids the bug by upgrading the source before the export, or by `backup` and `restore`.
