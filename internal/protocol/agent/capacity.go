@@ -1,5 +1,10 @@
 package agent
 
+import "slices"
+
+// reservedVersionBytes is the capacity beyond maxVersionBytes for a put or delete that frees a blocked key.
+const reservedVersionBytes = 64 << 10
+
 // capacityState is the progress of a queued write toward version capacity in a full data record.
 type capacityState uint8
 
@@ -29,7 +34,7 @@ func (r *prepareRequest) waitForCapacity() bool {
 	for index := range r.keys {
 		key, k := &r.keys[index], r.keys[index].key
 		isFirst := key.isFirstForCapacity()
-		if key.write.Footprint.IsEmpty() || isFirst && key.hasCapacity() || k.findVersion(r.attempt) != nil {
+		if key.write.Footprint.IsEmpty() || isFirst && key.hasCapacity() || key.canUseReservedCapacity() || k.findVersion(r.attempt) != nil {
 			continue
 		}
 		r.agent.countPath(pathRecordFull)
@@ -60,10 +65,22 @@ func (p *prepareKey) hasCapacity() bool {
 		len(k.undecided)+len(k.committed) < p.request.agent.getVersionLimit(k) && k.versionBytes+p.sizeBytes <= maxVersionBytes
 }
 
+// canUseReservedCapacity reports whether p is a put or delete that overwrites all undecided versions of a blocked key (G9).
+// Its own version then excludes the next such write until it is resolved, or the clock passes its maxCommitTs.
+func (p *prepareKey) canUseReservedCapacity() bool {
+	k, r := p.key, p.request
+	return p.write.Footprint.IsWhole() && r.agent.isOldestVersionBlocked(k) && k.versionBytes+p.sizeBytes <= maxVersionBytes+reservedVersionBytes &&
+		!slices.ContainsFunc(k.undecided, func(v *version) bool { return !v.isOverwrittenBy(&p.write, r.refreshTs) })
+}
+
+func (a *Agent) isOldestVersionBlocked(k *keyState) bool {
+	return len(k.undecided) > 0 && a.isStatusUnreachable(k.undecided[0].attempt)
+}
+
 // getVersionLimit doubles MaxKeyVersions while the oldest undecided version of k has an unreachable status shard. Such versions may
 // have filled the key, and only further writes can free it (G9).
 func (a *Agent) getVersionLimit(k *keyState) int {
-	if len(k.undecided) > 0 && a.isStatusUnreachable(k.undecided[0].attempt) {
+	if a.isOldestVersionBlocked(k) {
 		return 2 * a.config.MaxKeyVersions
 	}
 	return a.config.MaxKeyVersions

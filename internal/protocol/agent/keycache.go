@@ -34,9 +34,9 @@ type keyState struct {
 	// versionTotals and versionBytes sum up undecided and committed.
 	versionTotals item.Totals
 	versionBytes  int
-	// nextSplitAt limits the rate of splitBlockedVersions.
-	nextSplitAt time.Duration
-	chunks      *chunkState
+	// nextCompactionAt limits the rate of compactVersions.
+	nextCompactionAt time.Duration
+	chunks           *chunkState
 	// unsettled holds the versions that may be unresolved in the store, or in a CAS in flight (G5).
 	unsettled []*version
 	// intent is the record that lists the key, or nil (G10).

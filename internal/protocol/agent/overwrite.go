@@ -8,15 +8,15 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// isOverwrittenBy reports whether the outcome of v has no effect once write has committed at or above
-// timestamp (G9). A field write to an absent item would create it, and so keep an effect.
+// isOverwrittenBy reports whether v no longer overlaps write once that has committed at or above timestamp (G9).
 func (v *version) isOverwrittenBy(write *item.Write, timestamp hlc.Timestamp) bool {
-	if v.state != versionUndecided || !v.commitsBelow(timestamp) || !write.Overwrites(&v.Write) {
-		return false
-	}
-	k, isWhole := v.key, func(other *version) bool { return other.Footprint.IsWhole() }
-	return write.Footprint.IsWhole() ||
-		k.base.GetItem() != nil && !k.hasWholeUndecided() && !slices.ContainsFunc(k.committed, isWhole)
+	return v.isUndecidedBelow(timestamp) && write.ReplacesOverlap(&v.Write) &&
+		(write.Footprint.IsWhole() || write.SetsEntry() || v.key.isCertainToExist(hlc.Infinity))
+}
+
+// isUndecidedBelow reports whether v is undecided, and can commit only below timestamp.
+func (v *version) isUndecidedBelow(timestamp hlc.Timestamp) bool {
+	return v.state == versionUndecided && v.commitsBelow(timestamp)
 }
 
 // blocksFolding reports whether v can be ordered before committed, and overlaps it (G4).
@@ -24,61 +24,98 @@ func (v *version) blocksFolding(committed *version) bool {
 	return v.Footprint.Overlaps(&committed.Footprint) && v.getLowerBound() <= committed.CommitTs
 }
 
-// dropOverwrittenVersions implements G9, and reports whether it dropped a version. It does so only if
-// the overwriting version can then be folded, so that no stored state lacks both.
-func (a *Agent) dropOverwrittenVersions(k *keyState) bool {
+// dropOverwrittenOperations implements G9, and reports whether it dropped an operation.
+func (a *Agent) dropOverwrittenOperations(k *keyState) (hasDropped bool) {
 	newestTs := k.committed[len(k.committed)-1].CommitTs
-	if !slices.ContainsFunc(k.undecided, func(v *version) bool { return v.stored.MaxCommitTs < newestTs }) {
+	if !slices.ContainsFunc(k.undecided, func(v *version) bool { return v.isUndecidedBelow(newestTs) }) {
 		return false
 	}
-	for index := range k.committed {
-		blockers := k.findOverwrittenBlockers(index)
-		if len(blockers) == 0 {
+	isCertainToExist := k.isCertainToExist(hlc.Infinity)
+	for _, committed := range k.committed {
+		if !isCertainToExist && !committed.Footprint.IsWhole() { // A replaced operation may still create the item.
 			continue
 		}
-		for _, v := range blockers {
-			a.countPath(pathVersionOverwritten)
-			v.attempt.versions = removeElement(v.attempt.versions, v)
-			k.removeUndecided(v, versionDropped)
+		for _, v := range slices.Collect(k.iterateOverlapping(&committed.Footprint)) {
+			if v.isUndecidedBelow(committed.CommitTs) && slices.ContainsFunc(v.Operations, committed.ReplacesOperation) {
+				a.countPath(pathVersionOverwritten)
+				v.retainOperations(slices.DeleteFunc(slices.Clone(v.Operations), committed.ReplacesOperation))
+				hasDropped = true
+			}
 		}
-		return true
 	}
-	return false
+	if hasDropped {
+		a.discardHistory(k, newestTs)
+	}
+	return hasDropped
 }
 
-// findOverwrittenBlockers returns the undecided versions that keep committed[index] from folding, directly or
-// through earlier committed versions. It returns nil unless that version overwrites them all.
-func (k *keyState) findOverwrittenBlockers(index int) (blockers []*version) {
-	overwriting := k.committed[index]
-	var dependencies []*version
-	for _, committed := range slices.Backward(k.committed[:index+1]) {
-		if committed != overwriting && !slices.ContainsFunc(dependencies, committed.blocksFolding) {
-			continue
-		}
-		for v := range k.iterateOverlapping(&committed.Footprint) {
-			if !v.blocksFolding(committed) || slices.Contains(blockers, v) {
-				continue
-			}
-			if !v.isOverwrittenBy(&overwriting.Write, overwriting.CommitTs) {
-				return nil
-			}
-			blockers = append(blockers, v)
-		}
-		if len(blockers) == 0 { // It overlaps no blocker itself, and so overwrites none.
-			return nil
-		}
-		dependencies = append(dependencies, committed)
+// retainOperations reduces the undecided v to operations, and drops it if there are none.
+func (v *version) retainOperations(operations []*record.Operation) {
+	k := v.key
+	if len(operations) == 0 {
+		v.attempt.versions = removeElement(v.attempt.versions, v)
+		k.removeUndecided(v, versionDropped)
+		return
 	}
-	return blockers
+	k.countVersion(v, -1)
+	write := item.NewWrite(operations)
+	write.OriginTs = v.OriginTs
+	v.Write, v.stored.Operations = write, operations
+	v.sizeBytes = min(v.sizeBytes, v.stored.SizeVT())
+	k.countVersion(v, 1)
+	k.undecidedMasks[slices.Index(k.undecided, v)] = v.Footprint.GetMask()
+	k.markWaiters(&wholeFootprint, &wholeFootprint)
+}
+
+// discardHistory forgets the states of k below commitTs, which a dropped or merged operation has made inexact. The CAS
+// that stores the changed versions also stores that bound, as baseTs.
+func (a *Agent) discardHistory(k *keyState, commitTs hlc.Timestamp) {
+	k.base.DiscardHistory(commitTs)
+	a.deferWrite(k)
+}
+
+// compactVersions keeps the committed versions behind a blocked one from filling k (G4).
+func (a *Agent) compactVersions(k *keyState) {
+	isHalfFull := 2*(len(k.undecided)+len(k.committed)) >= a.config.MaxKeyVersions || 2*k.versionBytes >= maxVersionBytes
+	if a.lateQueryCount == 0 || a.now < k.nextCompactionAt || len(k.committed) == 0 || !isHalfFull {
+		return
+	}
+	k.nextCompactionAt = a.now + a.config.RetryInterval
+	k.splitBlockedVersions()
+	for index, v := range slices.Backward(k.committed) {
+		if v.Footprint.IsWhole() && k.hasFoldBlocker(v) {
+			a.mergeVersions(k, index)
+			return
+		}
+	}
+}
+
+// mergeVersions merges into the put or delete committed[wholeIndex] all earlier committed versions, and the later ones that
+// nothing else keeps from folding.
+func (a *Agent) mergeVersions(k *keyState, wholeIndex int) {
+	whole, merged := k.committed[wholeIndex], slices.Clone(k.committed[:wholeIndex+1])
+	var remaining []*version
+	for _, v := range k.committed[wholeIndex+1:] {
+		if k.hasFoldBlocker(v) || slices.ContainsFunc(remaining, func(other *version) bool { return other.blocksFolding(v) }) {
+			remaining = append(remaining, v)
+		} else {
+			merged = append(merged, v)
+		}
+	}
+	if len(merged) == 1 {
+		return
+	}
+	for _, v := range merged {
+		k.countVersion(v, -1)
+	}
+	k.committed = append(resetSlice(k.committed), remaining...)
+	k.insertCommitted(whole.copyOperations(item.MergeWrites(appendWrites(nil, merged[wholeIndex:]))), whole.CommitTs)
+	a.discardHistory(k, merged[len(merged)-1].CommitTs)
 }
 
 // splitBlockedVersions separates, in each committed version, the operations on the names that nothing keeps from folding (G4). A
 // blocked name would otherwise hold back all later writes of the others, until they fill the key.
-func (a *Agent) splitBlockedVersions(k *keyState) {
-	if a.lateQueryCount == 0 || a.now < k.nextSplitAt || 2*len(k.committed) < a.config.MaxKeyVersions && 2*k.versionBytes < maxVersionBytes {
-		return
-	}
-	k.nextSplitAt = a.now + a.config.RetryInterval
+func (k *keyState) splitBlockedVersions() {
 	// An entry is the least timestamp at which an undecided version may write that name. A put or delete still blocks both parts.
 	lowerBounds := map[string]hlc.Timestamp{}
 	for _, v := range k.undecided {

@@ -117,7 +117,8 @@ func (p *purge) waitForKeys() {
 func (p *purge) unpinIfRewritten(pending *purgedKey) bool {
 	k := pending.key
 	if !pending.isFolded || pending.generation != k.generation {
-		hasEarlierVersion := k.findUnsettled(p.purgeTs) != nil || len(k.committed) > 0 && k.committed[0].CommitTs <= p.purgeTs
+		// A version at or below floorTs may have replaced an earlier one, whose deletions the base then lacks (G4, G9).
+		hasEarlierVersion := k.findUnsettled(p.purgeTs) != nil || len(k.committed) > 0 && k.committed[0].CommitTs <= max(p.purgeTs, k.base.GetFloorTs())
 		pending.isFolded, pending.generation = k.isLoaded && !hasEarlierVersion && !k.chunks.isSpilling(), k.generation
 		if pending.writeCount = k.startedWrites; k.isDirty {
 			pending.writeCount++

@@ -170,10 +170,9 @@ func (a *Agent) foldVersions(k *keyState) {
 	if a.waitForPreImage(k) {
 		return
 	}
-	a.splitBlockedVersions(k)
-	for a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenVersions(k); {
+	a.compactVersions(k)
+	if a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenOperations(k) {
 		a.foldUnblockedVersions(k)
-		k.base.TrimHistory(a.now) // The older states may lack a committed write.
 	}
 	if len(k.committed) >= maxQuietBacklog {
 		a.refreshFoldBlockers(k)

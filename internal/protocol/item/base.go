@@ -13,7 +13,7 @@ import (
 // Folding a field operation and reading a field take time independent of the size of the item.
 type Base struct {
 	item *Item
-	ts   hlc.Timestamp // The largest commit timestamp folded.
+	ts   hlc.Timestamp // The largest commit timestamp folded, or passed to DiscardHistory.
 	// floorTs is the oldest snapshot that the undo log reaches, and floorVersion is ts in it.
 	floorTs, floorVersion hlc.Timestamp
 	undoLog               []undoRecord // In commit timestamp order.
@@ -79,6 +79,13 @@ func (b *Base) TrimHistory(cutoff time.Duration) bool {
 		b.undoLog = nil
 	}
 	return b.undoLog != nil
+}
+
+// DiscardHistory forgets all states below commitTs or GetTs, which becomes the larger of the two. commitTs is that of a
+// committed write of the key, which need not be folded.
+func (b *Base) DiscardHistory(commitTs hlc.Timestamp) {
+	b.ts = max(b.ts, commitTs)
+	b.floorTs, b.floorVersion, b.undoLog = max(b.floorTs, b.ts), b.ts, nil
 }
 
 // FindOriginTs returns the largest of minTs and the originTs of each folded write that committed at or below

@@ -25,6 +25,8 @@ type Write struct {
 	largeDeltaCount int
 	// additionSums caches getAdditionSums.
 	additionSums *additionSums
+	// fieldFootprint caches the names of the operations that set or delete a field.
+	fieldFootprint *Footprint
 }
 
 // maxSmallDelta is so small that record.MaxItemEntries such additions change a counter by less than 2^62.
@@ -68,16 +70,6 @@ func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
 	return len(base.GetValue())+base.SumEntryBytes()+pending.growthBytes <= record.MaxItemBytes &&
 		base.CountEntries()+pending.operationCount <= record.MaxItemEntries &&
 		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
-}
-
-// Overwrites reports whether w replaces everything that other writes to an existing item.
-func (w *Write) Overwrites(other *Write) bool {
-	if w.Footprint.IsWhole() || other.Footprint.IsWhole() {
-		return w.Footprint.IsWhole()
-	}
-	return !slices.ContainsFunc(w.Operations, isAddition) && !slices.ContainsFunc(other.Operations, func(operation *record.Operation) bool {
-		return isAddition(operation) || !w.Footprint.Contains(operation.Name)
-	})
 }
 
 func isAddition(operation *record.Operation) bool {

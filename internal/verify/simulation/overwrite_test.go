@@ -17,12 +17,19 @@ const shortCommitWindow = 100 * time.Millisecond
 
 func shortenCommitWindow(config *agent.Config) { config.CommitWindow = shortCommitWindow }
 
+// holdOutcomes holds the Resolves and status queries of the attempts whose status key is on the third shard.
+func (s *scenario) holdOutcomes() *messageFilter {
+	return s.holdMessages(func(e envelope) bool { return isThirdShardResolve(e) || isStatus(e) && e.message.Shard == 2 })
+}
+
+func isThirdShardResolve(e envelope) bool {
+	return isResolve(e) && e.message.GetResolve().Attempt.Decode().ID.GetShard(3) == 2
+}
+
 // commitInDoubt commits writes with their status key on the third shard, and keeps the outcome from all
 // other agents until the versions' maxCommitTs has passed.
 func (s *scenario) commitInDoubt(writes ...writer.Write) *messageFilter {
-	held := s.holdMessages(func(e envelope) bool {
-		return isResolve(e) && e.message.GetResolve().Attempt.Decode().ID.GetShard(3) == 2 || isStatus(e)
-	})
+	held := s.holdMessages(func(e envelope) bool { return isThirdShardResolve(e) || isStatus(e) })
 	s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: writes})().Err)
 	s.runFor(2 * shortCommitWindow)
 	return held
@@ -67,6 +74,35 @@ func TestRaceFieldWriteOverwritesOnlyItsField(t *testing.T) {
 			s.NoError(waitForCommit().Err)
 		}
 		s.requireCounters(6, 0)
+	}, shortenCommitWindow)
+}
+
+func TestRaceAdditionDoesNotOverwriteField(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		outcomes := s.commitInDoubt(setField(s.keys[0], "a"))
+		waitForCommit := s.startCommit(s.addWaitingClient(), writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{addCounter(s.keys[0], 1)}})
+		s.runFor(shortCommitWindow / 2)
+		outcomes.deliverAll()
+		s.NoError(waitForCommit().Err)
+		s.requireCounters(1)
+	}, shortenCommitWindow)
+}
+
+func TestRaceFieldDeletionKeepsVersionThatCreatesItem(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		key := s.keys[0]
+		waitForCreation, creation := s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(key, "a")}})
+		s.runFor(shortCommitWindow * 3 / 4)
+		waitForDeletion, deletion := s.startUntilPrepared(writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{deleteField(key, "a")}})
+		outcomes := s.holdOutcomes()
+		creation.deliverAll()
+		s.NoError(waitForCreation().Err)
+		s.runFor(shortCommitWindow / 2)
+		deletion.deliverAll()
+		s.NoError(waitForDeletion().Err)
+		s.runFor(shortCommitWindow)
+		outcomes.deliverAll()
+		s.True(s.startRead(s.addWaitingClient(), key)().Result.States[0].Exists)
 	}, shortenCommitWindow)
 }
 
@@ -137,6 +173,18 @@ func TestPutUnblocksKeyThatIsFullOfBlockedVersions(t *testing.T) {
 		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
 		s.requireCounters(5)
 	}, shortenCommitWindow, limitKeyVersions)
+}
+
+func TestPutUnblocksKeyAtDoubledVersionLimit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.holdOutcomes()
+		for _, name := range entryNames[:2] {
+			s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], name)}})
+			s.runFor(2 * s.agentConfig.OrphanTimeout)
+		}
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 5))
+		s.requireCounters(5)
+	}, shortenCommitWindow, func(config *agent.Config) { config.MaxKeyVersions = 1 })
 }
 
 // readBesideBlockedField reads the first key, whose field "c" has a version with an unreachable status shard.

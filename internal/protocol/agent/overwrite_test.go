@@ -1,0 +1,27 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPurgeWaitsForWriteThatOverwroteDeletion(t *testing.T) {
+	h := newHarness(func(c *Config) { c.CommitWindow = time.Millisecond })
+	t1.requireCommit(t, h, setField("secret"))
+	t2.sendPrepare(deleteField("secret")).run(h)
+	h.advanceTime(2 * time.Millisecond)
+	purgeTs := h.agent.clock.Read()
+	t3.sendPrepare(setField("b")).run(h)
+	t4.requireCommit(t, h, deleteField("secret"), setField("b"))
+	require.Len(t, h.agent.findKey(testKey).undecided, 1)
+	h.agent.startPurge(purgeTs)
+	for range 10_000 {
+		if h.advanceTime(time.Millisecond); !h.agent.isPurging {
+			break
+		}
+	}
+	require.Equal(t, purgeTs, h.agent.purgedTs)
+	require.Nil(t, h.agent.findKey(testKey).base.GetItem().GetEntry("secret"))
+}
