@@ -233,5 +233,5 @@ func TestPageIsReadableBesideBlockedField(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		err := s.readBesideBlockedField([]*message.KeyRead{{Key: s.keys[0], Selection: message.KeyRead_RANGE, Limit: 1}})
 		knownbug.ExpectFailure(s.t, "page-blocked-by-other-field", func(t require.TestingT) { require.NoError(t, err) })
-	})
+	}, shortenCommitWindow)
 }
