@@ -28,9 +28,9 @@ func TestSelectedSeeds(t *testing.T) {
 	}
 }
 
-// TestQuickSeeds is the fixed set that every test run checks.
+// TestQuickSeeds is the fixed set that every test run checks. No test of many seeds is parallel: each Run has
+// a worker for every processor, and would report one that other tests starve as a hang.
 func TestQuickSeeds(t *testing.T) {
-	t.Parallel()
 	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 900, Profile: AllProfiles})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
@@ -49,7 +49,6 @@ func TestQuickSeeds(t *testing.T) {
 
 // runQuickProfile requires the first seeds of profileName to pass, and to run each of pathNames.
 func runQuickProfile(t *testing.T, profileName string, pathNames ...string) {
-	t.Parallel()
 	report, err := Run(t.Context(), Options{FirstSeed: 1, SeedCount: 200, Profile: profileName})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
