@@ -108,7 +108,6 @@ func (inc *incarnation) runControl() {
 }
 
 func (inc *incarnation) startReplicas() {
-	inc.balancer.startTime = time.Now()
 	for _, r := range inc.replicas {
 		inc.reconcileReplica(r.hosted)
 	}

@@ -21,6 +21,9 @@ const (
 	electionTicks  = 10
 )
 
+// closeFlushTimeout is the time after which a closing node starts no further flush. Each takes several syncs.
+const closeFlushTimeout = 3 * time.Second
+
 // incarnation is one period of a node between opening its disk and closing it. It assumes nothing
 // about earlier incarnations beyond what its peers confirm.
 //
@@ -69,6 +72,8 @@ type incarnation struct {
 	sessions  map[NodeID]*peerSession
 	tickCount uint64
 	ticks     tickSchedule
+	// tickTimestamps holds the timestamps of the latest ticks, as in roundTripMeter.
+	tickTimestamps [stallRoundTripTicks]uint64
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
 	meter       rateMeter
@@ -109,6 +114,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
 	}
+	inc.balancer.startTime = time.Now()
 	inc.freeBytes.Store(math.MaxInt64)
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
 	inc.createTasks(node.config.Loop)
@@ -176,6 +182,7 @@ func (inc *incarnation) runUntilStopped() error {
 	inc.startWorker(inc.purgeLogPeriodically)
 	inc.startWorker(inc.pollDirectory)
 	inc.runLoop()
+	stopTime := time.Now()
 	inc.stop(nil)
 	inc.node.stopServing()
 	inc.node.diskMutex.Lock()
@@ -187,7 +194,9 @@ func (inc *incarnation) runUntilStopped() error {
 		return err
 	}
 	for _, r := range inc.replicas {
-		_ = r.applier.store.Flush() // Only shortens the next start.
+		if time.Since(stopTime) < closeFlushTimeout {
+			_ = r.applier.store.Flush() // Only shortens the next start.
+		}
 	}
 	return nil
 }
@@ -210,6 +219,7 @@ func (inc *incarnation) handleTick() {
 		s.advanceFragments()
 		s.updateHealth()
 	}
+	inc.monitorLinks()
 	inc.balanceLoad()
 	inc.advanceCheckpoint()
 	inc.truncateLog()

@@ -49,6 +49,7 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 		s.refusalTick = s.incarnation.tickCount
 	}
 	s.roundTrips.observeFrame(frame, s.incarnation.balancer.getTimestamp())
+	s.detectLateEcho(frame.EchoTimeUs)
 }
 
 // acceptsMovedLeaders waits until a peer that has just returned has taken back its own shards and measured
@@ -57,10 +58,11 @@ func (s *peerSession) acceptsMovedLeaders() bool {
 	return s.peerLoad.isEligible && s.incarnation.tickCount >= s.refusalTick+moveIntervalSamples*loadSampleTicks
 }
 
-// takeReturn reports whether the load permits a handover to peer, which is the preferred replica.
+// takeReturn reports whether the link and the load permit a handover to peer, which is the preferred replica.
 func (r *replica) takeReturn(peer *replicaPeer) bool {
 	inc := r.incarnation
-	return !slices.Contains(r.getAssignedNodes(), inc.config.NodeID) || inc.balancer.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
+	return !slices.Contains(r.getAssignedNodes(), inc.config.NodeID) ||
+		!r.hasUnstableLink(peer) && inc.balancer.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
 }
 
 // balanceLoad runs on each tick.
@@ -120,7 +122,8 @@ func (inc *incarnation) moveLeader() bool {
 	var recipients []NodeID
 	for _, r := range inc.replicas {
 		for _, peer := range r.peers {
-			if s := peer.session; r.isMovable() && s.acceptsMovedLeaders() && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
+			if s := peer.session; r.isMovable() && s.acceptsMovedLeaders() && !r.hasUnstableLink(peer) &&
+				r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
 				moves, replicas, recipients = append(moves, leaderMove{r.leadership.requestRate, &s.peerLoad, !r.isPreferred}), append(replicas, r), append(recipients, s.peer)
 			}
 		}

@@ -45,6 +45,7 @@ type peerSession struct {
 	peerEpoch  uint64
 	peerLoad   nodeLoad
 	roundTrips roundTripMeter
+	stalls     stallHistory
 	// receiveTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
 	receiveTick, refusalTick uint64
 	// frame collects the output of the current loop iteration. It is nil if there is none.
@@ -137,6 +138,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		}
 		s.flushFrame()
 		s.resetFragments()
+		s.stalls = stallHistory{}
 		s.epoch++
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
 		s.counter = &frameCounter{peerIncarnation: s.peerIncarnation, startTime: time.Now()}

@@ -158,3 +158,30 @@ func TestLargeSnapshotChunkOnASlowLinkIsSentOnce(t *testing.T) {
 		require.EqualValues(t, 1, c.getStatus(2).InstalledSnapshotCount)
 	})
 }
+
+func TestCloseOnASlowDiskSkipsFlushes(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		const shardCount = 12
+		c := startClusterWithOptions(t, clusterOptions{nodeCount: 1, shardCount: shardCount, adjustConfig: func(config *Config) {
+			config.KeyCacheBytes, config.LogRetentionBytes = 16<<20, 16<<20 // No flush precedes Close.
+		}})
+		for shard := range shardCount {
+			c.createKeys(shard, "key", 1)
+		}
+		c.machines[1].diskHook.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "/engine/") {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}).MaybeError))
+		startTime := time.Now()
+		c.closeNode(1)
+		require.Less(t, time.Since(startTime), 2*closeFlushTimeout)
+
+		c.machines[1].diskHook.Store(nil)
+		c.startNodes(1)
+		for shard := range shardCount {
+			require.NotZero(t, c.executeOnShard(shard, kv.Operation{Kind: kv.Get, Key: "key0"}).Version, "shard %d", shard)
+		}
+	})
+}
