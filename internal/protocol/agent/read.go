@@ -265,9 +265,9 @@ func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
 }
 
 // checkHistory reports whether every key still has its state at the read timestamp. If not, a Read
-// starts again and a ReadAt fails (R4, G6).
+// starts again and a ReadAt fails (R4, G6). A ReadAt also fails if its state may be outdated (V3).
 func (r *readRequest) checkHistory() bool {
-	if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return r.refreshTs < pin.key.base.GetFloorTs() }) {
+	if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return r.refreshTs < pin.key.base.GetFloorTs() }) && !r.mayOmitAcknowledgedWrite() {
 		return true
 	}
 	r.agent.countPath(pathSnapshotTooOld)

@@ -27,6 +27,22 @@ func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, footprint *item.Footpr
 	return k.base.FindOriginTs(snapshotTs, footprint, minTs)
 }
 
+// mayOmitAcknowledgedWrite reports whether one of the request's unsynchronized shards has committed a write of its keys above snapshotTs (V3).
+// The result is final only after the refresh.
+func (r *readRequest) mayOmitAcknowledgedWrite() bool {
+	if r.snapshotTs == 0 || len(r.body.UnsynchronizedShards) == 0 {
+		return false
+	}
+	isOmitted := func(commitTs hlc.Timestamp) bool {
+		_, isUnsynchronized := slices.BinarySearch(r.body.UnsynchronizedShards, uint32(hlc.GetStatusShard(commitTs)))
+		return isUnsynchronized && commitTs > r.snapshotTs
+	}
+	return slices.ContainsFunc(r.pins, func(pin keyPin) bool {
+		k := pin.key
+		return slices.ContainsFunc(k.committed, func(v *version) bool { return isOmitted(v.CommitTs) }) || k.base.HasWriteAbove(r.snapshotTs, isOmitted)
+	})
+}
+
 // getKnownTs ignores the watermark of another agent (V1).
 func (r *prepareRequest) getKnownTs() hlc.Timestamp {
 	if r.body.KnownOwner != 0 && r.body.KnownOwner != r.agent.config.Owner {

@@ -26,6 +26,9 @@ func ConvertDuration(duration time.Duration) Timestamp {
 	return Timestamp(duration.Microseconds()) << shardBits
 }
 
+// GetStatusShard returns the shard that issued commitTs.
+func GetStatusShard(commitTs Timestamp) int { return int(commitTs % MaxShardCount) }
+
 // Clock advances with monotonic elapsed time and moves up to every timestamp that it observes.
 // It never decreases. It is not safe for concurrent use.
 type Clock struct {

@@ -100,6 +100,16 @@ func (b *Base) FindOriginTs(snapshotTs hlc.Timestamp, footprint *Footprint, minT
 	return originTs
 }
 
+// HasWriteAbove reports whether a folded write has a commitTs above snapshotTs that matches. snapshotTs must be at least GetFloorTs.
+func (b *Base) HasWriteAbove(snapshotTs hlc.Timestamp, matches func(commitTs hlc.Timestamp) bool) bool {
+	for index := len(b.undoLog) - 1; index >= 0 && b.undoLog[index].commitTs > snapshotTs; index-- {
+		if matches(b.undoLog[index].commitTs) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListWrittenNames returns the sorted names that the writes above startTs and up to endTs have changed. unfolded is as for GetStateAt.
 // isKnown is false if one of them replaced the item, or if the undo log does not reach startTs.
 func (b *Base) ListWrittenNames(startTs, endTs hlc.Timestamp, unfolded []*Write) (names []string, isKnown bool) {

@@ -1173,9 +1173,12 @@ type ReadRequest struct {
 	SnapshotTs uint64                 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
 	Reserver   *Reserver              `protobuf:"bytes,3,opt,name=reserver,proto3" json:"reserver,omitempty"`
 	// Set in a synchronized round (V5). keys may then be empty.
-	SyncMember    *SyncMember `protobuf:"bytes,6,opt,name=sync_member,json=syncMember,proto3" json:"sync_member,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncMember *SyncMember `protobuf:"bytes,6,opt,name=sync_member,json=syncMember,proto3" json:"sync_member,omitempty"`
+	// ReadAt (V3): the shards, in ascending order, whose clocks snapshot_ts may not cover. The request fails with
+	// SNAPSHOT_TOO_OLD if one of them may have committed a write of a key above snapshot_ts.
+	UnsynchronizedShards []uint32 `protobuf:"varint,7,rep,packed,name=unsynchronized_shards,json=unsynchronizedShards,proto3" json:"unsynchronized_shards,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1232,6 +1235,13 @@ func (x *ReadRequest) GetReserver() *Reserver {
 func (x *ReadRequest) GetSyncMember() *SyncMember {
 	if x != nil {
 		return x.SyncMember
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetUnsynchronizedShards() []uint32 {
+	if x != nil {
+		return x.UnsynchronizedShards
 	}
 	return nil
 }
@@ -3074,14 +3084,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\x12\"\n" +
 	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\x12\x1d\n" +
 	"\n" +
-	"was_parked\x18\t \x01(\bR\twasParked\"\xe0\x01\n" +
+	"was_parked\x18\t \x01(\bR\twasParked\"\x95\x02\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
 	"snapshotTs\x128\n" +
 	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12?\n" +
 	"\vsync_member\x18\x06 \x01(\v2\x1e.jubilee.message.v1.SyncMemberR\n" +
-	"syncMemberJ\x04\b\x05\x10\x06\"\x7f\n" +
+	"syncMember\x123\n" +
+	"\x15unsynchronized_shards\x18\a \x03(\rR\x14unsynchronizedShardsJ\x04\b\x05\x10\x06\"\x7f\n" +
 	"\n" +
 	"SyncMember\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +

@@ -198,7 +198,7 @@ func (r *Read) sendFirstReads() {
 		return
 	}
 	s.assignViews()
-	if s.coversAllShards && r.session.GetToken() <= s.timestamp {
+	if r.areRoundShardsSynchronized() && r.session.GetToken() <= s.timestamp {
 		r.writer.countPath("V3 later key read at the snapshot")
 		r.sendRound(s.timestamp)
 		return
@@ -232,7 +232,7 @@ func (r *Read) sendReads() {
 	if retainedCount := r.snapshot.views.startRound(r.writer); retainedCount == 0 && r.transaction != nil {
 		r.snapshot.clockSamples = r.writer.sampleAllClocks()
 	}
-	r.snapshot.coversAllShards = false
+	r.snapshot.isShardSynchronized = nil
 	r.sendRound(0)
 }
 
@@ -262,6 +262,13 @@ func (r *Read) sendRound(snapshotTs uint64) {
 	if snapshotTs == 0 && r.isFetching && r.syncRound == nil {
 		reserver = r.newReserver()
 	}
+	var unsynchronizedShards []uint32
+	if r.isFetching {
+		unsynchronizedShards = r.snapshot.listUnsynchronizedShards()
+	}
+	if len(unsynchronizedShards) > 0 {
+		r.writer.countPath("V3 snapshot omits a shard")
+	}
 	calls := make([]readCall, requestCount)
 	var syncCalls []*readCall
 	r.requests = slices.Grow(r.requests, requestCount)
@@ -272,6 +279,7 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		}
 		call := &calls[0]
 		call.read.Keys, call.read.SnapshotTs, call.shard, call.request.index = keys[start:end:end], snapshotTs, shard, start
+		call.read.UnsynchronizedShards = unsynchronizedShards
 		if call.read.Reserver = reserver; reserver != nil {
 			r.setLockModes(call.read.Keys, r.roundLookups[start:end])
 		}
@@ -377,8 +385,8 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	if failure.Reason != message.Failure_SNAPSHOT_TOO_OLD {
 		return
 	}
-	if r.isFetching && r.snapshot.coversAllShards {
-		r.snapshot.coversAllShards = false
+	if r.isFetching && r.snapshot.isShardSynchronized != nil {
+		r.snapshot.isShardSynchronized = nil
 		r.startRound()
 		return
 	}

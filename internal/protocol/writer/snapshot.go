@@ -20,8 +20,9 @@ type snapshot struct {
 	views         shardViews
 	// clockSamples holds a sample of every shard from before the oldest Read of a closure's lookups (V3).
 	clockSamples []clockSample
-	// coversAllShards means that timestamp covers every commit that was acknowledged before one of clockSamples was issued (V3).
-	coversAllShards bool
+	// isShardSynchronized is nil, or holds for each shard whether it has completed the round that started the run (V3). timestamp
+	// covers every commitTs that such a shard had issued before one of clockSamples was issued.
+	isShardSynchronized []bool
 }
 
 // lookup is one selection of one key, and its result.

@@ -15,8 +15,6 @@ const keylessIndex = -1
 type syncRound struct {
 	// includesAllShards means that the shards without lookups take part, unless they are suspected (V3).
 	includesAllShards bool
-	// missingCount is the number of further synchronized replies after which the snapshot covers all shards.
-	missingCount int
 }
 
 // sendSyncRound reads all lookups in a synchronized round.
@@ -31,6 +29,9 @@ func (r *Read) sendSyncRound(includesAllShards bool) {
 	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards}, !includesAllShards
 	r.sendReads()
 	s.clockSamples, r.lastSyncRound = slices.Clone(s.clockSamples), r.Result.RoundCount
+	if includesAllShards {
+		s.isShardSynchronized = make([]bool, r.writer.config.ShardCount)
+	}
 }
 
 // addSyncMembers makes calls, which are ordered by shard, the members of a new group, and returns all its calls.
@@ -43,9 +44,7 @@ func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
 			if _, hasCall := slices.BinarySearchFunc(keyCalls, shard, func(call *readCall, shard int) int { return call.shard - shard }); hasCall {
 				continue
 			}
-			if w.isShardSuspected(shard) {
-				r.syncRound.missingCount++
-			} else {
+			if !w.probeIfSuspected(shard) {
 				calls = append(calls, &readCall{shard: shard, request: request{index: keylessIndex}})
 			}
 		}
@@ -53,7 +52,6 @@ func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
 	for index, call := range calls {
 		call.read.SyncMember = &message.SyncMember{GroupId: groupID, RootShard: uint32(rootShard), MemberCount: uint32(len(calls)), Index: uint32(index)}
 	}
-	r.syncRound.missingCount += len(calls)
 	return calls
 }
 
@@ -70,8 +68,24 @@ func (r *Read) recordSyncReply(reply *message.Message, view *shardView) {
 	if s.clockSamples != nil {
 		s.clockSamples[reply.Shard] = sample
 	}
-	r.syncRound.missingCount--
-	s.coversAllShards = r.syncRound.includesAllShards && r.syncRound.missingCount == 0
+	if r.syncRound.includesAllShards {
+		s.isShardSynchronized[reply.Shard] = true
+	}
+}
+
+// areRoundShardsSynchronized reports whether the shards of all roundLookups have completed the round that started the run (V3).
+func (r *Read) areRoundShardsSynchronized() bool {
+	s := r.snapshot
+	return s.isShardSynchronized != nil && !slices.ContainsFunc(r.roundLookups, func(index int) bool { return !s.isShardSynchronized[s.lookups[index].shard] })
+}
+
+func (s *snapshot) listUnsynchronizedShards() (shards []uint32) {
+	for shard, isSynchronized := range s.isShardSynchronized {
+		if !isSynchronized {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
 }
 
 // continueSyncRound ends the round after one timeout if only shards without lookups have not answered.

@@ -51,10 +51,6 @@ func (w *Writer) getOptionalReplyTimeout() time.Duration {
 	return max(w.config.MinTimeout, min(w.latency.getTimeout(), w.config.MaxTimeout))
 }
 
-func (w *Writer) isShardSuspected(shard int) bool {
-	return w.shards[shard].isDown || w.config.SuspectedShards[shard].Load()
-}
-
 func (f *watermarkRefresh) startOperation() { f.sleepUntil(max(f.writer.now, f.writer.nextRefreshAt)) }
 
 // wakeUp sends the requests, or ends the refresh at their timeout.
@@ -70,7 +66,7 @@ func (f *watermarkRefresh) wakeUp() {
 	f.sleepUntil(w.now + w.getOptionalReplyTimeout())
 	body := &message.Message_Status{Status: &message.StatusRequest{}}
 	for shard := range w.shards {
-		if !w.isShardSuspected(shard) {
+		if !w.probeIfSuspected(shard) {
 			r := &request{}
 			r.message.Body, r.hasWaited = body, true // The reply needs no store request, so its latency is no sample.
 			f.sendRequest(r, shard)

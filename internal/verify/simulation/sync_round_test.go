@@ -104,34 +104,92 @@ func TestReadsAndWritesEndIfSynchronizedRoundStalls(t *testing.T) {
 	})
 }
 
+// addReaderThatSuspectsShard returns a client whose requests to shard 2 are lost, and which synchronizes the second run of a closure.
+func (s *scenario) addReaderThatSuspectsShard() (reader *client, lostRequests *messageFilter) {
+	s.maxOrdinaryRounds = 1
+	reader = s.addInformedClient()
+	lostRequests = s.holdMessages(func(e envelope) bool { return isSentBy(reader)(e) && e.message.Shard == 2 })
+	reader.timeout = 2 * time.Second
+	s.Error(s.startRead(reader, s.keys[2])().Err)
+	return reader, lostRequests
+}
+
+// startRestartedClosure starts a read-only closure that a validation restarts before it reads laterKey. The result waits for the counters of that key.
+func (s *scenario) startRestartedClosure(reader *client, laterKey string) (waitForCounters func() []int64) {
+	var counters []int64
+	cardReads := s.holdCardRequests(reader)
+	waitForClosure := s.startClosure(reader, closure{options: writer.TransactionOptions{IsReadOnly: true}, steps: []closureStep{
+		{keys: selectAll(s.keys[0])},
+		{keys: selectAll(s.keys[1])},
+		{keys: selectAll(laterKey), getWrites: func(states []*message.KeyState) []writer.Write {
+			counters = getCounters(states)
+			return nil
+		}},
+	}})
+	cardReads.waitForMessage()
+	s.requireCommit(s.addClient(), putCounter(s.keys[0], 2), putCounter(s.keys[1], 2))
+	cardReads.deliverAll()
+	return func() []int64 {
+		waitForClosure()
+		return counters
+	}
+}
+
 // The reader suspects shard 2, whose clock is ahead, when its second run synchronizes the other shards.
 func TestClosureDoesNotReadAtSnapshotThatOmitsShard(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.maxOrdinaryRounds = 1
-		reader := s.addInformedClient()
+		reader, lostRequests := s.addReaderThatSuspectsShard()
 		s.advanceClock(2, time.Minute)
 		s.requireCommit(s.addClient(), putCounter(s.keys[2], 2))
-		lostRequests := s.holdMessages(func(e envelope) bool { return isSentBy(reader)(e) && e.message.Shard == 2 })
-		reader.timeout = 2 * time.Second
-		s.Error(s.startRead(reader, s.keys[2])().Err)
-		var counters []int64
-		cardReads := s.holdCardRequests(reader)
-		waitForClosure := s.startClosure(reader, closure{options: writer.TransactionOptions{IsReadOnly: true}, steps: []closureStep{
-			{keys: selectAll(s.keys[0])},
-			{keys: selectAll(s.keys[1])},
-			{keys: selectAll(s.keys[2]), getWrites: func(states []*message.KeyState) []writer.Write {
-				counters = getCounters(states)
-				return nil
-			}},
-		}})
-		cardReads.waitForMessage()
-		s.requireCommit(s.addClient(), putCounter(s.keys[0], 2), putCounter(s.keys[1], 2))
-		cardReads.deliverAll()
+		waitForCounters := s.startRestartedClosure(reader, s.keys[2])
 		s.runFor(200 * time.Millisecond)
 		lostRequests.isStopped = true
-		waitForClosure()
-		s.Equal([]int64{2}, counters)
+		reads := s.copyMessages(func(e envelope) bool { return e.message.Shard == 2 && e.message.GetRead() != nil })
+		s.Equal([]int64{2}, waitForCounters())
+		s.Zero(reads.envelopes[0].message.GetRead().SnapshotTs, "a former owner of shard 2 could answer a ReadAt")
 	}, func(config *agent.Config) { config.HistoryRetention = 5 * time.Second })
+}
+
+// Shard 2, whose clock is ahead, commits a write of a key on shard 0, and is then cut off. Shard 0 completes the synchronized round before it learns the outcome.
+func TestClosureSeesCommitOfUnsynchronizedStatusShard(t *testing.T) {
+	for _, versionState := range []string{"undecided", "unfolded", "folded"} {
+		t.Run(versionState, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				reader, lostRequests := s.addReaderThatSuspectsShard()
+				laterKey, committer := s.keys[3], s.addClient()
+				increment := []writer.Write{addCounter(laterKey, 2)}
+				var earlierCommits *messageFilter
+				if versionState == "unfolded" {
+					_, earlierCommits = s.startUntilPrepared(writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{putCounter(laterKey, 0)}})
+				}
+				waitForCommit, commits := s.startCommit(committer, writer.CommitRequest{ID: s.newID(2), Writes: increment}), s.holdRequests(committer, isCommit)
+				commits.waitForMessage()
+				resolves := s.holdMessages(func(e envelope) bool { return isSentBy(committer)(e) && e.message.GetResolve() != nil })
+				queries := s.holdMessages(func(e envelope) bool { return e.message.Shard == 2 && e.message.GetStatus() != nil })
+				s.advanceClock(2, time.Minute)
+				commits.deliverAll()
+				s.NoError(waitForCommit().Err)
+				laterReads := s.holdMessages(func(e envelope) bool {
+					return len(e.message.GetRead().GetKeys()) > 0 && e.message.GetRead().Keys[0].Key == laterKey
+				})
+				waitForCounters := s.startRestartedClosure(reader, laterKey)
+				laterReads.waitForMessage()
+				s.Equal([]uint32{2}, laterReads.envelopes[0].message.GetRead().UnsynchronizedShards)
+				if versionState != "undecided" {
+					resolves.deliverAll()
+				}
+				laterReads.deliverAll()
+				s.runFor(10 * time.Millisecond)
+				lostRequests.isStopped, queries.isStopped = true, true
+				s.Equal([]int64{2}, waitForCounters())
+				if earlierCommits != nil {
+					earlierCommits.deliverAll()
+				}
+			}, func(config *agent.Config) {
+				config.HistoryRetention, config.OrphanTimeout = 5*time.Second, 5*time.Second
+			})
+		})
+	}
 }
 
 // Each run of the closure reads another target, so that no restart can fetch both keys in one round.
@@ -139,23 +197,60 @@ func TestDistantClosureFollowsHotPointer(t *testing.T) {
 	for _, rewritesTargets := range []bool{false, true} {
 		t.Run(fmt.Sprint("rewritesTargets=", rewritesTargets), func(t *testing.T) {
 			t.Parallel()
-			m, hotKeys := newLatencyModel(3, 3), []string{findKeyOnShard(0, 0, 3), findKeyOnShard(1, 1, 3)}
-			reader, endAt := m.writers[0], never
-			m.idleWriterCount, reader.extraLatency = 1, 100*time.Millisecond
-			reader.scheduleStep(200*time.Millisecond, func() { followPointer(t, reader, hotKeys[0], func() { endAt = m.now }) })
-			var targets []workload.Write
-			load := m.offerLoad(1000, 5*time.Second, func() *workload.Transaction {
-				target := workload.Write{Operation: workload.Put, Key: findKeyOnShard(int(m.now), 2, 3)}
-				writes := []workload.Write{{Operation: workload.Put, Key: choose(m.scheduler, hotKeys...), Value: []byte(target.Key)}, target}
-				if targets = append(targets, target); rewritesTargets && len(targets) > 80 {
-					writes = append(writes, targets[len(targets)-80])
-				}
-				return &workload.Transaction{Kind: workload.Commit, Writes: writes}
-			})
-			require.Less(t, endAt, 4*time.Second)
-			require.Zero(t, load.failureCount)
+			require.Less(t, runPointerClosure(t, newLatencyModel(3, 3), rewritesTargets), 4*time.Second)
 		})
 	}
+}
+
+// The pointer is on shard 0, and its targets are on shard 2. No call uses shard 3.
+func TestDistantClosureFollowsHotPointerDuringAndAfterPartition(t *testing.T) {
+	for _, test := range []struct{ isSuspected, isHealed bool }{{false, false}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			m := newLatencyModel(4, 3)
+			reader, partitioned := m.writers[0], m.agents[3]
+			partitioned.extraLatency = time.Hour
+			if test.isSuspected {
+				read, err := writer.NewRead(len(m.agents), &writer.Session{}, selectAll(findKeyOnShard(0, 3, len(m.agents))), nil)
+				require.NoError(t, err)
+				reader.scheduleStep(0, func() { reader.writer.Start(read, writer.Call{Deadline: m.now + time.Second}) })
+				m.runUntil(m.now + 10*time.Second)
+			}
+			if test.isHealed {
+				partitioned.extraLatency = 0
+				clear(partitioned.lastArrivals)
+			}
+			deadline := m.now + 4*time.Second
+			if !test.isSuspected {
+				deadline += time.Second // One synchronized round waits for the shard until its timeout.
+			}
+			hasJoinedRound := false
+			m.countRequest = func(sender *modelProcess, request *message.Message) {
+				hasJoinedRound = hasJoinedRound || sender == partitioned && request.GetSyncReport() != nil
+			}
+			require.Less(t, runPointerClosure(t, m, true), deadline)
+			require.Equal(t, test.isHealed, hasJoinedRound)
+		})
+	}
+}
+
+// runPointerClosure runs followPointer on a distant reader during 5 s of writes, and returns the time at which it ends.
+func runPointerClosure(t *testing.T, m *latencyModel, rewritesTargets bool) time.Duration {
+	hotKeys := []string{findKeyOnShard(0, 0, len(m.agents)), findKeyOnShard(1, 1, len(m.agents))}
+	reader, endAt := m.writers[0], never
+	m.idleWriterCount, reader.extraLatency = 1, 100*time.Millisecond
+	reader.scheduleStep(200*time.Millisecond, func() { followPointer(t, reader, hotKeys[0], func() { endAt = m.now }) })
+	var targets []workload.Write
+	load := m.offerLoad(1000, 5*time.Second, func() *workload.Transaction {
+		target := workload.Write{Operation: workload.Put, Key: findKeyOnShard(int(m.now), 2, len(m.agents))}
+		writes := []workload.Write{{Operation: workload.Put, Key: choose(m.scheduler, hotKeys...), Value: []byte(target.Key)}, target}
+		if targets = append(targets, target); rewritesTargets && len(targets) > 80 {
+			writes = append(writes, targets[len(targets)-80])
+		}
+		return &workload.Transaction{Kind: workload.Commit, Writes: writes}
+	})
+	require.Zero(t, load.failureCount)
+	return endAt
 }
 
 // followPointer runs a read-only closure that reads pointerKey, and then the key in its value.
