@@ -73,6 +73,12 @@ func runTasks(tasks []func() error) error {
 
 // dispatchEntries applies the committed entries of a MsgStorageApply, now or on the applier's goroutine.
 func (r *replica) dispatchEntries(message *raftpb.Message) {
+	if err := r.incarnation.syncRecords.recordCommits(r); err != nil {
+		r.incarnation.stop(err)
+	}
+	if r.incarnation.lifetime.Err() != nil { // Earlier entries may have been skipped.
+		return
+	}
 	a, entries := r.applier, message.Entries
 	r.dispatchedIndex = entries[len(entries)-1].GetIndex()
 	r.publishServedPosition(entries)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +43,9 @@ type frameCounter struct {
 	startTime time.Time
 	// received and confirmed belong to the frames with receivedNumber and confirmedNumber.
 	received, confirmed frameTimes
+	comparison          clockComparison
+	// firstLoss belongs to the frame that arrived at comparison.lossTime.
+	firstLoss frameTimes
 }
 
 // frameTimes holds the sender's clock at the departure of a frame, and the recipient's at its arrival.
@@ -62,7 +66,7 @@ func (c *frameCounter) numberFrame(frame *storagepb.Frame) {
 	defer c.mutex.Unlock()
 	c.sentNumber++
 	frame.Number, frame.ReceivedNumber, frame.ConfirmedNumber = c.sentNumber, c.receivedNumber, c.confirmedNumber
-	frame.ClockUs, frame.ReceivedClockUs, frame.ArrivalClockUs = time.Since(c.startTime).Microseconds(), c.received.departureUs, c.received.arrivalUs
+	frame.ClockUs, frame.ReceivedClockUs, frame.ArrivalClockUs = readClock().Sub(c.startTime).Microseconds(), c.received.departureUs, c.received.arrivalUs
 }
 
 // findCounter returns nil unless frame is from the accepted incarnation of its sender to this one. It is safe for concurrent use.
@@ -75,27 +79,43 @@ func (inc *incarnation) findCounter(frame *receivedFrame) *frameCounter {
 	return counter
 }
 
-// verifyNumbers ends the incarnation and returns false if frame shows that it may have forgotten an earlier one. If the sender may
-// have forgotten one, it removes the appends: a resumed leader would assign new entries to indexes that it has used.
+// verifyNumbers returns false if frame shows that this incarnation may have forgotten an earlier one, and ends it unless other peers refute that.
 func (inc *incarnation) verifyNumbers(c *frameCounter, frame *receivedFrame) bool {
+	clockLoss, err := c.receiveFrame(frame)
+	if errors.Is(err, errClockLoss) {
+		inc.resolveClockLoss(c, frame.from, clockLoss)
+	} else if err != nil {
+		inc.stop(err)
+	}
+	return err == nil
+}
+
+// receiveFrame removes the appends if the sender may have forgotten a frame: a resumed leader would assign new entries to indexes that it has used.
+func (c *frameCounter) receiveFrame(frame *receivedFrame) (clockLoss time.Duration, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	times := frameTimes{departureUs: frame.ClockUs, arrivalUs: time.Since(c.startTime).Microseconds()}
-	switch clockLoss := c.computeClockLoss(times); {
+	now := readClock()
+	times := frameTimes{departureUs: frame.ClockUs, arrivalUs: now.Sub(c.startTime).Microseconds()}
+	if c.comparison.lossTime.IsZero() && c.computeClockLoss(times) > maxClockLoss {
+		c.comparison.lossTime, c.firstLoss = now, times
+	}
+	switch {
 	case frame.ReceivedNumber > c.sentNumber || frame.ConfirmedNumber > c.receivedNumber:
-		inc.stop(fmt.Errorf("%w: node %d has exchanged later frames with it", errMemoryRollback, frame.from))
-		return false
-	case clockLoss > maxClockLoss:
-		inc.stop(fmt.Errorf("%w: its clock has lost %v against that of node %d", errClockLoss, clockLoss, frame.from))
-		return false
+		return 0, fmt.Errorf("%w: node %d has exchanged later frames with it", errMemoryRollback, frame.from)
+	case !c.comparison.lossTime.IsZero():
+		return c.computeClockLoss(c.firstLoss), errClockLoss
 	case frame.Number <= c.receivedNumber || frame.ReceivedNumber < c.confirmedNumber:
 		frame.Fragments = nil
 		frame.RaftMessages = slices.DeleteFunc(frame.RaftMessages, func(message *storagepb.RaftMessage) bool {
 			return raftpb.MessageType(message.Type) == raftpb.MsgApp
 		})
 	default:
-		c.receivedNumber, c.confirmedNumber = frame.Number, frame.ReceivedNumber
-		c.received, c.confirmed = times, frameTimes{departureUs: frame.ReceivedClockUs, arrivalUs: frame.ArrivalClockUs}
+		c.receivedNumber, c.received = frame.Number, times
+		if frame.ReceivedNumber > c.confirmedNumber {
+			c.confirmedNumber, c.confirmed = frame.ReceivedNumber, frameTimes{departureUs: frame.ReceivedClockUs, arrivalUs: frame.ArrivalClockUs}
+			c.comparison.lastTime = c.startTime.Add(time.Duration(frame.ReceivedClockUs) * time.Microsecond)
+			c.comparison.firstTime = cmp.Or(c.comparison.firstTime, c.comparison.lastTime)
+		}
 	}
-	return true
+	return 0, nil
 }

@@ -12,6 +12,8 @@ import (
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
+func init() { readClock = time.Now }
+
 // The resumed leader sends more frames than the original had, so its numbers alone look new.
 func TestLeaderFromAMemorySnapshotAppendsNothing(t *testing.T) {
 	inc := &incarnation{}
@@ -47,7 +49,7 @@ func TestOnlyAClockThatHasLostTimeEndsTheIncarnation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				own, peer := &frameCounter{startTime: time.Now()}, &frameCounter{startTime: time.Now().Add(-time.Hour)}
-				inc, peerIncarnation := &incarnation{}, &incarnation{stop: func(error) {}}
+				inc, peerIncarnation := &incarnation{config: &Config{}}, &incarnation{config: &Config{}, stop: func(error) {}}
 				inc.lifetime, inc.stop = context.WithCancelCause(t.Context())
 				sendFrame := func(sender, recipient *frameCounter, target *incarnation) {
 					frame := &storagepb.Frame{}
@@ -65,4 +67,26 @@ func TestOnlyAClockThatHasLostTimeEndsTheIncarnation(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFastClockOfOneNodeRestartsNoPeer(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		incarnations := []*incarnation{c.getNode(nodeA).current.Load(), c.getNode(nodeB).current.Load(), c.getNode(nodeC).current.Load()}
+		for range 2 {
+			advanceClock(t, 10*electionTimeout)
+			c.demoteNodeC()
+			for _, value := range incarnations[2].frameCounters.Range {
+				counter, _ := value.(*frameCounter)
+				counter.mutex.Lock()
+				counter.startTime = counter.startTime.Add(-time.Second)
+				counter.mutex.Unlock()
+			}
+			c.reconnectNode(nodeC)
+			c.waitUntil("node C is promoted", func() bool { return len(c.machines[nodeB].getShardStatus(0).Configuration.Voters) == 3 })
+		}
+		for _, inc := range incarnations {
+			require.NoError(t, context.Cause(inc.lifetime))
+		}
+	})
 }

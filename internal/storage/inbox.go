@@ -35,6 +35,10 @@ func (inc *incarnation) reserveInbox(sizeBytes int64) bool {
 // enqueueFrame passes appends, heartbeats and their responses to the partitions, and the rest of the frame to the
 // control task. It is safe for concurrent use.
 func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, encodedBytes int) {
+	if err := inc.detectLongPause(readClock()); err != nil {
+		inc.stop(err)
+		return
+	}
 	frame := &receivedFrame{Frame: decoded, from: from, sizeBytes: int64(encodedBytes + frameOverheadBytes)}
 	counter := inc.findCounter(frame)
 	if (counter != nil && !inc.verifyNumbers(counter, frame)) || !inc.reserveInbox(frame.sizeBytes) {

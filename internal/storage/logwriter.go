@@ -50,13 +50,12 @@ func (inc *incarnation) writeLog(writes []logWrite) error {
 			}
 		}
 		updates = append(updates, write.update)
-		inc.syncRecords.setRecord(write.replica.shard, write.record)
 		hasTruncation = hasTruncation || write.update.Truncate != nil
 	}
 	if err := inc.log.Write(updates, true); err != nil {
 		return err
 	}
-	if err := inc.syncRecords.saveRecords(); err != nil {
+	if err := inc.syncRecords.recordWrites(writes); err != nil {
 		return err
 	}
 	var targets partitionSet

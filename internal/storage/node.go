@@ -47,8 +47,10 @@ type Node struct {
 
 	// current is nil while the disk is closed. diskMutex is held shared by readers of its disk that
 	// are not among its goroutines.
-	current   atomic.Pointer[incarnation]
-	diskMutex sync.RWMutex
+	current atomic.Pointer[incarnation]
+	// lastRunTime is a recent value of readClock, or the last one before a long pause of the current incarnation.
+	lastRunTime atomic.Pointer[time.Time]
+	diskMutex   sync.RWMutex
 
 	// diskError is set while the disk is closed after a failure, and hangError while it hangs.
 	diskError, hangError   atomic.Pointer[error]
@@ -166,15 +168,21 @@ func (n *Node) canRebuild() bool {
 func (n *Node) superviseIncarnations(current *incarnation, err error) {
 	defer close(n.closed)
 	delayTicks := minReopenDelayTicks
+	var recordsBeforePause map[uint32]syncRecord
 	for {
 		if err == nil {
 			if n.diskError.Swap(nil) != nil {
 				n.failures.recordRecovery()
 				n.config.Logger.Info("disk reopened; the replicas are recovering")
 			}
+			current.applyRecordsBeforePause(recordsBeforePause)
+			current.startPauseDetection()
 			n.current.Store(current)
 			if err = current.runUntilStopped(); err == nil {
 				return
+			}
+			if recordsBeforePause = nil; errors.Is(err, errLongPause) {
+				recordsBeforePause = current.syncRecords.records
 			}
 			if current.tickCount > 2*maxReopenDelayTicks {
 				delayTicks = minReopenDelayTicks
@@ -183,7 +191,7 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 		if errors.Is(err, errRetentionRequired) {
 			err = n.retainDirectory()
 		}
-		if errors.Is(err, errClockLoss) {
+		if errors.Is(err, errClockLoss) || errors.Is(err, errLongPause) {
 			n.config.Logger.Warn("the replicas recover as after a restart", "cause", err)
 		} else if err != nil {
 			n.handleDiskFailure(err)

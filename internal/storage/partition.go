@@ -127,6 +127,15 @@ func (p *partition) handleInput() {
 
 // processReplicas leaves those replicas dirty whose requests wait for the stage Propose.
 func (p *partition) processReplicas() {
+	for _, r := range p.dirty {
+		if r.raft != nil {
+			r.commitIndex = r.raft.BasicStatus().GetCommit()
+		}
+	}
+	// One write serves all replicas, so that dispatchEntries rarely needs its own.
+	if err := p.incarnation.syncRecords.recordCommits(p.dirty...); err != nil {
+		p.incarnation.stop(err)
+	}
 	waiting := p.dirty[:0]
 	for _, r := range p.dirty {
 		r.processReady()

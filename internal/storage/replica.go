@@ -61,6 +61,8 @@ type replica struct {
 	// The applier has been given the entries through dispatchedIndex, and the engine's files contain
 	// those through flushedIndex.
 	dispatchedIndex, flushedIndex uint64
+	// savedCommitIndex is the last one that recordCommits has seen. It changes only under the mutex of the syncRecordFile.
+	savedCommitIndex uint64
 	// retainedLast is the end of this log in a retained copy of the data directory, or zero.
 	retainedLast position
 	// nextCopyBytes is the totalAppendedBytes from which the entries may be copied forward again. Copies thus cause no further copies.

@@ -125,7 +125,7 @@ func TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite(t *testing.T) 
 }
 
 // A test cannot copy a process, so it gives node B the Raft state that its memory had at the time of the copy.
-// Node C has been cut off since then, and the clock of B has kept running.
+// Node C has been cut off since then, and the clock of B has kept running, for less than minLongPause.
 func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)
@@ -276,14 +276,13 @@ func TestOldCopyDoesNotRejoinAnAbandonedHistory(t *testing.T) {
 	})
 }
 
-// Only node A, whose disk is empty, keeps its sync record. The record of a write has the commit index of the previous one.
+// Only node A, whose disk is empty, keeps its sync record. No log write follows the commit.
 func TestOneSyncRecordRevealsACommitThatAllDisksLack(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)
 		oldCopy := c.copyDisk(nodeB)
 		c.crashNode(nodeC)
 		c.writeValue("new", nodeA)
-		c.writeValue("newest", nodeA)
 		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
 		currentCopy := c.copyDisk(nodeB)
 		c.machines[nodeB].memory = vfs.NewCrashableMem()
@@ -295,6 +294,6 @@ func TestOneSyncRecordRevealsACommitThatAllDisksLack(t *testing.T) {
 		require.Empty(t, c.listServedValues())
 		c.crashNode(nodeB)
 		c.startNode(nodeB, currentCopy)
-		c.requireValue("newest", c.ids...)
+		c.requireValue("new", c.ids...)
 	})
 }

@@ -120,7 +120,7 @@ func (h *replicaHistory) isExpectedStop(inc *incarnation, err error) bool {
 	if errors.Is(err, errLogConflict) {
 		return h.resumedProcess != nil
 	}
-	return inc == h.resumedProcess && (errors.Is(err, errMemoryRollback) || errors.Is(err, errClockLoss))
+	return inc == h.resumedProcess && (errors.Is(err, errMemoryRollback) || errors.Is(err, errClockLoss) || errors.Is(err, errLongPause))
 }
 
 // checkInvariants runs after each step of node.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,8 +68,10 @@ func (r *replica) verifyDisk(record syncRecord) {
 	}
 }
 
-// syncRecordFile holds the records of a node. It exists only while there is one. It belongs to the log writer.
+// syncRecordFile holds the records of a node. It exists only while there is one. While the incarnation runs, only
+// recordWrites and recordCommits may be called, which hold mutex.
 type syncRecordFile struct {
+	mutex  sync.Mutex
 	config *Config
 	// path is empty if no records are kept.
 	path         string
@@ -163,6 +167,43 @@ func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
 		records[uint32(getField(offset, 0))] = record
 	}
 	return records
+}
+
+// recordWrites follows the sync of writes.
+func (f *syncRecordFile) recordWrites(writes []logWrite) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, write := range writes {
+		if write.record != (syncRecord{}) {
+			write.record.commitIndex = max(write.record.commitIndex, write.replica.savedCommitIndex)
+		}
+		f.setRecord(write.replica.shard, write.record)
+	}
+	return f.saveRecords()
+}
+
+// recordCommits saves the commit indexes of replicas, which belong to the caller. It precedes any reply that depends on them.
+func (f *syncRecordFile) recordCommits(replicas ...*replica) error {
+	hasNewCommit := func(r *replica) bool {
+		return r.raft != nil && !r.isDeleted && r.getCommitIndex() > r.savedCommitIndex
+	}
+	if !slices.ContainsFunc(replicas, hasNewCommit) {
+		return nil
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, r := range replicas {
+		if !hasNewCommit(r) {
+			continue
+		}
+		r.savedCommitIndex = r.getCommitIndex()
+		// A record of another term may be of another history. A leader has synced its term, and a follower is about to.
+		if record, exists := f.records[r.shard]; exists && record.term == r.log.term {
+			record.commitIndex = max(record.commitIndex, r.savedCommitIndex)
+			f.setRecord(r.shard, record)
+		}
+	}
+	return f.saveRecords()
 }
 
 // setRecord takes effect with the next saveRecords. A deleted replica passes the zero value. It keeps its last record for
