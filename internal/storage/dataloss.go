@@ -103,7 +103,7 @@ func (r *replica) getLatestVoterLog() (latest position) {
 // it commits alone in the previous or the next generation.
 func (r *replica) hasIncompleteQuorum() bool {
 	return slices.ContainsFunc(listVoterSets(r.configuration), func(voters []NodeID) bool {
-		return r.countLostVoters(voters, r.getLatestVoterLog()) > len(voters)/2
+		return r.countLostVoters(voters, r.getLatestVoterLog()) > len(voters)/2 || r.reliesOnCopy(voters)
 	})
 }
 

@@ -49,6 +49,8 @@ type recovery struct {
 	recordedCommitIndex uint64
 	// previousCommitIndex is the commitIndex of a sync record that matches the log.
 	previousCommitIndex uint64
+	// copiedHistoryID is the history of a replica that was opened from copied files without a sync record, and otherwise nil.
+	copiedHistoryID *uint64
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }
@@ -111,7 +113,7 @@ func (r *replica) sendReport(peer *replicaPeer, request *storagepb.Configuration
 	frame := peer.session.getFrame(messageOverheadBytes)
 	frame.Reports = append(frame.Reports, &storagepb.StateReport{
 		Shard: r.shard, Term: r.log.term, Last: encodePosition(r.log.last), Incarnations: incarnations, IsDamaged: r.isDamaged(),
-		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(),
+		Generation: r.configuration.Generation, ProposedVoters: r.getProposedConfiguration().GetVoters(), IsUnconfirmedCopy: r.isUnconfirmedCopy(),
 		IsIncomplete: r.isIncomplete(), IsCaughtUp: r.recovery.isCaughtUp, IsDiskCurrent: r.recovery.isDiskCurrent, Applied: encodePosition(r.log.applied),
 		RequestedEntry: encodePosition(position{Index: requestedIndex, Term: requestedTerm}),
 		RollbackFloor:  encodePosition(r.getRollbackFloor()), AnnouncedCommit: encodePosition(r.announcedCommit),
@@ -315,6 +317,7 @@ func (r *replica) updateCaughtUp() {
 	if !r.recovery.isCaughtUp && r.raft != nil && comparePositions(r.synced, r.recovery.floor) >= 0 {
 		r.recovery.isCaughtUp = true
 		r.stableSinceTick = r.incarnation.tickCount
+		r.confirmCopy()
 		r.campaignIfPreferred()
 	}
 }

@@ -97,6 +97,9 @@ func (inc *incarnation) loadSyncRecords() error {
 	if err == nil {
 		err = inc.applySyncRecords(isUpgrading)
 	}
+	if err == nil {
+		inc.markCopiedReplicas()
+	}
 	if err != nil || !isUpgrading {
 		return err
 	}

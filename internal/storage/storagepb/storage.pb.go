@@ -1265,9 +1265,11 @@ type StateReport struct {
 	// The sender's last entry.
 	LastSample *LogSample `protobuf:"bytes,18,opt,name=last_sample,json=lastSample,proto3" json:"last_sample,omitempty"`
 	// The sender's last entry that has the term of the request's last_sample, and is not beyond it.
-	CommonSample  *LogSample `protobuf:"bytes,19,opt,name=common_sample,json=commonSample,proto3" json:"common_sample,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommonSample *LogSample `protobuf:"bytes,19,opt,name=common_sample,json=commonSample,proto3" json:"common_sample,omitempty"`
+	// The sender runs on copied files without a sync record, and has not caught up since.
+	IsUnconfirmedCopy bool `protobuf:"varint,20,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
@@ -1431,6 +1433,13 @@ func (x *StateReport) GetCommonSample() *LogSample {
 		return x.CommonSample
 	}
 	return nil
+}
+
+func (x *StateReport) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
+	}
+	return false
 }
 
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
@@ -1851,7 +1860,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tLogSample\x12;\n" +
 	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1c\n" +
 	"\tchecksums\x18\x03 \x03(\aR\tchecksums\x12/\n" +
-	"\x13authoritative_index\x18\x04 \x01(\x04R\x12authoritativeIndexJ\x04\b\x02\x10\x03\"\x95\a\n" +
+	"\x13authoritative_index\x18\x04 \x01(\x04R\x12authoritativeIndexJ\x04\b\x02\x10\x03\"\xc5\a\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1877,7 +1886,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x11lost_commit_index\x18\x11 \x01(\x04R\x0flostCommitIndex\x12>\n" +
 	"\vlast_sample\x18\x12 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\n" +
 	"lastSample\x12B\n" +
-	"\rcommon_sample\x18\x13 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\fcommonSample\"\x86\x04\n" +
+	"\rcommon_sample\x18\x13 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\fcommonSample\x12.\n" +
+	"\x13is_unconfirmed_copy\x18\x14 \x01(\bR\x11isUnconfirmedCopy\"\x86\x04\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +

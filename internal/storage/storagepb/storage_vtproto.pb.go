@@ -1168,6 +1168,18 @@ func (m *StateReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmedCopy {
+		i--
+		if m.IsUnconfirmedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.CommonSample != nil {
 		size, err := m.CommonSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2119,6 +2131,9 @@ func (m *StateReport) SizeVT() (n int) {
 	if m.CommonSample != nil {
 		l = m.CommonSample.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnconfirmedCopy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5830,6 +5845,26 @@ func (m *StateReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

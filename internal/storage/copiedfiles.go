@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"jubilee.example/jubilee/internal/storage/dirsync"
+)
+
+// A tool that copies files cannot keep their birth time, whereas a remount, a rename and a change of owner do. A copy may be
+// old, so it cannot stand in for another voter that has lost its data. docs/recovery.md has the argument.
+
+// birthTimeName is the file of the data directory that holds its own birth time.
+const birthTimeName = "birth-time"
+
+// readBirthTime returns an empty string if the file system does not state one.
+func (d *dataDirectory) readBirthTime() string {
+	file, err := d.fs.Open(d.getPath(birthTimeName))
+	if err != nil {
+		return ""
+	}
+	defer func() { _ = file.Close() }()
+	var status unix.Statx_t
+	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d.%09d", status.Btime.Sec, status.Btime.Nsec)
+}
+
+func (d *dataDirectory) isCopy() bool {
+	recorded, _ := readFile(d.fs, d.getPath(birthTimeName))
+	return len(recorded) > 0 && string(recorded) != d.readBirthTime()
+}
+
+// renewBirthTime creates a new file, so that an earlier copy which overwrites it in place is detected too.
+func (d *dataDirectory) renewBirthTime() error {
+	path := d.getPath(birthTimeName)
+	if err := d.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(d.readBirthTime()))
+	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(d.fs, d.path))
+}
+
+// markCopiedReplicas follows loadSyncRecords. A sync record is better evidence than a birth time.
+func (inc *incarnation) markCopiedReplicas() {
+	isCopy := inc.node.directory.isCopy()
+	for shard, r := range inc.replicas {
+		if _, hasRecord := inc.syncRecords.records[shard]; isCopy && !hasRecord && r.log.last.Index > 0 {
+			r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
+		}
+	}
+	if !inc.hasUnconfirmedCopy() {
+		_ = inc.node.directory.renewBirthTime() // A failure, as on a full disk, loses only the detection.
+	}
+}
+
+// isUnconfirmedCopy reports whether the replica's files are copies, and it has neither caught up nor entered a later history.
+func (r *replica) isUnconfirmedCopy() bool {
+	id := r.recovery.copiedHistoryID
+	return id != nil && *id == r.configuration.HistoryId && !r.recovery.isCaughtUp
+}
+
+func (inc *incarnation) hasUnconfirmedCopy() bool {
+	for _, r := range inc.replicas {
+		if r.isUnconfirmedCopy() {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmCopy follows the catch-up of a replica. After the last one, the directory no longer counts as a copy.
+func (r *replica) confirmCopy() {
+	if inc := r.incarnation; r.recovery.copiedHistoryID != nil {
+		inc.runExclusively(func() {
+			if r.recovery.copiedHistoryID == nil || inc.hasUnconfirmedCopy() {
+				return
+			}
+			for _, other := range inc.replicas {
+				other.recovery.copiedHistoryID = nil
+			}
+			inc.flushes.pushItem(func() error {
+				_ = inc.node.directory.renewBirthTime()
+				return nil
+			})
+		})
+	}
+}
+
+// reliesOnCopy reports whether a voter has lost its data, and could have committed an entry with voters that run on copies.
+// It requires the reports of all voters.
+func (r *replica) reliesOnCopy(voters []NodeID) bool {
+	originals := slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool {
+		if peer := r.findPeer(id); peer != nil {
+			return peer.report.GetIsUnconfirmedCopy()
+		}
+		return r.isUnconfirmedCopy()
+	})
+	latest := r.getLatestVoterLog()
+	return r.countLostVoters(voters, latest) > 0 && len(voters)-len(originals)+r.countLostVoters(originals, latest) > len(voters)/2
+}

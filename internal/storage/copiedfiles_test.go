@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+)
+
+func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
+	original, duplicate := &dataDirectory{fs: vfs.Default, path: t.TempDir()}, &dataDirectory{fs: vfs.Default, path: t.TempDir()}
+	require.False(t, original.isCopy())
+	require.NoError(t, original.renewBirthTime())
+	if original.readBirthTime() == "" {
+		t.Skip("the file system of the temporary directory has no birth times")
+	}
+	time.Sleep(50 * time.Millisecond) // Exceeds the granularity of file times.
+	require.NoError(t, os.CopyFS(duplicate.path, os.DirFS(original.path)))
+	require.True(t, duplicate.isCopy())
+
+	renamed := &dataDirectory{fs: vfs.Default, path: filepath.Join(t.TempDir(), "renamed")}
+	require.NoError(t, os.Rename(original.path, renamed.path))
+	require.NoError(t, os.Chown(renamed.getPath(birthTimeName), os.Getuid(), os.Getgid()))
+	require.False(t, renamed.isCopy())
+}
+
+// copyFiles returns a copy of a node's disk whose files have other birth times.
+func (c *cluster) copyFiles(id NodeID) *faultfs.Disk {
+	path, disk := c.getNode(id).directory.getPath(birthTimeName), c.copyDisk(id)
+	require.NoError(c.t, writeFile(disk.GetFS(), path, []byte("1.000000000")))
+	return disk
+}
+
+func TestCopiedFilesAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
+	for expected, resumeShard := range map[string]func(*cluster, *faultfs.Disk){
+		"old": func(c *cluster, _ *faultfs.Disk) { c.forceConfiguration(nodeC, nodeB) },
+		"new": func(c *cluster, current *faultfs.Disk) {
+			c.crashNode(nodeA)
+			c.startNode(nodeA, current)
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOldValue(t, disableSyncRecords)
+				oldCopy := c.copyFiles(nodeB)
+				c.isolateNode(nodeC)
+				c.writeValue("new", nodeA)
+				current := c.copyFiles(nodeA)
+				c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+				c.startNode(nodeA, newDisk())
+				c.startNode(nodeB, oldCopy)
+				c.reconnectNode(nodeC)
+				require.Empty(t, c.listServedValues())
+				c.restartNode(c.ids...)
+				require.Empty(t, c.listServedValues())
+				resumeShard(c, current)
+				c.requireValue(expected, c.ids...)
+			})
+		})
+	}
+}
+
+func TestCopiesOfAllDirectoriesServeAndSurviveALaterLoss(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, disableSyncRecords)
+		copies := []*faultfs.Disk{c.copyFiles(nodeA), c.copyFiles(nodeB), c.copyFiles(nodeC)}
+		c.crashNodes(faultfs.DropUnsynced, c.ids...)
+		for index, id := range c.ids {
+			c.startNode(id, copies[index])
+		}
+		c.writeValue("new", c.ids...)
+		advanceClock(t, quietPeriod)
+		c.crashNodes(faultfs.DropUnsynced, c.ids...)
+		c.startNode(nodeA, newDisk())
+		c.startNodes(nodeB, nodeC)
+		c.requireValue("new", c.ids...)
+	})
+}
