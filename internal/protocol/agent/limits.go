@@ -21,16 +21,17 @@ func (p *prepareKey) checkLimits() error {
 			undecided, hasReplacement = append(undecided, &v.Write), hasReplacement || v.Footprint.IsWhole()
 		}
 	}
-	pending := slices.Concat(appendWrites(nil, k.committed), undecided)
-	if item.CheckLimits(k.base.GetItem(), pending, &p.write) == nil {
+	committed := appendWrites(nil, k.committed)
+	pending := slices.Concat(committed, undecided)
+	if item.CheckLimits(k.base.GetItem(), nil, pending, &p.write) == nil {
 		return nil // This needs no copy of the item, but ignores what the committed versions free.
 	}
 	if hasReplacement { // It may precede the committed versions.
-		if err := item.CheckLimits(nil, pending, &p.write); err != nil {
+		if err := item.CheckLimits(nil, nil, pending, &p.write); err != nil {
 			return err
 		}
 	}
-	return item.CheckLimits(k.getStateAt(hlc.Infinity, &wholeFootprint).Item, undecided, &p.write)
+	return item.CheckLimits(k.getStateAt(hlc.Infinity, &wholeFootprint).Item, committed, undecided, &p.write)
 }
 
 // startLimitRefresh precedes a refusal, because an undecided version may be an acknowledged deletion.

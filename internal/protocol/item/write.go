@@ -76,9 +76,12 @@ func isAddition(operation *record.Operation) bool {
 	return operation.Kind == record.Operation_ADD_COUNTER
 }
 
-// CheckLimits returns an error if write could overflow an item or a counter. base is the folded
-// state; any subset of the pending writes may commit, in any order.
-func CheckLimits(base *Item, pending []*Write, write *Write) error {
+// CheckLimits returns an error if write could overflow an item or a counter. Any subset of the pending
+// writes may commit, in any order. base includes the applied writes: write follows them, but a pending one may precede them.
+func CheckLimits(base *Item, applied, pending []*Write, write *Write) error {
+	if !write.Footprint.IsWhole() && !write.SetsEntry() {
+		return nil // It only deletes fields.
+	}
 	var increments, replacements []*Write
 	for _, other := range pending {
 		if other.Footprint.IsWhole() {
@@ -89,18 +92,18 @@ func CheckLimits(base *Item, pending []*Write, write *Write) error {
 	}
 	increments = append(increments, write)
 	if write.Footprint.IsWhole() {
-		return checkIncrements(nil, increments, write)
+		return checkIncrements(nil, nil, increments, write)
 	}
 	for _, replacement := range replacements {
-		if err := checkIncrements(nil, append(increments, replacement), write); err != nil {
+		if err := checkIncrements(nil, nil, append(increments, replacement), write); err != nil {
 			return err
 		}
 	}
-	return checkIncrements(base, increments, write)
+	return checkIncrements(base, applied, increments, write)
 }
 
 // checkIncrements checks the states that start reaches through writes, which include added.
-func checkIncrements(start *Item, writes []*Write, added *Write) error {
+func checkIncrements(start *Item, applied, writes []*Write, added *Write) error {
 	if err := checkCounters(start, writes, added); err != nil {
 		return err
 	}
@@ -114,6 +117,10 @@ func checkIncrements(start *Item, writes []*Write, added *Write) error {
 		return nil
 	}
 	growthBytes, newEntryCount := measureGrowth(start, writes)
+	if start != nil && (startBytes+growthBytes > record.MaxItemBytes || start.CountEntries()+newEntryCount > record.MaxItemEntries) {
+		netBytes, netEntryCount := measureNetGrowth(start, writes, assignNames(applied, writes, added))
+		growthBytes, newEntryCount = min(growthBytes, netBytes), min(newEntryCount, netEntryCount)
+	}
 	if sizeBytes = startBytes + growthBytes; sizeBytes > record.MaxItemBytes {
 		return fmt.Errorf("item size could reach %d bytes, which exceeds MaxItemBytes %d", sizeBytes, record.MaxItemBytes)
 	}
@@ -151,6 +158,54 @@ func measureGrowth(start *Item, writes []*Write) (growthBytes, newEntryCount int
 			largest[operation.Name] = entry
 			growthBytes += GetEntryBytes(entry) - GetEntryBytes(previous)
 		}
+	}
+	return growthBytes, newEntryCount
+}
+
+// assignNames maps each name to the one write that may count the space that it frees there. A name maps to
+// nil if another write could set it afterwards.
+func assignNames(applied, writes []*Write, added *Write) map[string]*Write {
+	owners, isSet := map[string]*Write{}, map[string]bool{}
+	for _, write := range writes {
+		for _, operation := range write.Operations {
+			name := operation.Name
+			switch owner, isAssigned := owners[name]; {
+			case operation.Kind == record.Operation_DELETE_FIELD:
+				if !isAssigned {
+					owners[name] = write
+				}
+			case !isSet[name]:
+				owners[name], isSet[name] = write, true
+			case owner != write:
+				owners[name] = nil
+			}
+		}
+	}
+	for _, write := range applied {
+		for _, operation := range write.Operations {
+			if operation.Kind == record.Operation_SET_FIELD && owners[operation.Name] != added {
+				delete(owners, operation.Name)
+			}
+		}
+	}
+	return owners
+}
+
+// measureNetGrowth is another bound like measureGrowth, for writes without a put or delete. A write is
+// atomic, so what it frees in the names that it owns offsets its own growth, but not that of another write.
+func measureNetGrowth(start *Item, writes []*Write, owners map[string]*Write) (growthBytes, newEntryCount int) {
+	for _, write := range writes {
+		result, unowned := start.cloneItem(), &Write{}
+		for _, operation := range write.Operations {
+			if owners[operation.Name] == write {
+				result = applyOperation(result, operation, hlc.Infinity)
+			} else {
+				unowned.Operations = append(unowned.Operations, operation)
+			}
+		}
+		unownedBytes, unownedCount := measureGrowth(start, []*Write{unowned})
+		growthBytes += max(0, unownedBytes+result.SumEntryBytes()-start.SumEntryBytes())
+		newEntryCount += max(0, unownedCount+result.CountEntries()-start.CountEntries())
 	}
 	return growthBytes, newEntryCount
 }
