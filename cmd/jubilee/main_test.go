@@ -110,3 +110,14 @@ func TestInitWritesHostsOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(content), config.ClusterID)
 }
+
+func TestUsageErrorsDoNotRepeatValues(t *testing.T) {
+	for expected, arguments := range map[string][]string{
+		"unexpected argument at position 4":                     {"put", "key", "my", "secret\nvalue", "--config=c"},
+		"unexpected argument at position 2":                     {"up", "postgres://user:secret@host/database"},
+		"unknown flag at position 5":                            {"put", "--config", "c", "key", "-----BEGIN secret"},
+		`unknown flag at position 3, did you mean "--timeout"?`: {"get", "key", "--tiemout=1s"},
+	} {
+		require.Equal(t, "jubilee: "+expected+" (see --help)\n", runInProcess(t, exitUsage, arguments...).stderr)
+	}
+}
