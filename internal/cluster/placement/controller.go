@@ -102,8 +102,14 @@ func (c *Controller) HandleReport(from topology.NodeID, message *topologypb.Mess
 }
 
 // HandleProbe records a probe from any controller, this one included. It does not block.
-func (c *Controller) HandleProbe(probe *topologypb.Message) {
+// It returns the outages of the previous probe for the report, since a controller that has just restarted knows none.
+func (c *Controller) HandleProbe(probe *topologypb.Message) (earlierOutagesMs map[topology.NodeID]uint64) {
+	earlierOutagesMs = map[topology.NodeID]uint64{}
+	for node, duration := range c.getInheritedOutages() {
+		earlierOutagesMs[node] = uint64(duration.Milliseconds())
+	}
 	c.lastProbe.Store(&receivedProbe{outageDurationsMs: probe.OutageDurationsMs, receivedAt: time.Now()})
+	return earlierOutagesMs
 }
 
 // getInheritedOutages returns the outages in the last probe, extended by its age.

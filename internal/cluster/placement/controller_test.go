@@ -163,6 +163,21 @@ func TestOutageTimersSurviveChangesOfTheController(t *testing.T) {
 	require.Empty(t, controller.getInheritedOutages())
 }
 
+func TestRestartedControllerContinuesOutageTimers(t *testing.T) {
+	const silentNode, returnedNode, outage = 5, 6, 4 * time.Minute
+	current, active := topology.NewPlacement(transporttest.NewCluster(t, 6, 6).Config), newMonitor(nil)
+	for range 2 * replyTimeout / tickInterval {
+		for _, node := range slices.DeleteFunc(active.advanceClock(current), func(node topology.NodeID) bool { return node == silentNode }) {
+			peer, outageMs := NewController(ControllerConfig{}), uint64(outage.Milliseconds())
+			peer.HandleProbe(&topologypb.Message{OutageDurationsMs: map[topology.NodeID]uint64{silentNode: outageMs, returnedNode: outageMs}})
+			active.recordReport(node, &topologypb.Message{Report: &topologypb.Report{IsHealthy: true}, OutageDurationsMs: peer.HandleProbe(active.newProbe())})
+		}
+	}
+	health := active.getObservation().Health
+	require.InDelta(t, outage+2*replyTimeout, health[silentNode].Duration, float64(time.Minute))
+	require.LessOrEqual(t, health[returnedNode].Duration, 2*replyTimeout)
+}
+
 func TestTableSpreadsToNeighborsAndThroughSeeds(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	nodes := []*Follower{

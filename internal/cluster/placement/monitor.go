@@ -27,6 +27,7 @@ const (
 // nodeRecord holds times on the clock of a monitor.
 type nodeRecord struct {
 	isInService      bool
+	hasAnswered      bool
 	recoveringShards []uint32
 	awaitedSince     map[topology.NodeID]time.Duration
 	// changedAt is the start of the current period in or out of service.
@@ -49,11 +50,13 @@ type monitor struct {
 	newHistories               map[uint32][]byte // Reported for placement.
 	// outageDurationsMs is the value for the next probes. Each tick replaces the map.
 	outageDurationsMs map[topology.NodeID]uint64
+	// hasPredecessorProbe means that the monitor started with the timers of a recent probe.
+	hasPredecessorProbe bool
 }
 
 // newMonitor continues the timers of inheritedOutages, which may be nil.
 func newMonitor(inheritedOutages map[topology.NodeID]time.Duration) *monitor {
-	m := &monitor{convergences: map[int]Convergence{}, records: map[topology.NodeID]*nodeRecord{}}
+	m := &monitor{convergences: map[int]Convergence{}, records: map[topology.NodeID]*nodeRecord{}, hasPredecessorProbe: inheritedOutages != nil}
 	for node, duration := range inheritedOutages {
 		m.records[node] = &nodeRecord{inheritedOutage: duration}
 	}
@@ -148,6 +151,23 @@ func (m *monitor) setPlacement(current *topology.Placement) {
 	}
 }
 
+// inheritOutages continues the timers in the first report of a node, if this monitor started without any.
+// Later reports repeat this monitor's own probes.
+func (m *monitor) inheritOutages(from topology.NodeID, durationsMs map[topology.NodeID]uint64) {
+	hasNeverAnswered := func(node topology.NodeID) bool {
+		record := m.records[node]
+		return record != nil && !record.hasAnswered
+	}
+	if m.hasPredecessorProbe || !hasNeverAnswered(from) {
+		return
+	}
+	for node, durationMs := range durationsMs {
+		if record := m.records[node]; hasNeverAnswered(node) {
+			record.inheritedOutage = max(record.inheritedOutage, time.Duration(durationMs)*time.Millisecond-(m.now-record.changedAt))
+		}
+	}
+}
+
 func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -156,7 +176,9 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 		return
 	}
 	if !record.isInService {
+		m.inheritOutages(from, message.OutageDurationsMs)
 		record.isInService, record.changedAt, record.inheritedOutage, m.nextPlanAt = true, m.now, 0, 0
+		record.hasAnswered = true
 	}
 	if !slices.Equal(record.recoveringShards, message.Report.RecoveringShards) {
 		record.recoveringShards, m.nextPlanAt = message.Report.RecoveringShards, 0

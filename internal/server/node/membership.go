@@ -245,7 +245,7 @@ func (n *Node) handlePlacementMessage(connection *transport.Connection, payload 
 
 // answerProbe returns the node's report to the controller.
 func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
-	n.membership.controller.HandleProbe(probe)
+	earlierOutagesMs := n.membership.controller.HandleProbe(probe)
 	current := n.GetPlacement()
 	if n.membership.hasAskedSeeds.Load() && probe.Version <= current.GetVersion() {
 		n.membership.isCurrent.Store(true)
@@ -272,7 +272,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 			report.AwaitedNodes = append(report.AwaitedNodes, entry.Replicas...) // The leader among them has not reached this node.
 		}
 	}
-	return &topologypb.Message{Version: current.GetVersion(), Report: report}
+	return &topologypb.Message{Version: current.GetVersion(), Report: report, OutageDurationsMs: earlierOutagesMs}
 }
 
 func (n *Node) addMembershipStatus(status *adminpb.NodeStatus) {

@@ -518,7 +518,7 @@ type Message struct {
 	RequestsReport bool    `protobuf:"varint,4,opt,name=requests_report,json=requestsReport,proto3" json:"requests_report,omitempty"`
 	Report         *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// With requests_report: for how long each node that is not marked dead has been out of service.
-	// The next controller continues these timers.
+	// The next controller continues these timers. With report: those of the previous probe.
 	OutageDurationsMs map[uint32]uint64 `protobuf:"bytes,6,rep,name=outage_durations_ms,json=outageDurationsMs,proto3" json:"outage_durations_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An operator's change that the sender could not store. The receiver dials that address while the node does not answer at its own.
 	FallbackAddress *Change_SetAddress `protobuf:"bytes,7,opt,name=fallback_address,json=fallbackAddress,proto3" json:"fallback_address,omitempty"`
