@@ -91,6 +91,7 @@ func (g *GuardedStore) releaseCounter(shard int, counter *batchCounter, results 
 	history.mutex.Lock()
 	if counter.isBusy, counter.isLoaded = false, isApplied; isApplied {
 		counter.count, counter.version = counter.count+1, results[0].Version
+		history.observedAtMs = getUnixTimeMs()
 	}
 	history.mutex.Unlock()
 	g.countBatches(shard)

@@ -30,6 +30,8 @@ type shardHistory struct {
 	// observed is from this process's own results, if isObserved is set. floor includes those of other agent nodes.
 	observed, floor position
 	isObserved      bool
+	// observedAtMs is the next savedShard.ObservedAtMs.
+	observedAtMs uint64
 	// saved is the floor of an earlier process.
 	saved savedShard
 	// markedHistoryID is 0 until this process has marked the lease as halted.
@@ -55,10 +57,12 @@ func (g *GuardedStore) GetHeldTerm(shard int) HeldTerm {
 	return HeldTerm{}
 }
 
-// mustContinueSaved reports whether no loss has been accepted since saved.
-func (h *shardHistory) mustContinueSaved(current *leaseRecord) bool {
-	return current.HistoryID <= h.saved.HistoryID
+// mustContinueSaved reports whether the mark with historyID precedes saved, and so cannot accept its loss.
+func (h *shardHistory) mustContinueSaved(historyID uint64) bool {
+	return historyID <= max(h.saved.HistoryID, h.saved.ObservedAtMs)
 }
+
+func getUnixTimeMs() uint64 { return uint64(time.Now().UnixMilli()) }
 
 // GuardedStore is the store of an agent node's agents. An agent reads the shard record before it serves and
 // before each reply. Such a batch fails unless the store has the shard, and continues the history that is known.
@@ -114,17 +118,17 @@ func (g *GuardedStore) getStateToSave(shard int) savedShard {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	state, saved := savedShard{position: history.floor}, history.saved
+	state, saved := savedShard{position: history.floor, ObservedAtMs: history.observedAtMs}, history.saved
 	switch {
 	case history.markedHistoryID > 0:
-		state.position = position{HistoryID: history.markedHistoryID}
+		state = savedShard{position: position{HistoryID: history.markedHistoryID}}
 	case history.isObserved:
 		for _, counter := range history.counters {
 			state.BatchCounts = append(state.BatchCounts, counter.count)
 		}
-	case saved.Term == 0 || state.HistoryID > saved.HistoryID:
+	case saved.Term == 0 || !history.mustContinueSaved(state.HistoryID):
 	case state.Incarnation == saved.Incarnation && state.WriteCount >= saved.WriteCount:
-		state.BatchCounts = saved.BatchCounts
+		state.BatchCounts, state.ObservedAtMs = saved.BatchCounts, saved.ObservedAtMs
 	default:
 		return saved
 	}
@@ -140,7 +144,7 @@ func (g *GuardedStore) chooseHistoryID(shard int, current *leaseRecord) uint64 {
 	if history.markedHistoryID > 0 && current.IsHalted {
 		return max(current.HistoryID, history.markedHistoryID)
 	}
-	return max(current.HistoryID, history.floor.HistoryID, history.saved.HistoryID, history.markedHistoryID, uint64(time.Now().UnixMilli())) + 1
+	return max(current.HistoryID, history.floor.HistoryID, history.saved.HistoryID, history.markedHistoryID, getUnixTimeMs()) + 1
 }
 
 // recordMark waits, until ctx ends, for the StateFile to have a new historyID. The process may be about to exit.
@@ -201,7 +205,7 @@ func (g *GuardedStore) verifyHistory(ctx context.Context, shard int, floor posit
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	known := savedShard{position: history.observed}
-	if !history.isObserved && history.mustContinueSaved(&current) {
+	if !history.isObserved && history.mustContinueSaved(current.HistoryID) {
 		known = history.saved
 	}
 	history.mutex.Unlock()
@@ -225,7 +229,7 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 		return fmt.Errorf("the lease of shard %d has advanced from term %d to %d", shard, history.observed.Term, current.Term)
 	}
 	reached := position{current.Term, current.Incarnation, current.WriteCount, current.HistoryID, current.RankWriteCounts}
-	if saved := history.saved.position; history.mustContinueSaved(&current) {
+	if saved := history.saved.position; history.mustContinueSaved(current.HistoryID) {
 		g.mergePosition(shard, &floor, saved)
 		g.mergePosition(shard, &saved, reached) // Compares the incarnations.
 		g.verifyEndedTerm(shard, history.saved.position, &current)
@@ -249,7 +253,7 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	}
 	history.floor = nextFloor
 	g.mergePosition(shard, &history.observed, reached)
-	history.isObserved = true
+	history.isObserved, history.observedAtMs = true, getUnixTimeMs()
 	return nil
 }
 

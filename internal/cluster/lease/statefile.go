@@ -33,6 +33,8 @@ type savedState struct {
 type savedShard struct {
 	position
 	BatchCounts []uint64 `json:",omitempty"`
+	// ObservedAtMs is the Unix time of the node's last verified or counted result. Only a mark with a higher HistoryID accepts its loss.
+	ObservedAtMs uint64 `json:",omitempty"`
 }
 
 // StateFile keeps the positions that an agent node has observed across its restarts. Any earlier

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -173,6 +174,41 @@ func TestCopyOfAHaltedStoreDoesNotHideARollback(t *testing.T) {
 				time.Sleep(20 * time.Second)
 			}
 			requireHalt(t, nodes...)
+		})
+	}
+}
+
+// Only node 3 marks the older copy, and the other nodes then serve the complete store.
+func TestEarlierMarkAcceptsNoLossOfLaterWrites(t *testing.T) {
+	for _, isMarkingNodeFirst := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			older, current, stateDirectory := copyStore(t, nodes[0]), nodes[0].store.Load(), t.TempDir()
+			restartWithCutOffRanks := func(store *memory.Store, cutOffRanks ...int) {
+				for rank, n := range nodes {
+					n.stop()
+					time.Sleep(time.Second)
+					n.isCutOff.Store(slices.Contains(cutOffRanks, rank))
+				}
+				restartNodes(nodes, store, stateDirectory)
+			}
+			restartWithCutOffRanks(current)
+			requireHolders(t, nodes, 12*time.Second, 1)
+			restartWithCutOffRanks(older, 0, 1)
+			requireHolders(t, nodes, 3*time.Second)
+			nodes[2].isPartitioned.Store(true)
+			restartWithCutOffRanks(current, 2)
+			requireHolders(t, nodes, 12*time.Second, 1)
+			if isMarkingNodeFirst {
+				restartWithCutOffRanks(older, 0, 1)
+				nodes[2].isPartitioned.Store(false)
+				requireHolders(t, nodes, 60*time.Second, 3)
+			}
+			nodes[2].isPartitioned.Store(false)
+			restartWithCutOffRanks(older)
+			time.Sleep(3 * time.Second)
+			requireHalt(t, nodes...)
+			restartWithCutOffRanks(older)
+			requireHolders(t, nodes, 12*time.Second, 1)
 		})
 	}
 }
