@@ -83,7 +83,7 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	w.shards = writer.AppendShards(w.shards[:0], operation, s.host.cluster.ShardCount)
 	w.reservedNodes = w.reservedNodes[:0]
 	if call.CancelCause == nil {
-		if call.CancelCause = c.verifyEvidence(ctx, writer.GetSession(operation), w.shards); call.CancelCause != nil {
+		if call.CancelCause = c.verifyEvidence(ctx, operation); call.CancelCause != nil {
 			w.shards = w.shards[:0]
 		}
 	}

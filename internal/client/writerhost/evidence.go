@@ -10,30 +10,41 @@ import (
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 const (
 	// evidenceTimeout bounds the wait for the shards of a session's tokens, and likewise that for their placement table.
 	evidenceTimeout = time.Second
+	// deferredEvidenceTimeout replaces it for a shard that has not answered before, unless the operation uses that shard.
+	deferredEvidenceTimeout = 50 * time.Millisecond
 	// minEvidenceDelay is the first delay between two checks of a requirement. It doubles up to maxEvidenceDelay.
 	minEvidenceDelay = time.Millisecond
 	maxEvidenceDelay = 64 * time.Millisecond
 )
 
+var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
+
 // FormatToken returns the token of session. It passes on evidence that has not been verified yet.
+// Refused evidence keeps the key that signed it, so that a rotation of that key invalidates it.
 func (h *Host) FormatToken(session *writer.Session) string {
-	var evidence continuity.Evidence
+	var evidence token.SignedEvidence
 	timestamp, requirements := session.GetToken(), session.Evidence.GetRequirements()
 	if client, isClient := h.router.(*router.Client); isClient {
-		evidence = client.GetEvidence(session.Evidence.GetLastShard())
+		evidence.Evidence = client.GetEvidence(session.Evidence.GetLastShard())
 	}
+	isRefused := false
 	for _, required := range requirements {
 		if required.ClusterID != h.cluster.Tokens.GetClusterID() {
 			continue
 		}
-		if evidence.TableVersion = max(evidence.TableVersion, required.TableVersion); evidence.Term == 0 || !required.IsDeferred && required.Term != 0 {
-			evidence.Shard, evidence.Position = required.Shard, required.Position
+		evidence.TableVersion = max(evidence.TableVersion, required.TableVersion)
+		if required.IsRefused {
+			evidence.Key, isRefused = required.Key, true
+		}
+		if required.Term != 0 && (required.IsRefused || !isRefused) {
+			evidence.Shard, evidence.Position, evidence.IsDeferred = required.Shard, required.Position, required.IsDeferred
 		}
 	}
 	return h.cluster.Tokens.FormatWithEvidence(timestamp, evidence)
@@ -42,7 +53,7 @@ func (h *Host) FormatToken(session *writer.Session) string {
 // MergeToken adds the comma-separated tokens in text to session, unless one is invalid, and returns their timestamp. Their evidence restricts
 // only that session: a token from before a deliberate return to old disks must not stop the others.
 func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) {
-	var buffer [1]continuity.Evidence
+	var buffer [1]token.SignedEvidence
 	timestamp, elements, err := h.cluster.Tokens.ParseWithEvidence(buffer[:0], text)
 	if err != nil {
 		return 0, err
@@ -51,8 +62,8 @@ func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) 
 	for _, evidence := range elements {
 		switch {
 		case !isClient || int(evidence.Shard) >= h.cluster.ShardCount: // A restore has changed the shard count.
-		case !client.HasVerified(evidence):
-			session.Evidence.AddRequirement(writer.Requirement{Evidence: evidence, ClusterID: h.cluster.Tokens.GetClusterID()})
+		case !client.HasVerified(evidence.Evidence):
+			session.Evidence.AddRequirement(writer.Requirement{SignedEvidence: evidence, ClusterID: h.cluster.Tokens.GetClusterID()})
 		case evidence.Term != 0:
 			session.Evidence.SetLastShard(evidence.Shard)
 		}
@@ -61,18 +72,19 @@ func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) 
 	return timestamp, nil
 }
 
-// verifyEvidence returns an error if the cluster is older than a token that session has merged. session may be nil.
-// shards are those of its next operation.
-func (c *Call) verifyEvidence(ctx context.Context, session *writer.Session, shards []int) error {
+// verifyEvidence returns an error if the cluster is older than a token that the session of operation has merged.
+func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) error {
+	session := writer.GetSession(operation)
 	client, isClient := c.stripe.host.router.(*router.Client)
-	if !isClient || session == nil {
+	if !isClient || session == nil || len(session.Evidence.GetRequirements()) == 0 {
 		return nil
 	}
+	shards := writer.GetQueriedShards(operation, c.stripe.host.cluster.ShardCount)
 	var deadline time.Duration
 	for _, required := range session.Evidence.GetRequirements() {
 		shard := int(required.Shard)
 		usedIndex := slices.Index(shards, shard)
-		if required.ClusterID != c.stripe.host.cluster.Tokens.GetClusterID() || required.IsDeferred && usedIndex < 0 {
+		if required.ClusterID != c.stripe.host.cluster.Tokens.GetClusterID() {
 			continue
 		}
 		// The operation would wait for this shard anyway. So the timeouts below do not expire while a copy of the cluster is starting.
@@ -83,15 +95,19 @@ func (c *Call) verifyEvidence(ctx context.Context, session *writer.Session, shar
 			deadline = 0
 		}
 		if err := c.waitForTable(ctx, client, required.Evidence); err != nil {
-			return err
+			return recordRefusal(session, required, err)
 		}
 		if now := c.stripe.GetElapsed(); deadline == 0 {
 			deadline = now + min(evidenceTimeout, (c.deadline-now)/4)
 		}
-		isVerified, err := c.waitForPosition(ctx, client, required.Evidence, deadline, usedIndex >= 0)
+		positionDeadline := deadline
+		if required.IsDeferred && usedIndex < 0 {
+			positionDeadline = min(deadline, c.stripe.GetElapsed()+deferredEvidenceTimeout)
+		}
+		isVerified, err := c.waitForPosition(ctx, client, required.Evidence, positionDeadline, usedIndex >= 0)
 		switch {
 		case err != nil:
-			return err
+			return recordRefusal(session, required, err)
 		case !isVerified: // An unreachable shard must not stop the calls on others.
 			required.IsDeferred = true
 			session.Evidence.AddRequirement(required)
@@ -104,6 +120,15 @@ func (c *Call) verifyEvidence(ctx context.Context, session *writer.Session, shar
 		c.readyAt = c.stripe.GetElapsed()
 	}
 	return nil
+}
+
+// recordRefusal returns err, the result of verifying required.
+func recordRefusal(session *writer.Session, required writer.Requirement, err error) error {
+	if errors.Is(err, errOlderThanToken) {
+		required.IsRefused, required.IsDeferred = true, false
+		session.Evidence.AddRequirement(required)
+	}
+	return err
 }
 
 func (c *Call) probeShard(ctx context.Context, shard int, deadline time.Duration) error {
@@ -143,6 +168,6 @@ func (c *Call) waitForPosition(ctx context.Context, client *router.Client, evide
 }
 
 func newEvidenceError(evidence continuity.Evidence, cause error) error {
-	return fmt.Errorf("%w: the nodes that answer are older than the session token: %w; if the cluster was returned to an old state on purpose, "+
-		"start a new session, or rotate the session token key", &writer.ShardError{Shard: int(evidence.Shard)}, cause)
+	return fmt.Errorf("%w: %w: %w; if the cluster was returned to an old state on purpose, "+
+		"start a new session, or rotate the session token key", &writer.ShardError{Shard: int(evidence.Shard)}, errOlderThanToken, cause)
 }

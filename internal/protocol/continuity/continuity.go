@@ -37,9 +37,11 @@ func (l Leader) Contradicts(known Position) bool {
 type Evidence struct {
 	// TableVersion is the highest version of the placement table that was known to exist.
 	TableVersion uint64
-	// Shard is the one that has answered the session last.
+	// Shard is the one that has answered the session last, or one whose position is still unverified.
 	Shard uint32
 	Position
+	// IsDeferred means that Shard did not answer the last attempt to verify Position.
+	IsDeferred bool
 }
 
 // Query asks the leader of Shard for the earlier leaders in its log, from FirstTerm on.

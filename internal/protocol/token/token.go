@@ -6,6 +6,7 @@
 package token
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -27,6 +28,7 @@ const (
 	evidenceBytes = 48
 	macBytes      = 18 // Makes both sizes multiples of 3, so that each token has one encoding.
 	maxTokenBytes = headerBytes + evidenceBytes + macBytes
+	deferredFlag  = 1 << 31 // Encodes IsDeferred in the shard number.
 
 	// TextBytes is the size of every token of format version 1.
 	TextBytes = (headerBytes + macBytes) / 3 * 4
@@ -50,6 +52,16 @@ type Codec struct {
 
 // signer holds the HMAC states of one secret.
 type signer struct{ macs sync.Pool }
+
+// SignedEvidence is the evidence of one token, and the key that authenticates it.
+type SignedEvidence struct {
+	continuity.Evidence
+	// Key is zero for the current key of the Codec.
+	Key Key
+}
+
+// Key is an opaque reference to one secret of a Codec.
+type Key struct{ signer *signer }
 
 // NewCodec returns the Codec of the cluster with the given secret and ID.
 func NewCodec(secret []byte, clusterID string) *Codec {
@@ -77,22 +89,26 @@ func (c *Codec) GetClusterID() string { return c.clusterID }
 
 // Format returns the token of timestamp in format version 1.
 func (c *Codec) Format(timestamp hlc.Timestamp) string {
-	return c.signPayload(newPayload(1, timestamp))
+	return c.signPayload(newPayload(1, timestamp), Key{})
 }
 
 // FormatWithEvidence returns a token of format version 2.
-func (c *Codec) FormatWithEvidence(timestamp hlc.Timestamp, e continuity.Evidence) string {
+func (c *Codec) FormatWithEvidence(timestamp hlc.Timestamp, e SignedEvidence) string {
+	if e.IsDeferred {
+		e.Shard |= deferredFlag
+	}
 	payload := newPayload(2, timestamp)
 	for _, word := range [...]uint64{e.TableVersion, uint64(e.Shard)<<32 | uint64(e.LeaderID), e.HistoryID, e.Generation, e.Term, e.CommitIndex} {
 		payload = binary.BigEndian.AppendUint64(payload, word)
 	}
-	return c.signPayload(payload)
+	return c.signPayload(payload, e.Key)
 }
 
 func decodeEvidence(encoded []byte) (e continuity.Evidence) {
 	getWord := func(index int) uint64 { return binary.BigEndian.Uint64(encoded[8*index:]) }
 	e.TableVersion, e.Shard, e.LeaderID = getWord(0), uint32(getWord(1)>>32), uint32(getWord(1))
 	e.HistoryID, e.Generation, e.Term, e.CommitIndex = getWord(2), getWord(3), getWord(4), getWord(5)
+	e.Shard, e.IsDeferred = e.Shard&^deferredFlag, e.Shard&deferredFlag != 0
 	return e
 }
 
@@ -101,8 +117,8 @@ func newPayload(formatVersion byte, timestamp hlc.Timestamp) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, headerBytes+evidenceBytes+sha256.Size), formatVersion), timestamp)
 }
 
-func (c *Codec) signPayload(payload []byte) string {
-	return base64.RawURLEncoding.EncodeToString((*c.signers.Load())[0].appendMAC(payload))
+func (c *Codec) signPayload(payload []byte, key Key) string {
+	return base64.RawURLEncoding.EncodeToString(cmp.Or(key.signer, (*c.signers.Load())[0]).appendMAC(payload))
 }
 
 func (s *signer) appendMAC(payload []byte) []byte {
@@ -121,7 +137,7 @@ func (c *Codec) Parse(text string) (hlc.Timestamp, error) {
 }
 
 // ParseWithEvidence is Parse, and appends the evidence of each token of format version 2 to evidence.
-func (c *Codec) ParseWithEvidence(evidence []continuity.Evidence, text string) (merged hlc.Timestamp, _ []continuity.Evidence, _ error) {
+func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merged hlc.Timestamp, _ []SignedEvidence, _ error) {
 	if len(text) > MaxJoinedBytes {
 		return 0, nil, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
@@ -129,19 +145,23 @@ func (c *Codec) ParseWithEvidence(evidence []continuity.Evidence, text string) (
 		if element = strings.Trim(element, " "); element == "" {
 			continue
 		}
-		payload, err := c.verifyElement(element)
+		decoded, err := decodeElement(element)
+		if err != nil {
+			return 0, nil, err
+		}
+		payload, key, err := c.verifyMAC(decoded)
 		if err != nil {
 			return 0, nil, err
 		}
 		if merged = max(merged, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
-			evidence = append(evidence, decodeEvidence(payload[headerBytes:]))
+			evidence = append(evidence, SignedEvidence{decodeEvidence(payload[headerBytes:]), key})
 		}
 	}
 	return merged, evidence, nil
 }
 
-// verifyElement returns the signed bytes of one token.
-func (c *Codec) verifyElement(text string) ([]byte, error) {
+// decodeElement returns the bytes of one token, with the capacity for appendMAC.
+func decodeElement(text string) ([]byte, error) {
 	formatVersion := 1 + slices.Index([]int{TextBytes, EvidenceTextBytes}, len(text))
 	if formatVersion == 0 {
 		return nil, fmt.Errorf("%w: size is %d bytes, expected %d or %d", ErrInvalid, len(text), TextBytes, EvidenceTextBytes)
@@ -153,13 +173,19 @@ func (c *Codec) verifyElement(text string) ([]byte, error) {
 	if int(decoded[0]) != formatVersion {
 		return nil, fmt.Errorf("%w: format version %d is not the supported version %d", ErrInvalid, decoded[0], formatVersion)
 	}
-	payload := decoded[:len(decoded)-macBytes]
+	return decoded, nil
+}
+
+// verifyMAC returns the signed bytes of a result of decodeElement, and their key.
+func (c *Codec) verifyMAC(decoded []byte) (payload []byte, key Key, _ error) {
+	payload = decoded[:len(decoded)-macBytes]
 	receivedMAC := [macBytes]byte(decoded[len(payload):]) // A copy, since appendMAC overwrites the original.
 	hasSigned := func(s *signer) bool {
+		key.signer = s
 		return hmac.Equal(s.appendMAC(payload)[len(payload):], receivedMAC[:]) && binary.BigEndian.Uint64(payload[1:]) <= hlc.MaxValid
 	}
 	if slices.ContainsFunc(*c.signers.Load(), hasSigned) || c.ReadLatestSecrets != nil && slices.ContainsFunc(c.newSigners(c.ReadLatestSecrets()), hasSigned) {
-		return payload, nil
+		return payload, key, nil
 	}
-	return nil, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
+	return nil, Key{}, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
 }

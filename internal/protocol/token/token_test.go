@@ -12,7 +12,7 @@ import (
 
 var codec = NewCodec([]byte("secret"), "cluster")
 
-var evidence = continuity.Evidence{TableVersion: 1, Shard: 2, Position: continuity.Position{HistoryID: 3, Generation: 4, Term: 5, LeaderID: 6, CommitIndex: 1 << 40}}
+var evidence = continuity.Evidence{TableVersion: 1, Shard: 2, IsDeferred: true, Position: continuity.Position{HistoryID: 3, Generation: 4, Term: 5, LeaderID: 6, CommitIndex: 1 << 40}}
 
 func TestTokensHaveOneSizeAndMerge(t *testing.T) {
 	for _, expected := range []uint64{0, 1, 1 << 40, hlc.MaxValid} {
@@ -26,16 +26,17 @@ func TestTokensHaveOneSizeAndMerge(t *testing.T) {
 
 func TestEveryAlterationIsRefused(t *testing.T) {
 	requireAlterationsRefused(t, codec.Format(1<<40))
-	requireAlterationsRefused(t, codec.FormatWithEvidence(1<<40, evidence))
+	requireAlterationsRefused(t, codec.FormatWithEvidence(1<<40, SignedEvidence{Evidence: evidence}))
 }
 
 func TestTokensOfBothFormatsMerge(t *testing.T) {
-	text := codec.FormatWithEvidence(7, evidence)
+	text := codec.FormatWithEvidence(7, SignedEvidence{Evidence: evidence})
 	require.Len(t, text, EvidenceTextBytes)
 	timestamp, actual, err := codec.ParseWithEvidence(nil, codec.Format(9)+","+text)
 	require.NoError(t, err)
 	require.EqualValues(t, 9, timestamp)
-	require.Equal(t, []continuity.Evidence{evidence}, actual)
+	require.Len(t, actual, 1)
+	require.Equal(t, evidence, actual[0].Evidence)
 }
 
 func requireAlterationsRefused(t *testing.T, valid string) {

@@ -22,6 +22,10 @@ func (r *Read) appendShards(shards []int, _ int) []int {
 	if r.transaction.hasReservations() {
 		return shards
 	}
+	return r.appendLookupShards(shards)
+}
+
+func (r *Read) appendLookupShards(shards []int) []int {
 	for index := range r.snapshot.lookups {
 		if s := &r.snapshot.lookups[index]; s.state == nil {
 			shards = append(shards, s.shard)

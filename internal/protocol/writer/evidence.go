@@ -6,16 +6,16 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/token"
 )
 
-// Requirement is the evidence of a merged token that the host has not yet compared with the cluster.
+// Requirement is the evidence of a merged token that the host has not verified yet.
 type Requirement struct {
-	continuity.Evidence
+	token.SignedEvidence
 	ClusterID string
-	// IsDeferred means that Shard did not answer. Only operations that use it verify the position again.
-	IsDeferred bool
+	// IsRefused means that the cluster was older at the last comparison.
+	IsRefused bool
 }
 
 // EvidenceSet holds what a Session knows about the continuity of its cluster. It is safe for concurrent use.
@@ -46,10 +46,11 @@ func (e *EvidenceSet) AddRequirement(added Requirement) {
 		case other.Shard != added.Shard:
 			next = append(next, other)
 		default:
-			added.TableVersion = max(added.TableVersion, other.TableVersion)
+			tableVersion := max(added.TableVersion, other.TableVersion)
 			if cmp.Or(cmp.Compare(other.Term, added.Term), cmp.Compare(other.CommitIndex, added.CommitIndex)) > 0 {
-				added.Position = other.Position
+				added = other
 			}
+			added.TableVersion = tableVersion
 		}
 	}
 	e.requirements.Store(new(append(next, added)))
@@ -70,6 +71,29 @@ func (e *EvidenceSet) GetLastShard() int { return int(e.lastShard.Load()) - 1 }
 
 // GetSession returns nil if operation has none.
 func GetSession(operation Operation) *Session { return operation.getTask().session }
+
+// GetQueriedShards returns the shards of the keys and transaction IDs of operation, which has not started.
+// Unlike AppendShards, it includes those of requests that are exempt from admission.
+func GetQueriedShards(operation Operation, shardCount int) (shards []int) {
+	switch o := operation.(type) {
+	case *Read:
+		return o.appendLookupShards(nil)
+	case *OutcomeQuery:
+		return []int{o.id.GetShard(shardCount)}
+	case *Commit:
+		if !o.isGenerated {
+			shards = append(shards, o.id.GetShard(shardCount))
+		}
+		if o.failure == nil {
+			shards = append(shards, o.plan.shards...)
+		}
+		unsettledIDs, _ := o.session.getPredecessors(o.id)
+		for _, id := range slices.Concat(unsettledIDs, o.afterIDs) {
+			shards = append(shards, id.GetShard(shardCount))
+		}
+	}
+	return shards
+}
 
 // ShardProbe gets one reply from the agent of Shard.
 type ShardProbe struct {

@@ -3,7 +3,9 @@ package placementtest
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 func TestRunningClientRefusesOldCopiesOfAllDisks(t *testing.T) {
@@ -52,11 +58,13 @@ func TestRunningClientRefusesOldCopiesOfAllDisks(t *testing.T) {
 
 	// A token exposes the copies to a new client, also once they have a higher term and log index.
 	read := jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}}
+	var newClient *jubilee.Client
+	var refused *jubilee.Session
 	for range 2 {
-		newClient := c.openClient(c.ConfigPath)
-		resumed, err := newClient.ResumeSession(session.GetToken())
+		newClient = c.openClient(c.ConfigPath)
+		refused, err = newClient.ResumeSession(session.GetToken())
 		require.NoError(t, err)
-		_, err = resumed.Read(c.ctx, read)
+		_, err = refused.Read(c.ctx, read)
 		require.ErrorIs(t, err, jubilee.ErrShardUnavailable)
 		require.ErrorContains(t, err, "older than the session token")
 		for range 30 {
@@ -65,6 +73,8 @@ func TestRunningClientRefusesOldCopiesOfAllDisks(t *testing.T) {
 		}
 		restartAll(func(string, string) {})
 	}
+
+	c.checkRotationInvalidatesToken(refused, newClient, client)
 
 	restartAll(func(dataDirectory, _ string) {
 		require.NoError(t, os.RemoveAll(dataDirectory))
@@ -76,5 +86,86 @@ func TestRunningClientRefusesOldCopiesOfAllDisks(t *testing.T) {
 		result, err := reader.Read(c.ctx, read)
 		require.NoError(t, err)
 		require.False(t, result.Items[0].Exists)
+	}
+}
+
+// checkRotationInvalidatesToken takes the token of refused once all clients sign with the new session token key.
+func (c *testCluster) checkRotationInvalidatesToken(refused *jubilee.Session, clients ...*jubilee.Client) {
+	runStep := func(step string) {
+		output, err := exec.CommandContext(c.ctx, testbinary.GetPath(c.t), "rotate", "session-token-key", step, "--config", c.ConfigPath).CombinedOutput()
+		require.NoError(c.t, err, string(output))
+	}
+	formatEmptyToken := func(client *jubilee.Client) string {
+		return (*writerhost.Handle)(client).GetHost().GetTokens().Format(0)
+	}
+	oldToken := formatEmptyToken(clients[0])
+	runStep("begin")
+	runStep("switch")
+	for _, client := range clients {
+		require.Eventually(c.t, func() bool { return formatEmptyToken(client) != oldToken }, time.Minute, 10*time.Millisecond)
+	}
+	refusedToken := refused.GetToken()
+	runStep("finish")
+	_, err := c.openClient(c.ConfigPath).ResumeSession(refusedToken)
+	require.ErrorIs(c.t, err, jubilee.ErrInvalidToken)
+}
+
+func TestDeferredPositionIsPassedOnAndRestrictsOutcomeQueries(t *testing.T) {
+	c := startCluster(t, 4, "", "", "", "")
+	c.waitUntilFinal()
+	shards := c.admin.GetClusterStatus(c.ctx, nil).Shards
+	losesQuorum := func(shard admin.ShardReport) bool {
+		return slices.Contains(shard.Replicas[:], 1) && slices.Contains(shard.Replicas[:], 2)
+	}
+	var unavailableKey, availableKey string
+	for index := range c.markerCount {
+		if key, _ := getMarker(index); losesQuorum(shards[record.GetKeyShard(key, len(shards))]) {
+			unavailableKey = key
+		} else {
+			availableKey = key
+		}
+	}
+	session := c.client.NewSession()
+	commit, err := session.Commit(c.ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(unavailableKey)}})
+	require.NoError(t, err)
+
+	// This token is that of a copy of the cluster in which the shard has a later term.
+	codec := (*writerhost.Handle)(c.client).GetHost().GetTokens()
+	timestamp, expected, err := codec.ParseWithEvidence(nil, string(session.GetToken()))
+	require.NoError(t, err)
+	expected[0].Term += 1000
+	require.NoError(t, c.getNode(1).Stop())
+	require.NoError(t, c.getNode(2).Stop())
+	resumeWithDeferredPosition := func() *jubilee.Session {
+		resumed, err := c.openClient(c.ConfigPath).ResumeSession(jubilee.Token(codec.FormatWithEvidence(timestamp, expected[0])))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { // A leader can answer until it notices the loss of its quorum.
+			_, err := resumed.Commit(c.ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(availableKey)}})
+			return err == nil
+		}, time.Minute, 10*time.Millisecond)
+		_, actual, err := codec.ParseWithEvidence(nil, string(resumed.GetToken()))
+		require.NoError(t, err)
+		require.Equal(t, expected[0].Position, actual[0].Position)
+		require.True(t, actual[0].IsDeferred)
+		return resumed
+	}
+	settling, committing := resumeWithDeferredPosition(), resumeWithDeferredPosition()
+
+	// Both calls begin before the shard can answer.
+	results := make(chan error, 2)
+	go func() {
+		_, err := settling.Settle(c.ctx, commit.ID)
+		results <- err
+	}()
+	go func() {
+		_, err := committing.Commit(c.ctx, jubilee.CommitRequest{
+			Writes: []jubilee.Write{jubilee.DeleteKey(availableKey)}, AfterTransactionIDs: []jubilee.TransactionID{commit.ID},
+		})
+		results <- err
+	}()
+	time.Sleep(200 * time.Millisecond)
+	c.startNodes(1, 2)
+	for range cap(results) {
+		require.ErrorContains(t, <-results, "older than the session token")
 	}
 }
