@@ -113,17 +113,25 @@ func TestRestartedReplicaDoesNotVoteTwiceInOneTerm(t *testing.T) {
 
 func TestRestartOfAllNodesKeepsWritesOnOneCurrentDisk(t *testing.T) {
 	c := startCluster(t, 3)
+	waitUntilSynced := func(id NodeID) {
+		c.waitUntil("the node has synced", func() bool {
+			inc := c.getNode(id).current.Load()
+			isSynced := make(chan bool)
+			inc.events.pushItem(func() { isSynced <- inc.unsyncedBytes.Load() == 0 })
+			return <-isSynced
+		})
+	}
+	// A copy without a term is an empty disk, and two empty disks require an operator.
+	c.waitUntil("node 1 has a term for each shard", func() bool {
+		return !slices.ContainsFunc(c.getStatus(1).Shards, func(status ShardStatus) bool { return status.Term == 0 })
+	})
+	waitUntilSynced(1)
 	oldCopy := c.copyDisk(1)
 	for shard := range 3 {
 		c.createKeys(shard, "key", 50)
 	}
 	c.requireEqualReplicas()
-	c.waitUntil("node 3 has synced", func() bool {
-		inc := c.getNode(3).current.Load()
-		isSynced := make(chan bool)
-		inc.events.pushItem(func() { isSynced <- inc.unsyncedBytes.Load() == 0 })
-		return <-isSynced
-	})
+	waitUntilSynced(3)
 	c.crashNode(1)
 	c.crashNode(2)
 	c.startNode(3, c.crashNode(3))
