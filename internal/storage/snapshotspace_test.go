@@ -43,8 +43,12 @@ func (c *cluster) setFreeBytes(id NodeID, freeBytes uint64) {
 
 func (c *cluster) countSnapshotRecords() *atomic.Int64 {
 	var recordCount atomic.Int64
+	var hasSecondChunk bool
 	c.network.setFilter(func(sent sentMessage) bool {
 		for _, chunk := range sent.frame.SnapshotChunks {
+			if hasSecondChunk = hasSecondChunk || chunk.SequenceNumber > 0; !hasSecondChunk {
+				recordCount.Store(0) // The first chunk is repeated until a starting node accepts it.
+			}
 			recordCount.Add(int64(len(chunk.Records)))
 		}
 		return true
