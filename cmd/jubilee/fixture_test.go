@@ -71,14 +71,18 @@ func (f *fixture) scanRecords(t *testing.T) (entries []kv.Entry) {
 	require.NoError(t, err)
 	defer store.Close()
 	for shard := range f.config.ShardCount {
-		var page kv.ScanResult
-		require.EventuallyWithT(t, func(collect *assert.CollectT) {
-			errs := make(chan error, 1)
-			store.Scan(shard, kv.ScanRequest{Limit: 10_000}, func(result kv.ScanResult, err error) { page = result; errs <- err })
-			require.NoError(collect, <-errs)
-		}, processTimeout, 50*time.Millisecond)
-		require.False(t, page.HasMore)
-		entries = append(entries, page.Entries...)
+		for page := (kv.ScanResult{HasMore: true}); page.HasMore; {
+			request := kv.ScanRequest{Limit: 10_000}
+			if count := len(page.Entries); count > 0 { // The client shortens a page after a timeout.
+				request.Start = page.Entries[count-1].Key + "\x00"
+			}
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				errs := make(chan error, 1)
+				store.Scan(shard, request, func(result kv.ScanResult, err error) { page = result; errs <- err })
+				require.NoError(collect, <-errs)
+			}, processTimeout, 50*time.Millisecond)
+			entries = append(entries, page.Entries...)
+		}
 	}
 	return entries
 }

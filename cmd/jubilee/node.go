@@ -40,6 +40,7 @@ type nodeCommands struct {
 	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start a new cluster, or the shards of which no replica has data, as empty. Former keys are then absent."`
 	Purge         nodePurgeCommand         `cmd:"" help:"Remove deleted and overwritten data from the files of all nodes now."`
 	AcceptLoss    nodeAcceptLossCommand    `cmd:"" help:"Resume the shards that wait for lost nodes or disks. Writes that only those held are lost."`
+	Undo          nodeUndoCommand          `cmd:"" help:"Return shards to the disks that a mistaken bootstrap or accept-loss has given up. Their later writes are lost."`
 	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`
 }
 
@@ -251,7 +252,7 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 		if err != nil {
 			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
 		}
-		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were started empty, and all shards serve", len(shards)))
+		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were started empty, and all shards serve", len(shards))+formatChangedShards(shards))
 	})
 }
 
@@ -285,7 +286,34 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 				return fmt.Errorf("set the address of node %d, after resuming %d shards: %w", request.Id, len(shards), err)
 			}
 		}
-		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were resumed without the data of nodes %v", len(shards), c.IDs))
+		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were resumed without the data of nodes %v", len(shards), c.IDs)+formatChangedShards(shards))
+	})
+}
+
+// formatChangedShards returns a line with shards in the syntax of `node undo --shards`.
+func formatChangedShards(shards []int) string {
+	if len(shards) == 0 {
+		return ""
+	}
+	return "\nchanged shards: " + strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ",")
+}
+
+// nodeUndoCommand ignores JUBILEE_SHARDS, which is the shard count of `init`.
+type nodeUndoCommand struct {
+	changeFlags
+	Shards []int             `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
+	IDs    []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
+}
+
+func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
+	if len(c.Shards) == 0 {
+		return withExitCode(exitUsage, errors.New("--shards is empty, expected a list such as 0,3,5"))
+	}
+	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		if err := client.UndoHistories(ctx, c.Shards, c.IDs); err != nil {
+			return fmt.Errorf("return shards to the data of nodes %v: %w", c.IDs, err)
+		}
+		return env.printResult(map[string]any{"shards": c.Shards}, fmt.Sprintf("shards %v continue from the data of nodes %v; start the other nodes", c.Shards, c.IDs))
 	})
 }
 

@@ -73,3 +73,50 @@ func TestNodeModifiesNoFileOfAnotherVolume(t *testing.T) {
 		require.ErrorContains(t, err, "no longer leads to the directory", "operation %d", index)
 	}
 }
+
+// detachingFS detaches the volume only while Open or List runs, so that no check of the path before or after them detects it.
+type detachingFS struct {
+	vfs.FS
+	swapVolumes func()
+}
+
+func (f detachingFS) Unwrap() vfs.FS { return f.FS }
+
+func (f detachingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f.swapVolumes()
+	defer f.swapVolumes()
+	return f.FS.Open(name, options...)
+}
+
+func (f detachingFS) List(name string) ([]string, error) {
+	f.swapVolumes()
+	defer f.swapVolumes()
+	return f.FS.List(name)
+}
+
+func TestBriefDetachmentIsNotReportedAsAMissingFile(t *testing.T) {
+	path, otherPath := filepath.Join(t.TempDir(), "data"), t.TempDir()
+	n, err := newNode(Config{DataDirectory: path, ClusterID: "cluster", NodeID: 1, Replicas: [][]NodeID{{1}}})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, n.directory.closeDirectory()) }()
+	tablePath, statePath := filepath.Join(path, "table"), filepath.Join(path, stateName)
+	require.NoError(t, os.WriteFile(tablePath, nil, 0o600))
+	require.NoError(t, os.MkdirAll(statePath, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(otherPath, lockName), nil, 0o600))
+	fileSystem := pinnedFS{detachingFS{vfs.Default, func() {
+		require.NoError(t, os.Rename(path, path+".detached"))
+		require.NoError(t, os.Rename(otherPath, path))
+		require.NoError(t, os.Rename(path+".detached", otherPath))
+	}}, n.directory}
+
+	_, missingErr := fileSystem.Open(tablePath)
+	_, foreignErr := fileSystem.Open(filepath.Join(path, lockName))
+	_, listErr := fileSystem.List(statePath)
+	for index, err := range []error{missingErr, foreignErr, listErr} {
+		require.ErrorContains(t, err, "no longer leads to the directory", "operation %d", index)
+		require.NotErrorIs(t, err, os.ErrNotExist, "operation %d", index)
+	}
+	require.NoError(t, os.Remove(tablePath))
+	_, err = fileSystem.Open(tablePath)
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

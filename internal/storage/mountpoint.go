@@ -1,13 +1,16 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // When a volume is detached, its path leads to the mount point. A node that rebuilt there would acknowledge writes that the
@@ -60,7 +63,38 @@ func (d *dataDirectory) checkMount() error {
 	case expectedErr == nil && (os.SameFile(expected, actual) || isUnlinked(expected)):
 		return nil
 	}
-	return errors.Join(fmt.Errorf("path %s no longer leads to the directory with which the node started: mount that volume again, or restart the node on another one", d.path), expectedErr)
+	return errors.Join(d.newMountError(), expectedErr)
+}
+
+func (d *dataDirectory) newMountError() error {
+	return fmt.Errorf("path %s no longer leads to the directory with which the node started: mount that volume again, or restart the node on another one", d.path)
+}
+
+// checkLookup compares actual and lookupErr, the result of resolving path, with the file that the pinned handle leads to.
+// Unlike checkMount, it detects a detachment that has already ended. It returns lookupErr if both agree.
+func (d *dataDirectory) checkLookup(path string, actual fs.FileInfo, lookupErr error) error {
+	if lookupErr != nil && !errors.Is(lookupErr, fs.ErrNotExist) {
+		return lookupErr
+	}
+	expected, exists := d.statPinnedFile(path)
+	if !exists {
+		return cmp.Or(d.checkMount(), lookupErr)
+	}
+	if lookupErr != nil {
+		return d.newMountError()
+	}
+	if status, isKnown := actual.Sys().(*syscall.Stat_t); isKnown && (status.Dev != expected.Dev || status.Ino != expected.Ino) {
+		return d.newMountError()
+	}
+	return nil
+}
+
+func (d *dataDirectory) statPinnedFile(path string) (status unix.Stat_t, exists bool) {
+	d.pinMutex.RLock()
+	defer d.pinMutex.RUnlock()
+	relativePath, err := filepath.Rel(d.path, path)
+	exists = d.handle != nil && err == nil && filepath.IsLocal(relativePath) && unix.Fstatat(int(d.handle.Fd()), relativePath, &status, 0) == nil
+	return status, exists
 }
 
 func isUnlinked(info fs.FileInfo) bool {
@@ -79,13 +113,42 @@ func (n *Node) CheckDirectory() error {
 	return err
 }
 
-// pinnedFS runs checkMount before each operation that modifies a file by its path.
+// pinnedFS runs checkMount before each operation that modifies a file by its path. It runs checkLookup after each
+// that reads one, because a missing or foreign file would count as corruption.
 type pinnedFS struct {
 	vfs.FS
 	directory *dataDirectory
 }
 
 func (f pinnedFS) Unwrap() vfs.FS { return f.FS }
+
+func (f pinnedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, f.directory.checkLookup(name, nil, err)
+	}
+	info, err := file.Stat()
+	if err := f.directory.checkLookup(name, info, err); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (f pinnedFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := f.FS.Stat(name)
+	return info, f.directory.checkLookup(name, info, err)
+}
+
+func (f pinnedFS) List(name string) ([]string, error) {
+	if err := f.directory.checkMount(); err != nil {
+		return nil, err
+	}
+	names, err := f.FS.List(name)
+	if err != nil {
+		return nil, f.directory.checkLookup(name, nil, err)
+	}
+	return names, f.directory.checkMount()
+}
 
 func (f pinnedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.directory.checkMount(); err != nil {

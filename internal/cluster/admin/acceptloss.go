@@ -15,11 +15,13 @@ import (
 // a quorum step down.
 const reportTimeout = 5 * time.Second
 
+var errOutsideStore = fmt.Errorf("%w: the nodes of a cluster with an outside store hold no data", ErrRefused)
+
 // AcceptLoss resumes each shard whose outage is due to lostNodes alone, from its two most recent running replicas.
 // It returns those shards once they serve. It refuses a shard that also waits for another node.
 func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (shards []int, err error) {
 	if c.cluster.Store != nil {
-		return nil, fmt.Errorf("%w: the nodes of a cluster with an outside store hold no data", ErrRefused)
+		return nil, errOutsideStore
 	}
 	shards, startTime := []int{}, time.Now()
 	err = repeatUntilSuccess(ctx, func() error {

@@ -34,9 +34,9 @@ type nodeReplica struct {
 	*adminpb.ReplicaStatus
 }
 
-// addOutages sets ShardReport.Outage.
-func (s *ClusterStatus) addOutages(placement *topology.Placement) {
-	isRunning, replicas := map[topology.NodeID]bool{}, make([][]nodeReplica, len(s.Shards))
+// listRunningReplicas returns the nodes that are in service, and their replicas by shard.
+func (s *ClusterStatus) listRunningReplicas() (isRunning map[topology.NodeID]bool, replicas [][]nodeReplica) {
+	isRunning, replicas = map[topology.NodeID]bool{}, make([][]nodeReplica, len(s.Shards))
 	for _, node := range s.Nodes {
 		if isRunning[node.ID] = node.Status != nil && node.Status.DiskError == ""; !isRunning[node.ID] {
 			continue
@@ -47,6 +47,12 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 			}
 		}
 	}
+	return isRunning, replicas
+}
+
+// addOutages sets ShardReport.Outage.
+func (s *ClusterStatus) addOutages(placement *topology.Placement) {
+	isRunning, replicas := s.listRunningReplicas()
 	isConnected := map[topology.NodeID]bool{}
 	for _, node := range s.Nodes {
 		for _, peer := range node.Status.GetConnectedNodes() {

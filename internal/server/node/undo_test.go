@@ -8,28 +8,58 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
+func (c *testCluster) restartInDirectory(directory string, ids ...topology.NodeID) {
+	for _, id := range ids {
+		c.stopNode(id)
+	}
+	c.directory = directory
+	for _, id := range ids {
+		c.startNode(id, false)
+	}
+}
+
+// No original disk knows the mistaken history, so the shards serve before the undo.
+func TestUndoneHistoryDoesNotReplaceCurrentReplicas(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2, 3}
+	c.commitValue("card", "saved")
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
+	originalDirectory, mistakenDirectory := c.directory, t.TempDir()
+	c.restartInDirectory(mistakenDirectory, ids...)
+	shards, err := c.admin.Bootstrap(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[2:]))
+
+	c.restartInDirectory(originalDirectory, ids...)
+	c.admin.Close() // It has the table of the mistaken history.
+	c.admin, err = admin.NewClient(c.Config)
+	require.NoError(t, err)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
+	require.ErrorIs(t, c.admin.UndoHistories(c.ctx, []int{0, len(shards)}, ids), admin.ErrRefused)
+	require.ErrorContains(t, c.admin.UndoHistories(c.ctx, shards, ids[:2]), "node 3 runs with data of shard 0")
+	require.Zero(t, c.nodes[1].store.Load().GetHistoryID(0))
+	require.NoError(t, c.admin.UndoHistories(c.ctx, shards, ids))
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
+
+	c.restartInDirectory(mistakenDirectory, 1)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[2:]))
+	require.Equal(t, "saved", c.readValue("card"))
+}
+
 // One node keeps the table of the mistaken history, as an unaffected node does. The client is not restarted.
 func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
 	t.Parallel()
 	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2, 3}
-	restartNodes := func(directory string) {
-		for _, id := range ids {
-			c.stopNode(id)
-		}
-		c.directory = directory
-		for _, id := range ids {
-			c.startNode(id, false)
-		}
-	}
 	c.commitValue("card", "saved")
 	originalDirectory := c.directory
-	restartNodes(t.TempDir())
+	c.restartInDirectory(t.TempDir(), ids...)
 	_, err := c.admin.Bootstrap(c.ctx)
 	require.NoError(t, err)
 	c.commitValue("card", "given up")
@@ -38,12 +68,32 @@ func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
 	})
 	require.NoError(t, placement.WriteCache(filepath.Join(originalDirectory, "1"), c.nodes[1].GetPlacement()))
 
-	restartNodes(originalDirectory)
+	c.restartInDirectory(originalDirectory, ids...)
 	transporttest.WaitUntil(t, "the status names accept-loss for all shards", func() bool {
 		text := c.admin.GetClusterStatus(c.ctx, nil).Format(false)
 		return strings.Contains(text, "Shards [0 1 2] wait") && strings.Contains(text, "`jubilee node accept-loss 1 2 3`")
 	})
 	_, err = c.admin.AcceptLoss(c.ctx, ids)
 	require.NoError(t, err)
+	require.Equal(t, "saved", c.readValue("card"))
+}
+
+// Node 3 survives the mistaken accept-loss, and returns after the undo with its disk of that history.
+func TestUndoNeedsNoErasureOfTheSurvivor(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2}
+	c.commitValue("card", "saved")
+	originalDirectory := c.directory
+	c.restartInDirectory(t.TempDir(), ids...)
+	_, err := c.admin.AcceptLoss(c.ctx, ids)
+	require.NoError(t, err)
+	c.commitValue("card", "given up")
+
+	c.stopNode(3)
+	c.restartInDirectory(originalDirectory, ids...)
+	require.NoError(t, c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids))
+	c.startNode(3, false)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
+	c.stopNode(1)
 	require.Equal(t, "saved", c.readValue("card"))
 }

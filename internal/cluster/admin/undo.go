@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// UndoHistories starts a new history of each of shards from the logs of originalNodes, whether or not the shard serves.
+// After a reboot those nodes have no record of the mistaken history, so only the caller can state which shards it has changed.
+// It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
+func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID) error {
+	if c.cluster.Store != nil {
+		return errOutsideStore
+	}
+	if err := c.WaitUntilReachable(ctx, originalNodes); err != nil {
+		return err
+	}
+	previousGenerations, minTerm := map[int]uint64{}, uint64(time.Now().UnixMicro())
+	return repeatUntilSuccess(ctx, func() error {
+		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		status, plans := c.GetClusterStatus(statusContext, nil), map[int]*ShardOutage{}
+		for _, shard := range shards {
+			if _, isForced := previousGenerations[shard]; !isForced {
+				plan, err := status.planUndo(shard, c.GetPlacement(), originalNodes)
+				if err != nil {
+					return err
+				}
+				plans[shard] = plan
+			}
+		}
+		for shard, plan := range plans {
+			if err := c.forceConfiguration(ctx, shard, plan); err != nil {
+				return err
+			}
+			previousGenerations[shard] = plan.generation
+		}
+		_, replicas := status.listRunningReplicas()
+		for _, shard := range shards {
+			if !slices.ContainsFunc(replicas[shard], func(replica nodeReplica) bool {
+				return replica.Leader != 0 && replica.Generation > previousGenerations[shard] && replica.LastTerm > minTerm
+			}) {
+				return fmt.Errorf("the new history of shard %d has no leader", shard)
+			}
+		}
+		return nil
+	})
+}
+
+// planUndo selects the two voters of the new history.
+func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, originalNodes []topology.NodeID) (*ShardOutage, error) {
+	if shard < 0 || shard >= len(s.Shards) {
+		return nil, fmt.Errorf("%w: shard %d does not exist, expected 0 to %d", ErrRefused, shard, len(s.Shards)-1)
+	}
+	isRunning, replicasByShard := s.listRunningReplicas()
+	for _, node := range originalNodes {
+		if !isRunning[node] {
+			return nil, fmt.Errorf("node %d is out of service", node)
+		}
+	}
+	replicas := replicasByShard[shard]
+	sortSurvivors(replicas)
+	plan := &ShardOutage{}
+	for _, replica := range replicas {
+		switch {
+		case replica.LastIndex > 0 && !slices.Contains(originalNodes, replica.node):
+			return nil, fmt.Errorf("%w: node %d runs with data of shard %d, which may have replaced that of nodes %v: stop it, and restore their directories again",
+				ErrRefused, replica.node, shard, originalNodes)
+		case replica.Generation != replicas[0].Generation:
+			return nil, fmt.Errorf("the replicas of shard %d have different configurations", shard)
+		case replica.node == s.Shards[shard].Leader: // No other log can grow beyond the leader's before the request arrives.
+			plan.survivors = slices.Insert(plan.survivors, 0, replica.node)
+		default:
+			plan.survivors = append(plan.survivors, replica.node)
+		}
+		plan.generation, plan.hasData = replica.Generation, plan.hasData || replica.LastIndex > 0
+	}
+	for _, node := range placement.GetHolders(shard) {
+		if isRunning[node] && !slices.Contains(plan.survivors, node) {
+			plan.survivors = append(plan.survivors, node)
+		}
+	}
+	if !plan.isResumable() {
+		return nil, fmt.Errorf("%w: shard %d has running nodes %v, expected at least two, and data on one of them", ErrRefused, shard, plan.survivors)
+	}
+	return plan, nil
+}
