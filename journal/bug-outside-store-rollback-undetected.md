@@ -46,6 +46,13 @@ without its file that acquires more than 16 terms. On real processes the last tw
 - A loss shorter than one renewal, if the only agent whose writes it includes has ended too. The others see an execution in which those writes were never sent,
   and must take over. No file on the lost host can tell them.
 
+## A further attempt
+
+An agent used to reply without the sync of its file if that failed or took 1 s. It now fails the batch and stops renewing its leases until the file works again, so other agents take over.
+The cost is a stop of the shards whose candidates all have failed disks. An agent that has never written its file still serves, since earlier releases needed no writable directory.
+
+Sending the count of batches to the other candidates before each reply is not implemented. It would narrow the third case above, at the cost of a round trip per batch.
+
 ## Tests
 
 `guard_test.go`, `counter_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.

@@ -39,7 +39,7 @@ Each argument holds for some case. **For eight of the eleven, that case is small
    its final term and position. No later process of B can vote without C's report, so C then knows that B's disk is current.
    The failed attempt is also incomplete: in its test, C has admitted a later process of B than the record's. A record that names its process would be refused there.
 6. **Send the count of batches to the other candidates.** A loss of one agent's last writes goes unnoticed while that agent is down, even if it has its file.
-   It could tell the candidates that it reaches before it replies, at the cost of a round trip. It also replies after 1 s without the sync of its file, and knows that.
+   It could tell the candidates that it reaches before it replies, at the cost of a round trip. It [no longer replies](bug-outside-store-rollback-undetected.md#a-further-attempt) when the sync of its file stalls or begins to fail.
 7. **Keep an outcome until it is not needed.** A shard forgets it after 30 s, so a key whose nodes were down for longer stays blocked. The shard could keep it, within its
    limit on their number, until the other shards' resolvedTs has passed it. A running writer repeats its Resolve only when a request of its own is blocked.
 

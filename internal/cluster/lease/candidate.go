@@ -135,6 +135,9 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 		}
 		return err
 	}
+	if err := c.config.Guard.stateFile.getFailure(); err != nil {
+		return err
+	}
 	if c.version == 0 || !c.isHolder() {
 		if err := c.readLease(ctx); err != nil {
 			return err
@@ -276,7 +279,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 // the agent, so that clients look for a node that can reach the store.
 func (c *Candidate) handleFailure(err error) {
 	c.version, c.unchangedPolls, c.healthyPolls, c.heldPolls = 0, 0, 0, 0
-	if !c.GetStatus().IsHolder || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || errors.Is(err, errDiverged) {
+	if !c.GetStatus().IsHolder || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || errors.Is(err, errDiverged) || errors.Is(err, errStateFile) {
 		c.publishStatus(Status{Term: c.record.Term, Err: err})
 	}
 }

@@ -78,7 +78,7 @@ func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.
 			results = results[1:]
 		}
 		if isCounted {
-			g.stateFile.syncShard(shard, func() { done(results, nil) })
+			g.stateFile.syncShard(shard, func(err error) { done(results, markUnavailable(err)) })
 		} else {
 			g.countBatches(shard, func(err error) { done(results, err) })
 		}
@@ -115,16 +115,16 @@ func (g *GuardedStore) countBatches(shard int, added ...func(error)) {
 		return
 	}
 	g.incrementCounter(shard, counter, func(results []kv.Result, err error) {
-		completeBatches := func() {
+		completeBatches := func(err error) {
 			for _, complete := range completions {
 				complete(err)
 			}
 		}
 		switch {
 		case g.releaseCounter(shard, counter, results, err):
-			g.stateFile.syncShard(shard, completeBatches)
+			g.stateFile.syncShard(shard, func(err error) { completeBatches(markUnavailable(err)) })
 		case err != nil:
-			completeBatches()
+			completeBatches(err)
 		default: // A delayed or duplicated increment has applied.
 			g.countBatches(shard, completions...)
 		}

@@ -83,15 +83,40 @@ func TestDelayedIncrementOfABatchCounterRaisesNoAlarm(t *testing.T) {
 	})
 }
 
-func TestHungStateFileDoesNotBlockWrites(t *testing.T) {
+func requireWriteRefused(t *testing.T, guard *GuardedStore, key string) {
+	_, err := executeOperation(t.Context(), guard, 0, kv.Operation{Kind: kv.CompareAndSwap, Key: key})
+	require.ErrorIs(t, err, errStateFile)
+	require.ErrorIs(t, err, kv.ErrUnavailable)
+}
+
+func TestAgentWithAFailedStateFileLosesItsLeaseUntilTheDiskRecovers(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		stateDirectory := t.TempDir()
+		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+		requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+		guard, path := nodes[0].candidate.config.Guard, filepath.Join(stateDirectory, "agent-1.leases")
+		require.NoError(t, os.Remove(path))
+		createKeys(t, guard, "da", 1) // Recreates the file.
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.Mkdir(path, 0o700))
+		requireWriteRefused(t, guard, "db")
+		requireHolders(t, nodes, 3*time.Second, 2)
+		createKeys(t, nodes[1].candidate.config.Guard, "dc", 1)
+		require.NoError(t, os.Remove(path))
+		requireHolders(t, nodes, 30*time.Second, 1)
+		createKeys(t, guard, "dd", 1)
+	})
+}
+
+func TestHungStateFileFailsWrites(t *testing.T) {
 	t.Parallel()
 	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()
 	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
 	guard, pipePath := NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler)), filepath.Join(directory, "agent-1.leases.tmp")
 	LoadStateFile(guard, directory, 1)
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600)) // Opening it blocks until it has a reader.
-	createKeys(t, guard, "da", 1)
-	createKeys(t, guard, "db", 1)
+	requireWriteRefused(t, guard, "da")
+	requireWriteRefused(t, guard, "db")
 	_, err := os.ReadFile(pipePath)
 	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func (g *GuardedStore) recordMark(ctx context.Context, shard int, historyID uint
 	history.mutex.Unlock()
 	if isNew && g.stateFile != nil {
 		ctx, cancel := context.WithCancel(ctx)
-		g.stateFile.syncShard(shard, cancel)
+		g.stateFile.syncShard(shard, func(error) { cancel() })
 		<-ctx.Done()
 	}
 }
@@ -267,7 +268,7 @@ func (g *GuardedStore) handleMissingShard(shard int, cause error) error {
 
 // Submit implements kv.Store. It adds a read of the lease, which for a load is as relaxed as the load.
 func (g *GuardedStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	if err := g.getHaltCause(); err != nil {
+	if err := cmp.Or(g.getHaltCause(), g.stateFile.getFailure()); err != nil {
 		done(nil, markUnavailable(err))
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/atomicfile"
@@ -19,9 +20,14 @@ import (
 
 const (
 	saveInterval = time.Second
-	// syncTimeout bounds the wait of a batch for the local disk. Later batches do not wait until that sync ends.
-	syncTimeout = time.Second
+	// syncTimeout bounds the wait of a batch for the local disk. It and later batches then fail.
+	syncTimeout = requestTimeout
 )
+
+// errStateFile suspends the service of a node, so that other candidates acquire its leases.
+var errStateFile = errors.New("this agent node serves no shard until it can sync its state file")
+
+var errSyncTimeout = fmt.Errorf("%w: a sync takes more than %v", errStateFile, syncTimeout)
 
 // savedState is one JSON line of a StateFile. Its shards replace those of the earlier lines.
 type savedState struct {
@@ -43,15 +49,17 @@ type StateFile struct {
 	guard  *GuardedStore
 	nodeID topology.NodeID
 	path   string
+	// failure is nil, or matches errStateFile.
+	failure atomic.Pointer[error]
 
 	// fileMutex serializes the writes. isAppendable means that the file ends with a complete line of this process.
-	fileMutex               sync.Mutex
-	isAppendable, hasFailed bool
+	fileMutex                             sync.Mutex
+	isAppendable, hasFailed, hasSucceeded bool
 
 	// queueMutex protects the shards and the callbacks of the next sync.
 	queueMutex           sync.Mutex
 	queuedShards         map[int]bool
-	queuedCallbacks      []func()
+	queuedCallbacks      []func(error)
 	isSyncing, isStalled bool
 }
 
@@ -77,20 +85,31 @@ func LoadStateFile(guard *GuardedStore, directory string, self topology.NodeID) 
 	return f
 }
 
-// Run rewrites the file periodically, and when ctx ends. A failing disk does not stop the service.
+// Run rewrites the file periodically, and when ctx ends.
 func (f *StateFile) Run(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = wait.ForDuration(ctx, saveInterval) == nil
-		f.saveShards(nil)
+		_ = f.saveShards(nil) // getFailure reports the error.
 	}
 }
 
-// syncShard calls done once the current state of shard is durable, or the disk has failed or stalled. It does not block.
-func (f *StateFile) syncShard(shard int, done func()) {
+// getFailure returns nil if the node may serve. f may be nil.
+func (f *StateFile) getFailure() error {
+	if f == nil {
+		return nil
+	}
+	if failure := f.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// syncShard calls done once the current state of shard is durable, or with errStateFile. It does not block.
+func (f *StateFile) syncShard(shard int, done func(error)) {
 	f.queueMutex.Lock()
 	if f.isStalled {
 		f.queueMutex.Unlock()
-		done()
+		done(errSyncTimeout)
 		return
 	}
 	f.queuedShards[shard], f.queuedCallbacks = true, append(f.queuedCallbacks, done)
@@ -108,26 +127,27 @@ func (f *StateFile) runSyncs() {
 		if len(callbacks) == 0 {
 			return
 		}
-		completion := make(chan struct{})
+		completion, err, saveErr := make(chan struct{}), errSyncTimeout, error(nil)
 		go func() {
-			f.saveShards(shards)
+			saveErr = f.saveShards(shards)
 			close(completion)
 		}()
 		select {
 		case <-completion:
+			err = saveErr
 		case <-time.After(syncTimeout):
-			f.guard.logger.Warn("writes do not wait for the stalled state file", "path", f.path, "timeout", syncTimeout)
+			f.failure.Store(&errSyncTimeout)
 			_, laterCallbacks := f.takeQueue(true)
 			callbacks = append(callbacks, laterCallbacks...)
 		}
 		for _, done := range callbacks {
-			done()
+			done(err)
 		}
 		<-completion
 	}
 }
 
-func (f *StateFile) takeQueue(isStalled bool) (shards map[int]bool, callbacks []func()) {
+func (f *StateFile) takeQueue(isStalled bool) (shards map[int]bool, callbacks []func(error)) {
 	f.queueMutex.Lock()
 	defer f.queueMutex.Unlock()
 	shards, callbacks = f.queuedShards, f.queuedCallbacks
@@ -137,9 +157,31 @@ func (f *StateFile) takeQueue(isStalled bool) (shards map[int]bool, callbacks []
 }
 
 // saveShards appends the state of shards. It rewrites the file with all shards if that is nil, or the file is not appendable.
-func (f *StateFile) saveShards(shards map[int]bool) {
+// It ignores the errors of a file that this process has never written, since earlier releases needed no writable directory.
+func (f *StateFile) saveShards(shards map[int]bool) error {
 	f.fileMutex.Lock()
 	defer f.fileMutex.Unlock()
+	startTime := time.Now()
+	err := f.writeShards(shards)
+	if err != nil && f.isAppendable { // The file may have been deleted.
+		f.isAppendable = false
+		err = f.writeShards(nil)
+	}
+	if err != nil && !f.hasFailed && !f.hasSucceeded {
+		f.guard.logger.Warn("this node cannot detect a loss of writes across its restart; set a writable state directory", "error", err)
+	}
+	f.isAppendable, f.hasFailed, f.hasSucceeded = err == nil, err != nil, f.hasSucceeded || err == nil
+	var failure error
+	if err != nil && f.hasSucceeded {
+		failure = fmt.Errorf("%w: %w", errStateFile, err)
+	} else if time.Since(startTime) > syncTimeout {
+		failure = errSyncTimeout
+	}
+	f.failure.Store(&failure)
+	return failure
+}
+
+func (f *StateFile) writeShards(shards map[int]bool) error {
 	saved, writeFile := savedState{ClusterID: f.guard.cluster.ClusterID, Positions: map[int]savedShard{}}, appendDurably
 	if shards != nil && f.isAppendable {
 		for shard := range shards {
@@ -154,11 +196,7 @@ func (f *StateFile) saveShards(shards map[int]bool) {
 		}
 	}
 	content, _ := json.Marshal(saved) // Strings and integers cannot fail.
-	err := writeFile(f.path, append(content, '\n'))
-	if err != nil && !f.hasFailed {
-		f.guard.logger.Warn("this node cannot detect a loss of writes across its restart; set a writable state directory", "error", err)
-	}
-	f.isAppendable, f.hasFailed = err == nil, err != nil
+	return writeFile(f.path, append(content, '\n'))
 }
 
 func replaceDurably(path string, content []byte) error {
