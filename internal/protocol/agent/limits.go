@@ -17,6 +17,9 @@ func (p *prepareKey) checkLimits() error {
 	var undecided []*item.Write
 	hasReplacement := false
 	for _, v := range k.undecided {
+		if p.write.Footprint.IsWhole() && v.isOverwrittenBy(&p.write, p.request.refreshTs) {
+			continue // G9: it can only precede the put or delete.
+		}
 		if v.attempt == nil || v.attempt.ID != p.request.attempt.ID {
 			undecided, hasReplacement = append(undecided, &v.Write), hasReplacement || v.Footprint.IsWhole()
 		}

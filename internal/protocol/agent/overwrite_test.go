@@ -25,3 +25,12 @@ func TestPurgeWaitsForWriteThatOverwroteDeletion(t *testing.T) {
 	require.Equal(t, purgeTs, h.agent.purgedTs)
 	require.Nil(t, h.agent.findKey(testKey).base.GetItem().GetEntry("secret"))
 }
+
+func TestLimitCheckOfPutIgnoresOverwrittenVersions(t *testing.T) {
+	h := newHarness(func(c *Config) { c.CommitWindow = time.Millisecond })
+	t1.sendPrepare(setField("a")).run(h)
+	t2.sendPrepare(putLargestItem).run(h)
+	require.NotContains(t, h.listReceivers("prepared"), t2, "t1 can follow the put")
+	h.advanceTime(2 * time.Millisecond)
+	t3.requireCommit(t, h, putLargestItem)
+}
