@@ -9,4 +9,5 @@ State: impossible.
 - **Without a reboot.** A deleted replica now keeps its last sync record, so A and B both know that their disks are old, and the group stays down. That costs 40 bytes of memory per deleted replica. `TestStaleGroupWithSyncRecordsDoesNotServe` checks it.
 - **A session token** [has the table's version](bug-cluster-copy-accepted.md). On real processes, the command line and a new coordinator showed its session a removed member, and now fail with the cause.
 - **What remains.** A new client without such a token that reaches only these nodes. After a reboot of A and B, the two runs above cannot be told apart. If only one of them reboots, the other's [recorded commit index](bug-sync-record-proves-loss-but-shard-serves.md) keeps the group down.
+- **Copied files** [are recognized](bug-old-disk-and-second-loss.md), but two old copies equal two current directories that were moved with `cp` during that power failure, which must serve.
 - **Test.** `TestStaleGroupWithoutATombstoneDoesNotServe` is expected to fail.

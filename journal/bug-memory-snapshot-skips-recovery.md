@@ -1,8 +1,9 @@
 # A node that resumed from a snapshot of its memory could lose writes
 
-State: impossible.
+State: open after an attempt.
 
-That applies only to the case at the end, which needs a hypervisor that advances the guest's monotonic clock, or a restore within 0.5 s. The other known cases are fixed.
+Only the case at the end remains. It needs a restore within 0.5 s of the snapshot, or within 6.5 s if the hypervisor advances the guest's monotonic clock.
+[Gossip](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) was tried. The kernel log's line about a new VM generation was not.
 
 A model found it among the manual's limits. Recovery runs when a process opens its disk, which a resumed snapshot does not do. It then formed a quorum with a lagging replica.
 
@@ -11,6 +12,8 @@ A model found it among the manual's limits. Recovery runs when a process opens i
 - Frames are numbered, so a peer that has had later ones exposes the process. A count of sent frames alone would not do, since the resumed process can send more than its original had.
 - Frames state their sender's monotonic clock, so a peer that has been cut off since the snapshot exposes it too. With a QEMU guest, 50b60f0 then served the old value, and the node with the new one quarantined its state when it returned.
   Now the shard waits for that node, and serves the new value (one run each).
+- A restore that advances the clock looks like a pause, so a process recovers after one of 6.5 s. With `SIGSTOP` for 8 s on one, two and three of three processes, a write succeeded 0.3 to 1.3 s after `SIGCONT`.
+  With the third node down and demoted, that took 1.0 s for one paused voter, and 2.7 s for both. Such a restore was tested only in the simulation.
 - [Logs match by checksums](bug-resumed-leader-forks-log.md), which finds the entries that the process has appended meanwhile.
 
 | Signal of a resume | Result |
@@ -26,12 +29,13 @@ With 30% of the messages reordered by a fault hook, three nodes on a busy host c
 
 A machine that is suspended for over 0.5 s with its clock stopped looks resumed, and recovers as after a restart. After three QEMU pauses of 2 s, the cluster was healthy within 0.6 to 1.0 s.
 If another replica is lost within 6 s of the start of such a pause, the shard can now [wait for it](bug-two-intact-replicas-wait.md). A longer pause already had that effect, through the demotion.
+A process that is paused for over 6 s now also waits for a replica that was lost before either could be demoted.
 
 **What no node can detect.**
 
-1. C is cut off. B's process is paused, A fails, and B continues and reaches C. One replica is lost, so B and C must serve.
+1. C is cut off. B's process is paused for less than 6 s, A fails, and B continues and reaches C. One replica is lost, so B and C must serve.
 2. B's machine is copied at the instant of that pause, and continues. A and B acknowledge a write, and A fails. B returns to the copy, with its clocks advanced, and reaches C. They must not serve.
 
 B and C have the same memory, disks, clocks and messages in both, unless the hypervisor announces the restore in the kernel log.
 
-**Tests.** `TestSimulationOfRollbacks`, `TestOnlyAClockThatHasLostTimeEndsTheIncarnation` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.
+**Tests.** `TestNodeFromAnOldSnapshotWithAnAdvancedClockFormsNoQuorum`, `TestShardResumesAfterLongPauses`, `TestSimulationOfRollbacks`, `TestOnlyAClockThatHasLostTimeEndsTheIncarnation` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.

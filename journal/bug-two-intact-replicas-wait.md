@@ -19,4 +19,8 @@ A prototype let the voter with the lower ID force that configuration after `Demo
 which is `TestVoterAndDemotedReplicaAcknowledgeNothingThatAnOldDiskLoses`. A variant made that voter wait for the learner after each reboot. It served no old value, but a plain reboot during an outage then needs an operator.
 I kept neither.
 
-`TestVoterAndDemotedReplicaResumeWithoutAnOperator` is expected to fail.
+**Third attempt.** In a prototype, a voter that knew B's final term and position from an orderly shutdown replaced the third voter's report. The first case then resumed.
+That is safe only if no later process of B votes without C. If either peer may confirm, B restarts with A alone, so only one may. Even then, `accept-loss` of a C that is only cut off lets B continue without it.
+B then returned to its old disk, and served the old value with C, in what is now `TestOrderlyShutdownDoesNotProveADiskCurrent`. Today that shard waits, so I did not keep it.
+
+`TestRestartBeforeADemotionResumesWithoutAnOperator` and `TestVoterAndDemotedReplicaResumeWithoutAnOperator` are expected to fail.

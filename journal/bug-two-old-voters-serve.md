@@ -1,8 +1,8 @@
 # Two voters with old disks and old sync records serve old data
 
-State: impossible.
+State: open after an attempt.
 
-That state applies only to the case at the end. The others are fixed.
+Only the case at the end remains. No fix is possible unless the two voters reach a node that ran meanwhile. A [prototype that asked such nodes](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) failed.
 
 A model found it among the manual's limits. Two voters restart without their demoted replica if their [sync records](storage-lost-replicas.md) prove their disks current.
 Records in a runtime directory that a node had stopped using still proved a copy of the disk from that time.
@@ -18,5 +18,5 @@ The case remains for copies from the instant at which the nodes left records tha
 1. C is down and demoted. A and B stop, and later restart. They must serve.
 2. As 1, but meanwhile copies of their disks run on other machines, acknowledge a write, and stop. A and B must not serve.
 
-A and B have the same files, clocks and messages in both. The only fix left is to give up execution 1, so that with one node down, a restart of the other two needs an operator.
+A and B have the same files, clocks and messages in both. Without another node, the only fix left is to give up execution 1, so that with one node down, a restart of the other two needs an operator.
 `TestVotersWithOldDisksAndOldSyncRecordsDoNotServe` is expected to fail.

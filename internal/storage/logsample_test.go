@@ -29,7 +29,7 @@ func (s *simulation) forkLeaderLog(entryCount int, laggingNodes ...*simulatedNod
 	s.blockLinks(s.nodes, s.nodes)
 	s.runForDuration(simulatedTick)
 	resumeProcess()
-	leader.runStep(func() { leader.getReplica().resumeLeadership(s.t, entryCount) })
+	leader.runStep(func() { leader.getReplica().resumeLeadership(s, entryCount) })
 	s.runForDuration(simulatedTick)
 	s.register.isClientPaused = false
 }

@@ -12,7 +12,9 @@ import (
 )
 
 // resumeLeadership makes a resumed follower lead in its current term again, and append entryCount entries that its original never had.
-func (r *replica) resumeLeadership(t *testing.T, entryCount int) {
+func (r *replica) resumeLeadership(s *simulation, entryCount int) {
+	t := s.t
+	s.history.hasResumedLeader = true
 	self, voter, term := r.incarnation.config.NodeID, r.peers[0].session.peer, r.log.term
 	r.writeUpdate(raftlog.Update{HardState: &raftpb.HardState{Term: new(term - 1)}})
 	r.startRaft()
@@ -47,7 +49,7 @@ func TestLeaderFromAMemorySnapshotReusesNoIndex(t *testing.T) {
 					s.runForDuration(simulatedTick) // The frames in flight would reveal the snapshot.
 					resumeProcess()
 					resumed := leader.incarnation
-					leader.runStep(func() { leader.getReplica().resumeLeadership(s.t, entryCount) })
+					leader.runStep(func() { leader.getReplica().resumeLeadership(s, entryCount) })
 					if s.runForDuration(simulatedTick); peerRestart != "none" {
 						s.restartNodes(peers...)
 					}
@@ -80,7 +82,7 @@ func TestDemotedLeaderFromAMemorySnapshotReusesNoIndex(t *testing.T) {
 		s.runUntil("a peer leads", progressTimeout, func() bool { return peers[0].getStatus().IsReadyLeader || peers[1].getStatus().IsReadyLeader })
 		resumeProcess()
 		resumed := leader.getReplica()
-		leader.runStep(func() { resumed.resumeLeadership(s.t, 1) })
+		leader.runStep(func() { resumed.resumeLeadership(s, 1) })
 		reusedIndex := resumed.log.last.Index
 		s.removeFaults()
 		s.runUntil("node 1 restarts or commits reusedIndex", progressTimeout, func() bool {

@@ -115,6 +115,7 @@ func TestOldDiskAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
 	})
 }
 
+// The old disk is an image, so its files keep their birth times. No sync record and no other node survives.
 func TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t, disableSyncRecords)
@@ -129,9 +130,11 @@ func TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite(t *testing.T) 
 func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)
+		snapshotTime := readClock()
 		c.rollBackNodeB()
-		require.Empty(t, c.listServedValues())
 		inc := c.getNode(nodeB).current.Load()
+		inc.node.lastRunTime.Store(&snapshotTime)
+		require.Less(t, readClock().Sub(snapshotTime), minLongPause)
 		inc.events.pushItem(func() {
 			inc.replicas[0].startRaft()
 			inc.replicas[0].updateCaughtUp()
@@ -213,6 +216,35 @@ func TestVoterAndDemotedReplicaResumeWithoutAnOperator(t *testing.T) {
 		c.reconnectNode(nodeC)
 		values := c.listServedValues()
 		knownbug.ExpectFailure(t, "two-intact-replicas-wait", func(t require.TestingT) { require.Equal(t, []string{"new"}, values) })
+	})
+}
+
+func TestRestartBeforeADemotionResumesWithoutAnOperator(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		c.crashNode(nodeA)
+		c.closeNode(nodeB)
+		c.startNodes(nodeB)
+		values := c.listServedValues()
+		knownbug.ExpectFailure(t, "two-intact-replicas-wait", func(t require.TestingT) { require.NotEmpty(t, values) })
+	})
+}
+
+// Node C sees the orderly shutdown of B, and is then given up. B returns to a copy of its disk from that shutdown, and reaches only C.
+func TestOrderlyShutdownDoesNotProveADiskCurrent(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, disableSyncRecords)
+		c.closeNode(nodeB)
+		oldCopy := c.copyDisk(nodeB)
+		c.isolateNode(nodeC)
+		c.startNodes(nodeB)
+		require.Empty(t, c.listServedValues())
+		c.forceConfiguration(nodeA, nodeB)
+		c.writeValue("new", nodeA, nodeB)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		c.startNode(nodeB, oldCopy)
+		c.reconnectNode(nodeC)
+		require.Empty(t, c.listServedValues())
 	})
 }
 

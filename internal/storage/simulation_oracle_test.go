@@ -98,6 +98,8 @@ type replicaHistory struct {
 	minTerms map[*incarnation]uint64
 	// resumedProcess is the only one that may detect a rollback of its memory.
 	resumedProcess *incarnation
+	// hasResumedLeader means that logs may have conflicting entries.
+	hasResumedLeader bool
 }
 
 func newReplicaHistory() replicaHistory {
@@ -118,7 +120,7 @@ func loadOrStore[V any](observed map[uint64]V, key uint64, actual V) V {
 // isExpectedStop reports whether err ends inc because a process has resumed from a snapshot.
 func (h *replicaHistory) isExpectedStop(inc *incarnation, err error) bool {
 	if errors.Is(err, errLogConflict) {
-		return h.resumedProcess != nil
+		return h.hasResumedLeader
 	}
 	return inc == h.resumedProcess && (errors.Is(err, errMemoryRollback) || errors.Is(err, errClockLoss) || errors.Is(err, errLongPause))
 }

@@ -77,7 +77,7 @@ func (s *simulation) resumeWithStoppedClock(voters []*simulatedNode) {
 		}
 	}
 	if s.partitionNodes(voters[2:], s.nodes); wasLeader {
-		resumed.runStep(func() { resumed.getReplica().resumeLeadership(s.t, 1+s.random.IntN(maxProposalsInFlight)) })
+		resumed.runStep(func() { resumed.getReplica().resumeLeadership(s, 1+s.random.IntN(maxProposalsInFlight)) })
 	}
 	s.runForDuration(5 * time.Second)
 }
