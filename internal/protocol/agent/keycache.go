@@ -58,6 +58,8 @@ type keyState struct {
 
 	// pausingMembers are the reads that pause the writes of the key (V5), oldest first.
 	pausingMembers []*syncMember
+	// lastPauseDuration is that of the latest pause that has ended. New reads start no pause before nextPauseAt.
+	lastPauseDuration, nextPauseAt time.Duration
 
 	guards []*guard // C3
 	lockQueue

@@ -7,6 +7,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
+// pauseIntervalFactor, times the duration of a pause that delays a conditional write, is the time until the next pauses of its key.
+const pauseIntervalFactor = 10
+
 // syncMember takes a Read through the steps of a synchronized round (V5).
 type syncMember struct {
 	read *readRequest
@@ -17,7 +20,10 @@ type syncMember struct {
 	redirectCount int
 	// pauseTs is the watermark above which the writes of the keys are paused, or 0.
 	pauseTs        hlc.Timestamp
+	pausedAt       time.Duration
 	pausedPrepares []*task
+	// deferredUntil is the end of the wait in waitForPauseInterval, or 0.
+	deferredUntil time.Duration
 	// isReading means that the Read or ReadAt of the current step is in progress.
 	isReading bool
 }
@@ -42,7 +48,7 @@ func (m *syncMember) runStep() bool {
 	}
 	switch m.rootReply.Step {
 	case message.SyncStep_SYNC_LOAD:
-		if r.waitForLoads() {
+		if r.waitForLoads() && m.waitForPauseInterval() {
 			m.sendReport(0)
 		}
 	case message.SyncStep_SYNC_PAUSE:
@@ -149,8 +155,34 @@ func (m *syncMember) releaseResources() {
 	m.read = nil
 }
 
+// waitForPauseInterval reports whether the member may start its round. It waits once, until the nextPauseAt of its keys. No member
+// of the round pauses a key meanwhile, and the rounds that waited for one key then run concurrently.
+func (m *syncMember) waitForPauseInterval() bool {
+	a := m.read.agent
+	if m.deferredUntil == 0 {
+		for _, pin := range m.read.pins {
+			m.deferredUntil = max(m.deferredUntil, pin.key.nextPauseAt)
+		}
+		if m.deferredUntil > a.now {
+			a.scheduleAfter(m.deferredUntil-a.now, func() {
+				if m.read != nil {
+					a.wakeTask(&m.read.task)
+				}
+			})
+		}
+	}
+	return m.deferredUntil <= a.now
+}
+
+// startPauseInterval defers the next pauses of k, unless they are deferred already. A deferred round keeps half of its timeout.
+func (a *Agent) startPauseInterval(k *keyState) {
+	if k.nextPauseAt <= a.now {
+		k.nextPauseAt = a.now + min(pauseIntervalFactor*k.lastPauseDuration, a.getSyncTimeout()/2)
+	}
+}
+
 func (m *syncMember) pauseWrites() {
-	m.pauseTs = m.read.agent.clock.Tick()
+	m.pauseTs, m.pausedAt = m.read.agent.clock.Tick(), m.read.agent.now
 	for _, pin := range m.read.pins {
 		pin.key.pausingMembers = append(pin.key.pausingMembers, m)
 	}
@@ -162,6 +194,7 @@ func (m *syncMember) resumeWrites() {
 	}
 	for _, pin := range m.read.pins {
 		pin.key.pausingMembers = removeElement(pin.key.pausingMembers, m)
+		pin.key.lastPauseDuration = m.read.agent.now - m.pausedAt
 	}
 	m.pauseTs = 0
 	m.read.agent.wakeTasks(&m.pausedPrepares)
@@ -173,6 +206,9 @@ func (r *prepareRequest) waitForWritePauses() bool {
 		key := &r.keys[index]
 		if members := key.key.pausingMembers; key.version != nil && len(members) > 0 && members[0].pauseTs <= r.executedTs {
 			r.agent.countPath(pathWritePaused)
+			if r.body.HasConditions { // Unconditional writes wait concurrently, so pauses do not limit their rate.
+				r.agent.startPauseInterval(key.key)
+			}
 			r.hasWaited, members[0].pausedPrepares = true, append(members[0].pausedPrepares, &r.task)
 			return false
 		}

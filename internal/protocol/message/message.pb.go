@@ -1765,6 +1765,8 @@ type PrepareRequest struct {
 	KnownOwner uint64 `protobuf:"fixed64,15,opt,name=known_owner,json=knownOwner,proto3" json:"known_owner,omitempty"`
 	// The attempt has had a reply to an equal Prepare (V4). It affects only progress.
 	IsValidation bool `protobuf:"varint,4,opt,name=is_validation,json=isValidation,proto3" json:"is_validation,omitempty"`
+	// The transaction has a condition on some shard, so others may be waiting for it (V5). It affects only progress.
+	HasConditions bool `protobuf:"varint,5,opt,name=has_conditions,json=hasConditions,proto3" json:"has_conditions,omitempty"`
 	// The priority (Q1): the start of the call, in Unix microseconds.
 	StartTimeUs uint64 `protobuf:"fixed64,10,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	// The conditions are the reads of a closure, so the request may fail with CONFLICT (Q3).
@@ -1837,6 +1839,13 @@ func (x *PrepareRequest) GetKnownOwner() uint64 {
 func (x *PrepareRequest) GetIsValidation() bool {
 	if x != nil {
 		return x.IsValidation
+	}
+	return false
+}
+
+func (x *PrepareRequest) GetHasConditions() bool {
+	if x != nil {
+		return x.HasConditions
 	}
 	return false
 }
@@ -3142,14 +3151,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\x8f\x03\n" +
+	"operations\"\xb6\x03\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
 	"\bknown_ts\x18\x03 \x01(\x06R\aknownTs\x12\x1f\n" +
 	"\vknown_owner\x18\x0f \x01(\x06R\n" +
 	"knownOwner\x12#\n" +
-	"\ris_validation\x18\x04 \x01(\bR\fisValidation\x12\"\n" +
+	"\ris_validation\x18\x04 \x01(\bR\fisValidation\x12%\n" +
+	"\x0ehas_conditions\x18\x05 \x01(\bR\rhasConditions\x12\"\n" +
 	"\rstart_time_us\x18\n" +
 	" \x01(\x06R\vstartTimeUs\x12\x1d\n" +
 	"\n" +

@@ -1451,6 +1451,16 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x51
 	}
+	if m.HasConditions {
+		i--
+		if m.HasConditions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsValidation {
 		i--
 		if m.IsValidation {
@@ -3289,6 +3299,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsValidation {
+		n += 2
+	}
+	if m.HasConditions {
 		n += 2
 	}
 	if m.StartTimeUs != 0 {
@@ -6623,6 +6636,26 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsValidation = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConditions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasConditions = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeUs", wireType)

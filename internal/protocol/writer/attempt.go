@@ -106,7 +106,7 @@ func (c *Commit) sendPrepares(isValidation bool) {
 			call.prepare.KnownTs = hlc.Infinity
 		}
 		call.prepare.Attempt, call.prepare.Keys, call.body.Prepare = c.attempt, part.keys, &call.prepare
-		call.prepare.StartTimeUs, call.prepare.IsClosure = c.startTimeUs, c.transaction != nil
+		call.prepare.StartTimeUs, call.prepare.IsClosure, call.prepare.HasConditions = c.startTimeUs, c.transaction != nil, c.plan.hasConditions
 		call.prepare.WaitedForBacklog = c.transaction != nil && c.transaction.waitedForBacklog
 		if !isValidation {
 			call.prepare.Delegation = c.delegation

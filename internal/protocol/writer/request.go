@@ -114,7 +114,7 @@ func (r *request) sendCopy(isRetry bool) {
 	if r.timeoutCount > 0 {
 		timeout += w.drawDuration(timeout / 4)
 		r.setWindow(nil) // Otherwise one unreachable shard would close its node.
-	} else if !r.isProbe() {
+	} else if !r.isProbe() && r.message.GetRead().GetSyncMember() == nil { // A member mostly waits for other shards (V5).
 		r.setWindow(peer.Observer)
 	}
 	r.scheduleRetransmission(timeout + max(r.getTransferTime(), r.uploadTimeout))

@@ -41,6 +41,8 @@ var realTimeMutations = []mutation{
 		" || !r.waitForWritePauses()", ""),
 	newMutation("V5.laterPauses", "TestConcurrentDistantReadsEndInFourRounds", "protocol/agent/syncmember.go",
 		" && members[0].pauseTs <= r.executedTs", ""),
+	newMutation("V5.interval", "TestSynchronizedReadsKeepMostOfSerialWriteRate", "protocol/agent/syncmember.go",
+		" && m.waitForPauseInterval()", ""),
 	newMutation("V5.allMembers", "synchronized-reads", "protocol/agent/syncgroup.go",
 		"group.reportCount == len(group.members)", "group.reportCount == 1"),
 	newMutation("V5.snapshotTs", "synchronized-reads", "protocol/agent/syncmember.go",

@@ -20,6 +20,25 @@ func TestQuickSeedsWithSynchronizedReads(t *testing.T) {
 // distantReaderLatency is several commit latencies.
 const distantReaderLatency = 300 * time.Millisecond
 
+// scheduleRead starts a read of keys after delay, which must succeed.
+func scheduleRead(t *testing.T, reader *modelProcess, delay time.Duration, keys []string, done func(roundCount int)) {
+	read, err := writer.NewRead(len(reader.agents), &writer.Session{}, selectAll(keys...), nil)
+	require.NoError(t, err)
+	reader.scheduleStep(delay, func() {
+		reader.writer.Start(read, writer.Call{Deadline: writer.Never, Done: func() {
+			require.NoError(t, read.Err)
+			done(read.Result.RoundCount)
+		}})
+	})
+}
+
+// offerPuts is offerLoad for puts of one of keys.
+func (m *latencyModel) offerPuts(rate float64, duration time.Duration, keys []string) *modelLoad {
+	return m.offerLoad(rate, duration, func() *workload.Transaction {
+		return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: choose(m.scheduler, keys...)}}}
+	})
+}
+
 // runDistantReads starts 40 overlapping reads of keyCount keys, of which the first writtenKeyCount take 500 writes per second in total. It returns their round counts.
 func runDistantReads(t *testing.T, m *latencyModel, keyCount, writtenKeyCount int) (roundCounts []int, load *modelLoad) {
 	const readCount = 40
@@ -29,18 +48,9 @@ func runDistantReads(t *testing.T, m *latencyModel, keyCount, writtenKeyCount in
 	}
 	m.idleWriterCount, reader.extraLatency = 1, distantReaderLatency
 	for index := range time.Duration(readCount) {
-		read, err := writer.NewRead(len(m.agents), &writer.Session{}, selectAll(keys...), nil)
-		require.NoError(t, err)
-		reader.scheduleStep(200*time.Millisecond+index*20*time.Millisecond, func() {
-			reader.writer.Start(read, writer.Call{Deadline: writer.Never, Done: func() {
-				require.NoError(t, read.Err)
-				roundCounts = append(roundCounts, read.Result.RoundCount)
-			}})
-		})
+		scheduleRead(t, reader, 200*time.Millisecond+index*20*time.Millisecond, keys, func(roundCount int) { roundCounts = append(roundCounts, roundCount) })
 	}
-	load = m.offerLoad(500, 4*time.Second, func() *workload.Transaction {
-		return &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: choose(m.scheduler, keys[:writtenKeyCount]...)}}}
-	})
+	load = m.offerPuts(500, 4*time.Second, keys[:writtenKeyCount])
 	require.Len(t, roundCounts, readCount)
 	require.Zero(t, load.failureCount)
 	return roundCounts, load
@@ -57,6 +67,30 @@ func TestConcurrentDistantReadsEndInFourRounds(t *testing.T) {
 			require.Less(t, getPercentile(load.commitLatencies, 100), distantReaderLatency, "a write waited for the reader")
 		})
 	}
+}
+
+// Overlapping reads synchronize a list with a slow shard. Each update of the list follows the previous one, as under a lock.
+func TestSynchronizedReadsKeepMostOfSerialWriteRate(t *testing.T) {
+	t.Parallel()
+	listKey, hotKeys := findKeyOnShard(0, 0, 2), []string{findKeyOnShard(1, 0, 2), findKeyOnShard(2, 1, 2)}
+	countUpdates := func(readKey string) int {
+		const duration, readInterval = 6 * time.Second, 50 * time.Millisecond
+		m := newLatencyModel(2, 3)
+		reader, updates := m.writers[0], &modelLoad{latencyModel: m}
+		m.idleWriterCount, reader.extraLatency, m.agents[1].extraLatency = 1, distantReaderLatency, 40*time.Millisecond
+		for delay := time.Duration(0); delay < duration; delay += readInterval {
+			scheduleRead(t, reader, delay, append([]string{readKey}, hotKeys...), func(roundCount int) { require.LessOrEqual(t, roundCount, 4) })
+		}
+		var update *workload.Transaction
+		for range 1000 {
+			update = &workload.Transaction{Kind: workload.Commit, Writes: []workload.Write{{Operation: workload.Put, Key: listKey}}, Next: update}
+			update.Conditions = []workload.Condition{{Key: listKey, Field: "absent"}}
+		}
+		updates.startTransaction(&writer.Session{}, update)
+		require.Zero(t, m.offerPuts(100, duration, hotKeys).failureCount)
+		return len(updates.commitLatencies)
+	}
+	require.Greater(t, countUpdates(listKey), countUpdates(findKeyOnShard(3, 0, 2))*2/3)
 }
 
 func TestRootKeepsFirstReportOfEachStep(t *testing.T) {
