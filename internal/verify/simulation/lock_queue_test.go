@@ -29,7 +29,7 @@ func TestConflictsNeedNoTimeout(t *testing.T) {
 		config.MinBlockerTimeout, config.OrphanTimeout, config.RequestTimeout = time.Minute, time.Minute, time.Minute
 		config.GuardWindow, config.CeilingLookahead, config.CommitWindow = time.Minute, time.Hour, time.Hour
 	})
-	for range 100 {
+	for range 500 {
 		for range 12 {
 			keys := formatKeys(l.random.Perm(8)[:2+l.random.IntN(3)])
 			request := writer.CommitRequest{Writes: addToCounters(keys[1:])}

@@ -100,18 +100,18 @@ func (r *runner) runSeeds(ctx context.Context) Report {
 	return r.report
 }
 
-// One event may take hangCheckCount times hangCheckInterval, or a sixtieth of that while the live heap
+// One event may take hangCheckCount times hangCheckInterval, or a tenth of that while the live heap
 // exceeds hangHeapBytes. Counting checks, not elapsed time, tolerates a suspended process.
 const (
 	hangCheckInterval = 100 * time.Millisecond
-	hangCheckCount    = 300
+	hangCheckCount    = 50
 	hangHeapBytes     = 512 << 20
 )
 
 func isHanging(unchangedCount int) bool {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(liveHeap)
-	return unchangedCount >= hangCheckCount || unchangedCount >= hangCheckCount/60 && liveHeap[0].Value.Uint64() > hangHeapBytes
+	return unchangedCount >= hangCheckCount || unchangedCount >= hangCheckCount/10 && liveHeap[0].Value.Uint64() > hangHeapBytes
 }
 
 // superviseWorker runs a worker until it has ended, or is stuck in one event. An endless loop in
