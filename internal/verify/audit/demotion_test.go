@@ -92,7 +92,8 @@ func TestAuditResumesAShardAfterTheDocumentedOrderOfFaults(t *testing.T) {
 	require.NoError(t, c.storageNodes[pausedID-1].Resume())
 
 	i.acceptDocumentedLoss(deadID, []uint32{pausedID})
-	require.NoError(t, i.err)
+	status, _ := c.runCommand(t.Context(), "status")
+	require.NoError(t, i.err, "exit error of node %d: %v\n%s", pausedID, c.storageNodes[pausedID-1].GetExitError(), status)
 	require.Contains(t, output.String(), "accept-loss")
 	require.NoError(t, c.waitForService(t.Context()))
 }
