@@ -7,7 +7,7 @@ Found by a model auditing what errors contain. `jubilee put key my secret` print
 **Cause.** The parser's errors were passed on unchanged.
 
 **Fix.** Once a command is selected, these errors give the argument's position and the parser's suggestion. That also covers a store URL without `--store`.
-A misspelled command, and the invalid value of a flag such as `--log-level`, are still named.
+A misspelled command is still named. The values of flags were [a separate bug](bug-missing-flag-value-prints-password.md).
 
 **Cost.** A misspelled flag is identified by its position.
 

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -33,9 +32,6 @@ type command interface {
 }
 
 var commandFactories []func() kong.Option
-
-// unexpectedArgumentPattern captures the kind and the suggestion of the kong errors that repeat an argument.
-var unexpectedArgumentPattern = regexp.MustCompile(`(?s)^(unexpected argument|unexpected flag argument|unknown flag) .*?(, did you mean (?:one of )?"[-a-z0-9", ]+"\?)?$`)
 
 // registerCommand adds the subcommand T. Each command's file calls it from init:
 //
@@ -101,26 +97,6 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 	}
 	warnAboutUnknownVariables(parser.Model, env.Logger)
 	return env.reportError(parsed.Run(env))
-}
-
-// redactParseError replaces an argument that the selected command does not expect by its position, because it
-// can be part of a value or of a store URL with a password.
-func redactParseError(parser *kong.Kong, arguments []string, err error) error {
-	match := unexpectedArgumentPattern.FindStringSubmatch(err.Error())
-	if match == nil {
-		return err
-	}
-	for index := range arguments {
-		traced, traceErr := kong.Trace(parser, arguments[:index+1])
-		if traceErr != nil || traced.Error == nil || traced.Error.Error() != err.Error() {
-			continue
-		}
-		if selected := traced.Selected(); selected == nil || !selected.Leaf() {
-			return err // A command name was expected.
-		}
-		return fmt.Errorf("%s at position %d%s", match[1], index+1, match[2])
-	}
-	return errors.New(match[1])
 }
 
 // warnAboutUnknownVariables logs each JUBILEE_* environment variable that no command reads.

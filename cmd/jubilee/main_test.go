@@ -40,7 +40,7 @@ func TestUsageErrorsNameTheArgument(t *testing.T) {
 		"put key value --transaction-id= --config DIR/c":                  "--transaction-id",
 		"commit DIR/missing.json --config DIR/c":                          "missing.json",
 		"settle 42 --config DIR/c":                                        "UUIDv7",
-		"version --log-level=loud":                                        "loud",
+		"version --log-level=loud":                                        "--log-level: invalid value",
 		"up --data-dir=":                                                  "--data-dir",
 		"up --data-dir DIR --storage-nodes=0":                             "--storage-nodes 0 is below the minimum 3",
 		"up --data-dir DIR --shards=0":                                    "--shards 0",
@@ -113,11 +113,28 @@ func TestInitWritesHostsOnce(t *testing.T) {
 
 func TestUsageErrorsDoNotRepeatValues(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		"unexpected argument at position 4":                     {"put", "key", "my", "secret\nvalue", "--config=c"},
-		"unexpected argument at position 2":                     {"up", "postgres://user:secret@host/database"},
-		"unknown flag at position 5":                            {"put", "--config", "c", "key", "-----BEGIN secret"},
-		`unknown flag at position 3, did you mean "--timeout"?`: {"get", "key", "--tiemout=1s"},
+		"unexpected argument at position 4":                                             {"put", "key", "my", "secret\nvalue", "--config=c"},
+		"unexpected argument at position 2":                                             {"up", "postgres://user:secret@host/database"},
+		`unknown flag at position 5; an argument that starts with "-" must follow "--"`: {"put", "--config", "c", "key", "-----BEGIN secret"},
+		`unknown flag at position 3; an argument that starts with "-" must follow "--"`: {"put", "key", "-5"},
+		`--output-dir: missing value; write --output-dir=VALUE if it starts with "-"`:   {"init", "--output-dir", "--store=postgres://user:secret@host"},
+		`--field: missing value; write --field=VALUE if it starts with "-"`:             {"put", "key", "--field", "-----BEGIN secret"},
+		"unexpected argument at position 1":                                             {"postgres://user:secret@host"},
+		"unknown flag at position 2":                                                    {"node", "--store:postgres://user:secret@host"},
+		"--timeout: expected duration":                                                  {"put", "key", "--timeout", "secret but got\nsecret"},
+		"--log-level: invalid value":                                                    {"put", "key", "--log-level", "secret"},
+		`--log-format must be one of "text","json"`:                                     {"version", "--log-format", "secret"},
+		"--json: bool value must be true, 1, yes, false, 0 or no":                       {"version", "--json=secret"},
+		"<id> ...: expected a valid 32 bit uint":                                        {"node", "drain", "secret"},
+		`--new-address: expected "<key>=<value>"`:                                       {"node", "accept-loss", "--new-address", "secret"},
+		"--new-address: invalid map key":                                                {"node", "accept-loss", "--new-address", "secret=host"},
+		`unknown flag at position 3, did you mean "--timeout"?`:                         {"get", "key", "--tiemout=1s"},
 	} {
 		require.Equal(t, "jubilee: "+expected+" (see --help)\n", runInProcess(t, exitUsage, arguments...).stderr)
 	}
+}
+
+func TestUsageErrorsDoNotRepeatEnvironmentVariables(t *testing.T) {
+	t.Setenv("JUBILEE_LOG_LEVEL", "secret")
+	require.Equal(t, "jubilee: environment variable JUBILEE_LOG_LEVEL: invalid value (see --help)\n", runInProcess(t, exitUsage, "version").stderr)
 }
