@@ -47,6 +47,10 @@ type applier struct {
 	writes  []commandWrite
 	bases   engine.LookupSet
 	records []engine.Record
+
+	// The staging counts differ while incoming has a writer. They and activePurgeCount are safe for concurrent use.
+	startedStagingCount, endedStagingCount atomic.Uint64
+	activePurgeCount                       atomic.Int32
 }
 
 func decodeShardState(encoded []byte) (*storagepb.ShardState, error) {

@@ -10,7 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/base/wait"
 )
 
-// Purge returns once no file of the log, the engine or a damaged state holds a value whose deletion or replacement the node had
+// Purge returns once no file of the log, the engine, a staged snapshot or a damaged state holds a value whose deletion or replacement the node had
 // applied before the call. Its flushes and merges yield to requests.
 func (n *Node) Purge(ctx context.Context) error {
 	n.diskMutex.RLock()
@@ -24,7 +24,7 @@ func (n *Node) Purge(ctx context.Context) error {
 	defer context.AfterFunc(inc.lifetime, cancel)()
 	for _, hosted := range n.shards {
 		if r := hosted.replica.Load(); r != nil {
-			if err := r.applier.store.Purge(ctx); err != nil {
+			if err := r.purgeTables(ctx, hosted); err != nil {
 				return fmt.Errorf("purge shard %d: %w", r.shard, err)
 			}
 		}
@@ -33,6 +33,28 @@ func (n *Node) Purge(ctx context.Context) error {
 		return err
 	}
 	return inc.awaitDamagedRelease(ctx)
+}
+
+// purgeTables first waits until the snapshot that is being staged is discarded, or is installed and visible in the status of hosted.
+func (r *replica) purgeTables(ctx context.Context, hosted *hostedShard) error {
+	a := r.applier
+	a.activePurgeCount.Add(1)
+	defer a.activePurgeCount.Add(-1)
+	waitForValue := func(getValue func() uint64, minimum uint64) error {
+		for getValue() < minimum && hosted.replica.Load() == r {
+			if err := wait.ForDuration(ctx, r.incarnation.config.TickInterval); err != nil {
+				return fmt.Errorf("wait for the incoming snapshot: %w", err)
+			}
+		}
+		return nil
+	}
+	if err := waitForValue(a.endedStagingCount.Load, a.startedStagingCount.Load()); err != nil {
+		return err
+	}
+	if err := waitForValue(func() uint64 { return hosted.getStatus().AppliedIndex }, a.appliedIndex.Load()); err != nil {
+		return err
+	}
+	return a.store.Purge(ctx)
 }
 
 // awaitDamagedRelease deletes nothing itself, because a damaged state may hold the last copy of a write.

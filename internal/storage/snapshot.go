@@ -295,6 +295,7 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 	}
 	if order > 0 {
 		a.discardIncoming()
+		a.startedStagingCount.Add(1)
 		writer := a.store.NewSnapshotWriter(encodeMessage(chunk.State))
 		*incoming = incomingSnapshot{term: chunk.Term, transferNumber: chunk.TransferNumber, index: index, writer: writer, startTime: time.Now()}
 	}

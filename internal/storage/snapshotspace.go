@@ -13,7 +13,7 @@ const (
 	snapshotMarginSegmentCount = 4
 	// A transfer that has run out of space is not repeated in that space for overflowDelayFactor times its duration.
 	overflowDelayFactor = 10
-	// After stagingTimeoutTicks without a chunk, a transfer gives up its space if another waits, or if space is low.
+	// After stagingTimeoutTicks without a chunk, a transfer gives up its space if another or a purge waits, or if space is low.
 	stagingTimeoutTicks = 6 * transferTimeoutTicks
 )
 
@@ -104,6 +104,7 @@ func (a *applier) discardIncoming() {
 		return
 	}
 	incoming.writer.Discard()
+	a.endedStagingCount.Add(1)
 	space.mutex.Lock()
 	defer space.mutex.Unlock()
 	space.reservedBytes -= incoming.reservedBytes
@@ -119,7 +120,7 @@ func (r *replica) reclaimIdleSnapshot() {
 	r.queuedChunkBytes += messageOverheadBytes // The Raft loop must not read a.incoming meanwhile.
 	a.tasks.pushItem(func() error {
 		hasTimedOut := time.Since(a.incoming.chunkTime) > stagingTimeoutTicks*inc.config.TickInterval
-		if r.isMovePaused() || (hasTimedOut && (inc.isSpaceLow() || inc.describeSnapshotWait() != "")) || !a.reserveSpace(nil) {
+		if r.isMovePaused() || (hasTimedOut && (inc.isSpaceLow() || a.activePurgeCount.Load() > 0 || inc.describeSnapshotWait() != "")) || !a.reserveSpace(nil) {
 			a.discardIncoming()
 		}
 		inc.events.pushItem(func() { r.queuedChunkBytes -= messageOverheadBytes })

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
+
+// purgeCatchUpTimeout is how long a round of a purge waits for every replica, so that a short lag costs no second round.
+const purgeCatchUpTimeout = 2 * time.Second
 
 // Purger is a Node with the bundled store.
 type Purger interface {
@@ -47,49 +52,152 @@ func openStorageCluster(store *topology.Store) (*Client, error) {
 }
 
 func (c *Client) purgeFiles(ctx context.Context) (nodeCount int, err error) {
-	var rewritten *ClusterStatus
-	if err := repeatUntilSuccess(ctx, func() error {
-		status := c.GetClusterStatus(ctx, nil)
-		if len(status.UnavailableShards) > 0 {
-			return fmt.Errorf("%d of %d shards are serving", status.ServingShardCount, len(status.Shards))
+	return runPurgeRounds(ctx, func() *ClusterStatus { return c.GetClusterStatus(ctx, nil) }, func(id topology.NodeID) error {
+		_, err := c.sendRequest(ctx, id, &adminpb.Request{Body: &adminpb.Request_Purge{Purge: &adminpb.PurgeOptions{}}})
+		return err
+	})
+}
+
+// runPurgeRounds purges every node, and again each whose replicas have changed since, because they may have
+// received deleted data from a node that was not purged yet. For the same reason, the last purge of a node with an empty replica,
+// which may have staged such data, follows that of all others.
+func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeNode func(topology.NodeID) error) (nodeCount int, err error) {
+	progress := purgeProgress{getStatus: getStatus}
+	var previousStates map[topology.NodeID]nodePurgeState
+	for hadChanges := false; ; {
+		states, err := progress.waitForRound(ctx, previousStates == nil)
+		if err != nil {
+			return 0, err
 		}
-		if rewritten == nil {
-			rewritten = status // Its commit indexes cover the writes of purgeRecords.
+		var pendingIDs []topology.NodeID
+		hasChanges := false
+		for _, id := range slices.Sorted(maps.Keys(states)) {
+			state, previous := states[id], previousStates[id]
+			isChanged := previous.replicas == nil || state.processID != previous.processID || !maps.Equal(state.replicas, previous.replicas)
+			if hasChanges = hasChanges || isChanged; isChanged || (hadChanges && state.hasEmptyReplica) {
+				pendingIDs = append(pendingIDs, id)
+			}
 		}
-		return checkAppliedIndexes(status, rewritten)
-	}); err != nil {
-		return 0, err
+		if len(pendingIDs) == 0 {
+			return len(states), nil
+		}
+		if err := purgeNodes(pendingIDs, purgeNode); err != nil {
+			return 0, err
+		}
+		previousStates, hadChanges = states, hasChanges
 	}
-	errs := make([]error, len(rewritten.Nodes))
+}
+
+func purgeNodes(ids []topology.NodeID, purgeNode func(topology.NodeID) error) error {
+	errs := make([]error, len(ids))
 	var requests sync.WaitGroup
-	for index, node := range rewritten.Nodes {
+	for index, id := range ids {
 		requests.Go(func() {
-			if _, err := c.sendRequest(ctx, node.ID, &adminpb.Request{Body: &adminpb.Request_Purge{Purge: &adminpb.PurgeOptions{}}}); err != nil {
-				errs[index] = fmt.Errorf("storage node %d: %w", node.ID, err)
+			if err := purgeNode(id); err != nil {
+				errs[index] = fmt.Errorf("storage node %d: %w", id, err)
 			}
 		})
 	}
 	requests.Wait()
-	return len(errs), errors.Join(errs...)
+	return errors.Join(errs...)
 }
 
-// checkAppliedIndexes returns an error unless every replica in status has applied what was committed in earlier.
-func checkAppliedIndexes(status, earlier *ClusterStatus) error {
-	commitIndexes := map[uint32]uint64{}
-	for _, node := range earlier.Nodes {
-		for _, replica := range node.Status.GetReplicas() {
-			commitIndexes[replica.Shard] = max(commitIndexes[replica.Shard], replica.CommitIndex)
+// replicaPurgeState compares a replica with purgeProgress.commitIndexes.
+type replicaPurgeState int
+
+const (
+	replicaCurrent replicaPurgeState = iota
+	// replicaEmpty has no state and no log, and no leader is sending it a snapshot.
+	replicaEmpty
+	replicaStale
+)
+
+// nodePurgeState describes a node before a round.
+type nodePurgeState struct {
+	processID       uint32
+	replicas        map[uint32]replicaPurgeState
+	hasEmptyReplica bool
+}
+
+type purgeProgress struct {
+	getStatus func() *ClusterStatus
+	// commitIndexes, by shard, cover the writes that removed the data from the records.
+	commitIndexes map[uint32]uint64
+}
+
+// waitForRound waits until all replicas are current. After purgeCatchUpTimeout it accepts empty ones, and
+// in the first round stale ones too, whose snapshots may fit only once the senders are purged.
+func (p *purgeProgress) waitForRound(ctx context.Context, isFirstRound bool) (states map[topology.NodeID]nodePurgeState, err error) {
+	var deadline time.Time
+	err = repeatUntilSuccess(ctx, func() (err error) {
+		status := p.getStatus()
+		if err := checkPurgeAvailability(status); err != nil {
+			deadline = time.Time{}
+			return err
 		}
+		if p.commitIndexes == nil {
+			p.commitIndexes = getShardMaximums(status, (*adminpb.ReplicaStatus).GetCommitIndex)
+		}
+		maxState := replicaCurrent
+		switch {
+		case deadline.IsZero():
+			deadline = time.Now().Add(purgeCatchUpTimeout)
+		case time.Now().Before(deadline):
+		case isFirstRound:
+			maxState = replicaStale
+		default:
+			maxState = replicaEmpty
+		}
+		states, err = p.classifyReplicas(status, maxState)
+		return err
+	})
+	return states, err
+}
+
+func checkPurgeAvailability(status *ClusterStatus) error {
+	if len(status.UnavailableShards) > 0 {
+		return fmt.Errorf("%d of %d shards are serving", status.ServingShardCount, len(status.Shards))
 	}
 	for _, node := range status.Nodes {
 		if node.Status == nil {
 			return fmt.Errorf("storage node %d does not answer: %s", node.ID, node.Error)
 		}
-		for _, replica := range node.Status.Replicas {
-			if expected := commitIndexes[replica.Shard]; replica.AppliedIndex < expected {
-				return fmt.Errorf("storage node %d has applied index %d of shard %d, expected %d", node.ID, replica.AppliedIndex, replica.Shard, expected)
-			}
+		if node.Status.DiskError != "" {
+			return fmt.Errorf("storage node %d has a disk error: %s", node.ID, node.Status.DiskError)
 		}
 	}
 	return nil
+}
+
+func getShardMaximums(status *ClusterStatus, getValue func(*adminpb.ReplicaStatus) uint64) map[uint32]uint64 {
+	maximums := map[uint32]uint64{}
+	for _, node := range status.Nodes {
+		for _, replica := range node.Status.Replicas {
+			maximums[replica.Shard] = max(maximums[replica.Shard], getValue(replica))
+		}
+	}
+	return maximums
+}
+
+// classifyReplicas returns an error if the state of a replica exceeds maxState.
+func (p *purgeProgress) classifyReplicas(status *ClusterStatus, maxState replicaPurgeState) (map[topology.NodeID]nodePurgeState, error) {
+	states := map[topology.NodeID]nodePurgeState{}
+	snapshotBytes := getShardMaximums(status, (*adminpb.ReplicaStatus).GetSnapshotBytes)
+	for _, node := range status.Nodes {
+		nodeState := nodePurgeState{processID: node.Status.ProcessId, replicas: map[uint32]replicaPurgeState{}}
+		for _, replica := range node.Status.Replicas {
+			state, expected := replicaStale, p.commitIndexes[replica.Shard]
+			if replica.AppliedIndex >= expected {
+				state = replicaCurrent
+			} else if replica.Role != "failed" && replica.AppliedIndex == 0 && replica.LastIndex == 0 && snapshotBytes[replica.Shard] == 0 {
+				state, nodeState.hasEmptyReplica = replicaEmpty, true
+			}
+			if state > maxState {
+				return nil, fmt.Errorf("storage node %d has applied index %d of shard %d, expected %d", node.ID, replica.AppliedIndex, replica.Shard, expected)
+			}
+			nodeState.replicas[replica.Shard] = state
+		}
+		states[node.ID] = nodeState
+	}
+	return states, nil
 }

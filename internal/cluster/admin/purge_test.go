@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+func TestPurgeRounds(t *testing.T) {
+	type replicas = []*adminpb.ReplicaStatus
+	current, stale, empty := replicas{{AppliedIndex: 9}}, replicas{{AppliedIndex: 5}}, replicas{{Role: "learner"}}
+	failed, unapplied := replicas{{Role: "failed"}}, replicas{{LastIndex: 5}}
+	// Node 1 is the leader. The replicas of node 2 change from before to after during the purge of node 1.
+	for name, test := range map[string]struct {
+		before, after      replicas
+		snapshotBytes      uint64
+		expectedPurgeCount int32
+		shouldSucceed      bool
+	}{
+		"current":                  {current, current, 0, 1, true},
+		"stays empty":              {empty, empty, 0, 2, true},
+		"empty catches up":         {empty, current, 0, 2, true},
+		"stale catches up":         {stale, current, 0, 2, true},
+		"added during the purge":   {nil, current, 0, 2, true},
+		"removed while stale":      {stale, nil, 0, 2, true},
+		"stays stale":              {stale, stale, 0, 1, false},
+		"installs an old snapshot": {empty, stale, 0, 1, false},
+		"receives a snapshot":      {empty, empty, 100, 1, false},
+		"failed":                   {failed, failed, 0, 1, false},
+		"has unapplied entries":    {unapplied, unapplied, 0, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				var purgeCounts [3]atomic.Int32
+				_, err := runPurgeRounds(ctx, func() *ClusterStatus {
+					leader := &adminpb.NodeStatus{Replicas: replicas{{CommitIndex: 9, AppliedIndex: 9, SnapshotBytes: test.snapshotBytes}}}
+					follower := &adminpb.NodeStatus{Replicas: test.before}
+					if purgeCounts[1].Load() > 0 {
+						follower.Replicas = test.after
+					}
+					return &ClusterStatus{Nodes: []NodeReport{{ID: 1, Status: leader}, {ID: 2, Status: follower}}}
+				}, func(id topology.NodeID) error {
+					purgeCounts[id].Add(1)
+					return nil
+				})
+				require.Equal(t, test.shouldSucceed, err == nil, "error: %v", err)
+				require.EqualValues(t, 1, purgeCounts[1].Load())
+				require.Equal(t, test.expectedPurgeCount, purgeCounts[2].Load())
+			})
+		})
+	}
+}
