@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ const (
 	// livenessTimeout bounds each liveness check, in simulated time.
 	livenessTimeout = 20 * time.Second
 	pollInterval    = 10 * time.Millisecond
+	// probeIDTimeOffset exceeds the duration of four consecutive probes without faults.
+	probeIDTimeOffset = 50 * time.Millisecond
 )
 
 // stopFaults ends the fault phase. A partition stays, and so do the differences between clocks.
@@ -126,16 +129,22 @@ func (s *simulation) checkProgress(kind string) {
 }
 
 // checkContendedProgress requires each of several concurrent transactions on overlapping keys to commit.
+// A simulated IDRetention can be shorter than the lock queue of these transactions, unlike topology.MinIDRetention.
+// So a transaction whose ID has expired continues with IDs that expire later.
 func (s *simulation) checkContendedProgress() {
 	remainingCount := 4
 	for range remainingCount {
 		keys := s.drawKeys(len(s.keys))
 		var handleResult func(*writer.Commit)
+		var idTimeOffset time.Duration
 		handleResult = func(commit *writer.Commit) {
+			if errors.Is(commit.Err, writer.ErrIDOutOfRange) {
+				idTimeOffset = probeIDTimeOffset
+			}
 			if commit.Err == nil {
 				remainingCount--
 			} else {
-				s.schedule(s.drawDuration(0, pollInterval), func() { s.startProbe(keys, handleResult) })
+				s.schedule(s.drawDuration(0, pollInterval), func() { s.startProbeWithOffset(keys, idTimeOffset, handleResult) })
 			}
 		}
 		s.startProbe(keys, handleResult)
@@ -150,6 +159,11 @@ func (s *simulation) checkContendedProgress() {
 }
 
 func (s *simulation) startProbe(keys []string, done func(*writer.Commit)) {
+	s.startProbeWithOffset(keys, 0, done)
+}
+
+// startProbeWithOffset adds idTimeOffset to the time in the transaction's ID.
+func (s *simulation) startProbeWithOffset(keys []string, idTimeOffset time.Duration, done func(*writer.Commit)) {
 	step := closureStep{}
 	var writes []writer.Write
 	for _, key := range keys {
@@ -160,6 +174,9 @@ func (s *simulation) startProbe(keys []string, done func(*writer.Commit)) {
 	probe := s.newClient("probe", s.startWriter())
 	probe.host.runStep(func() {
 		options := writer.TransactionOptions{ID: probe.host.writer.NewID(choose(s.scheduler, keys...))}
+		if id := options.ID; idTimeOffset > 0 {
+			options.ID = record.NewID(id.GetTimeMs()+idTimeOffset.Milliseconds(), s.random.Uint64(), s.random.Uint64()).MoveToShard(id.GetShard(s.shardCount), s.shardCount)
+		}
 		probe.runClosure(closure{options: options, steps: []closureStep{step}}, done)
 	})
 }
