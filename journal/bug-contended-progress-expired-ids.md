@@ -9,6 +9,6 @@ The protocol must refuse an expired ID. A real cluster's retention is at least 5
 
 **Fix.** A probe whose ID has expired continues with IDs dated 50 ms ahead. All four must still commit within the same timeout, and `false-expiry` still applies.
 
-**Cost.** None in the product.
+**Cost.** None in the product. Random seeds had detected the mutation `V5.allMembers` only through such an expiry; a scripted test now detects it.
 
 **Test.** `TestContendedProgressWithIDsThatExpireInTheLockQueue`.

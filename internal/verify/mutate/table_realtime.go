@@ -43,7 +43,7 @@ var realTimeMutations = []mutation{
 		" && members[0].pauseTs <= r.executedTs", ""),
 	newMutation("V5.interval", "TestSynchronizedReadsKeepMostOfSerialWriteRate", "protocol/agent/syncmember.go",
 		" && m.waitForPauseInterval()", ""),
-	newMutation("V5.allMembers", "synchronized-reads", "protocol/agent/syncgroup.go",
+	newMutation("V5.allMembers", "TestRootKeepsFirstReportOfEachStep", "protocol/agent/syncgroup.go",
 		"group.reportCount == len(group.members)", "group.reportCount == 1"),
 	newMutation("V5.snapshotTs", "synchronized-reads", "protocol/agent/syncmember.go",
 		"m.sendReport(max(reply.ValidUntilTs, reply.MinSnapshotTs))", "m.sendReport(0)"),
