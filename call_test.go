@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 const closureWorkTime = 500 * time.Millisecond
@@ -165,5 +166,32 @@ func TestNestedCallRestartsOnlyARunThatIsOlderThanItsResult(t *testing.T) {
 		assert.Equal(t, 2, countRuns(session, "card"), "only the run that made the call restarts")
 		assert.Equal(t, 1, countRuns(client.NewSession(), "card"), "another session")
 		assert.Equal(t, 1, countRuns(session, "constant"), "an older write")
+	})
+}
+
+func TestClosureEndsWhileItsSessionPollsWithAShortTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		client := startCluster(t).Client
+		startListWriter(t, client)
+		session := client.NewSession()
+		repeatCall(t, func(ctx context.Context) error {
+			ctx, cancel := context.WithTimeout(ctx, closureWorkTime/5)
+			defer cancel()
+			_, err := readVersion(ctx, session, "list")
+			return err
+		})
+		_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+			if _, err := snapshot.GetItem(ctx, "list"); err != nil {
+				return err
+			}
+			time.Sleep(closureWorkTime)
+			_, err := snapshot.GetItem(ctx, "list")
+			return err
+		})
+		if err != nil {
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		knownbug.ExpectFailure(t, "short-poll-starves-closure", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

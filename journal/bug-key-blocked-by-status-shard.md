@@ -1,6 +1,6 @@
 # A key is unreadable while the status shard of its write is cut off
 
-State: impossible.
+State: open after an attempt.
 
 A model found it among the manual's limits. Key K on a healthy shard has a tentative version of transaction T, whose status record is on shard S.
 

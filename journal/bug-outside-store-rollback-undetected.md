@@ -1,6 +1,6 @@
 # Agents served a store that had gone back, or two copies of it
 
-State: impossible.
+State: open after an attempt.
 
 A model found it among the manual's limits. After a restore, a failover to a lagging standby, or with two primaries, agents kept
 serving from their caches and from the older state. Acknowledged removals came back, and later commits could lose keys.

@@ -18,7 +18,6 @@ On real processes 0 of 30 closures failed in both cases, and the slowest took 1.
 **Rejected.** Following only the calls with the closure's context let reads go backward. Locking the key would delay every client's writes.
 Logging fields and values cannot end the first case, where the values differ. It would also let a closure read the old list after an access check had returned a new card.
 
-**Limit.** A run cannot end if the closure itself waits, in every run, for a call that sees the key change, and then reads the key. A call whose timeout is shorter than about two runs has that effect too.
-The read would have to return two states, or the call miss its deadline, or other clients' writes stop.
+**Limit.** Calls that cannot wait for a run [still starve it](bug-short-poll-starves-closure.md).
 
 **Tests.** `TestClosureEndsWhileItsSessionPollsABusyKey` failed before, for reads, commits, closures and merged tokens. `TestDelayedCallReturnsBeforeItsDeadline`.

@@ -1,23 +1,24 @@
 # What the bug fixes cost
 
-Release 1217076 against c0b6a7e, alternately, three runs each, on one machine with 32 cores (AMD EPYC) and six storage nodes. No call failed, and no check found a violation.
+Release 1217076 against ba8f790, alternately, three runs each, on one machine with 32 cores (AMD EPYC) and six storage nodes. No call failed, and no check found a violation.
 
 ```sh
 jubilee bench --keys 200000 --read-back-fraction 0.1 --warmup 3s --duration 10s --workload boards --rate 10000
 ```
 
-| Run | Figure | 1217076 | c0b6a7e |
+| Run | Figure | 1217076 | ba8f790 |
 |---|---|---|---|
-| As above | Commit p50, ms | 8.4, 7.0, 7.7 | 7.8, 8.0, 9.4 |
-| | Commit p99, ms | 27.9, 12.0, 13.3 | 13.2, 13.8, 16.4 |
-| `--rate 55000` | Commit p99, ms | 86.5, 36.8, 33.8 | 42.2, 35.2, 46.1 |
-| | Transactions/s per core | 2,473, 2,851, 2,747 | 2,585, 2,500, 2,531 |
-| `--duration 8s --closed-loop 2048` | Transactions/s | 80,013, 80,408, 71,476 | 75,830, 76,950, 75,076 |
-| `--workload hot-list` | Commit p99, ms | 11.0, 10.1, 10.7 | 11.1, 12.9, 12.7 |
-| | Transactions/s per core | 1,303, 1,435, 1,392 | 1,313, 1,263, 1,271 |
-| `--rate 5000 --duration 15s --scenario kill` | Outage, s | 0.05, 0.06, 0.11 | 0.04, 0.05, 0.06 |
+| As above | Commit p50, ms | 8.4, 7.9, 7.7 | 8.4, 8.6, 9.2 |
+| | Commit p99, ms | 22.3, 13.3, 13.3 | 14.9, 15.6, 15.7 |
+| `--rate 55000` | Commit p99, ms | 161.5, 38.9, 37.7 | 44.1, 47.0, 40.2 |
+| | Transactions/s per core | 2,376, 2,572, 2,524 | 2,363, 2,422, 2,426 |
+| `--duration 8s`, no `--rate` | Highest rate with a commit p99 of 50 ms and a read p99 of 25 ms | 56,214, 55,235, 51,610 | 49,509, 48,455, 49,302 |
+| `--workload hot-list` | Commit p99, ms | 9.8, 11.3, 11.2 | 11.3, 12.5, 10.9 |
+| | Transactions/s per core | 1,431, 1,321, 1,343 | 1,286, 1,267, 1,303 |
+| `--rate 5000 --duration 15s --scenario kill` | Slowest commit, ms | 329, 266, 336 | 217, 244, 222 |
 
-By the medians, the peak is 5% lower, and the rate per core 8 to 9%. The ranges overlap. A restarted node caught up in 0.8 s at fd7d9af, against 0.5 to 0.8 s.
+By the medians, that highest rate is 11% lower, and the ranges do not overlap. At c0b6a7e the peak (`--closed-loop 2048`) was 5% lower. The rate per core at a fixed load is 4% lower.
+A restarted node caught up in 0.8 s at fd7d9af, against 0.5 to 0.8 s.
 
 A large cluster was not measured. It probably pays more, since [real-time order without clocks](bug-real-time-order-needs-clocks.md) needs 58% more read requests in the model of 2,000 shards.
 Each bug's entry has its costs in availability.

@@ -46,7 +46,26 @@ A model that wrote none of these changes read those four commits, the changes th
 The second reviewer's own changes are in the last table of [bug-tests-depend-on-host-speed.md](bug-tests-depend-on-host-speed.md). A third model read them: the assertions are unchanged.
 `LargestRequests` gained the small reads that every agent sends, and the cut-shard scenario has its former timing on an idle host.
 
-`TestNodeReportsSkippedTableFilesUntilTheyAreVerified` failed 5 of 240 runs in its setup, which assumed that 100 writes always release a part of the log. It now writes until they have. Nobody else has checked that change.
+`TestNodeReportsSkippedTableFilesUntilTheyAreVerified` failed 5 of 240 runs in its setup, which assumed that 100 writes always release a part of the log. It now writes until they have. Another model found it as strict.
 
 `TestFlushIfFullWritesNothingOnceAnotherFlushHasMadeRoom` failed about 120 of 16,000 runs, when a background merge flushed its second write. It now waits until the merger is idle, with the same assertions,
-and passed 16,000 runs. Nobody else has checked that change.
+and passed 16,000 runs. Another model found it as strict.
+
+## Changes after 50b60f0
+
+Each verdict is by a model that did not write the change. Changes that only add cases or remove an expected-failure mark are omitted.
+
+| Change | Verdict |
+|---|---|
+| The oracle of `TestSimulationOfRollbacks` accepts a stop after a resumed snapshot | **Too wide; narrowed** to the resumed leader's scenario |
+| The simulation's hang limit rose from 5 to 30 s | **Looser; restored** |
+| `TestReadsDelayOnlyAShareOfTheWrites` was deleted with its mechanism | **Its replacements missed conditional writes,** and [a bug](bug-synchronized-reads-throttle-healthy-key.md). That fix added tests, whose author lowered two limits after their first run. |
+| The expected failure for a polled key demanded contradictory results, and was replaced | Justified. [The remainder](bug-short-poll-starves-closure.md) has its own. |
+| `TestDiskThatFillsAfterEachReopeningIsNeverReportedHealthy` hides the free space | Same assertions, in a narrower case |
+| `TestHungStateFileDoesNotBlockWrites` is inverted | Follows the changed rule. It missed [a slow file](bug-slow-state-file-keeps-dead-shard.md). |
+| Token format 2 in `TestFixturesOfEveryReleaseOpen`, `FaultProxy` and the browser test | As strict. No fixture checks a token's position. |
+| `crashDuringMoves` no longer pauses the move | As strict: 12 of 12 kills came during the snapshot. |
+| `TestSnapshotThatDoesNotFitWaitsWithoutTraffic` counts a repeated first chunk once (12 of 40 runs failed, then 0 of 40) | As strict for all later chunks |
+| `TestRestartOfAllNodesKeepsWritesOnOneCurrentDisk` waits for a term before its copy (2 of 87, then 0 of 356); `scanRecords` reads all pages | As strict |
+| The simulation enables Q9 and G12 in half of the seeds; [expired probes](bug-contended-progress-expired-ids.md) get later IDs under the same timeout | As strict or stricter |
+| `TestUsageErrorsNameTheArgument` expects the flag's name instead of its value | Follows the changed rule |
