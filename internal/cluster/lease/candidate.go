@@ -30,7 +30,11 @@ const (
 	maxFailbackPolls = 1600
 	// minDuplicateRenewals exceeds the renewals of an ended process that can still be in progress.
 	minDuplicateRenewals = 4
-	// releaseTimeout bounds the handover at shutdown.
+	// A candidate with a slow disk waits slowDiskPolls more for a lease, even a released one, so that the others win.
+	// If none of them takes it, the candidate serves for slowDiskTermDuration before it releases the lease again.
+	slowDiskPolls        = 10
+	slowDiskTermDuration = time.Minute
+	// releaseTimeout bounds a handover.
 	releaseTimeout = time.Second
 )
 
@@ -75,6 +79,8 @@ type Candidate struct {
 	// duplicateRenewals counts the renewals by another incarnation of this node in the current term.
 	duplicateRenewals int
 	renewedAt         time.Time
+	// slowAcquisitionAt is the time of the last acquisition with a slow disk.
+	slowAcquisitionAt time.Time
 	// writePolls is the next leaseRecord.WritePolls.
 	writePolls uint8
 	// markOffset is the distance to the other shard whose lease was last marked as halted.
@@ -144,10 +150,15 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 		}
 	}
 	isSilent, isIsolated := c.config.Peers.getReachability(c.config.Shard, c.record.Holder)
-	if isSilent { // This node may be the one that is cut off.
+	isDiskSlow := c.config.Guard.stateFile.isDiskSlow()
+	if isSilent || isDiskSlow { // With isSilent, this node may be the one that is cut off.
 		c.healthyPolls = 0
 	}
 	switch {
+	case c.isHolder() && isDiskSlow && time.Since(c.slowAcquisitionAt) >= slowDiskTermDuration:
+		c.config.Logger.Warn("releasing the lease, since syncs of the state file are slow", "shard_id", c.config.Shard, "max_latency", slowSyncLatency)
+		c.releaseLease()
+		c.version, c.heldPolls = 0, 0
 	case c.isHolder():
 		return c.writeLease(ctx, c.record, true)
 	case c.isLeaseAvailable():
@@ -183,10 +194,14 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 // isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
+	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)
+	if c.config.Guard.stateFile.isDiskSlow() {
+		return c.unchangedPolls >= requiredPolls+slowDiskPolls
+	}
 	if c.record.Holder == 0 && !c.record.IsHalted && (c.record.Term > 0 || c.config.Rank == 0) {
 		return true
 	}
-	return c.unchangedPolls >= expiryPolls+2*int(c.record.WritePolls)+2*max(c.config.Rank-1, 0)
+	return c.unchangedPolls >= requiredPolls
 }
 
 func (c *Candidate) newAcquisition() leaseRecord {
@@ -252,6 +267,9 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	next.RankWriteCounts[c.config.Rank]++
 	if !c.isHolder() { // The store is as slow for the successor.
 		next.WritePolls = max(c.record.WritePolls, c.writePolls)
+	}
+	if !c.isHolder() && guard.stateFile.isDiskSlow() {
+		c.slowAcquisitionAt = startTime
 	}
 	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
 	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)

@@ -108,6 +108,39 @@ func TestAgentWithAFailedStateFileLosesItsLeaseUntilTheDiskRecovers(t *testing.T
 	})
 }
 
+func TestAgentWithASlowStateFileServesOnlyIfNoOtherDoes(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartNodes(nodes, nodes[0].store.Load(), t.TempDir())
+		requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+		recordSlowWrites := func(writeCount int, slowNodes ...*testNode) {
+			for _, node := range slowNodes {
+				file := node.candidate.config.Guard.stateFile
+				file.fileMutex.Lock()
+				for range writeCount {
+					file.recordSyncLatency(800 * time.Millisecond)
+				}
+				file.fileMutex.Unlock()
+			}
+		}
+		recordSlowWrites(minSlowWrites-1, nodes[0])
+		requireHolders(t, nodes, 2*time.Second, 1)
+		for range 4 { // Exceeds minFailbackPolls.
+			recordSlowWrites(minSlowWrites, nodes[0], nodes[2])
+			requireHolders(t, nodes, 5*time.Second, 2)
+		}
+		requireHolders(t, nodes, 30*time.Second, 1)
+		expectedTerm := nodes[0].candidate.GetStatus().Term + 1
+		for _, key := range []string{"da", "db", "dc", "dd"} {
+			recordSlowWrites(minSlowWrites, nodes...)
+			time.Sleep(5 * time.Second)
+			status := nodes[0].candidate.GetStatus()
+			require.Equal(t, expectedTerm, status.Term)
+			requireHolders(t, nodes, 0, int(status.Holder))
+			createKeys(t, nodes[status.Holder-1].candidate.config.Guard, key, 1)
+		}
+	})
+}
+
 func TestHungStateFileFailsWrites(t *testing.T) {
 	t.Parallel()
 	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()

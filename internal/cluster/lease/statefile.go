@@ -22,6 +22,11 @@ const (
 	saveInterval = time.Second
 	// syncTimeout bounds the wait of a batch for the local disk. It and later batches then fail.
 	syncTimeout = requestTimeout
+	// A commit waits for several syncs in sequence, so it times out at a latency far below syncTimeout. The disk is slow
+	// for slowDiskDuration after a sync timeout, or minSlowWrites consecutive writes with more than slowSyncLatency per sync.
+	slowSyncLatency  = 250 * time.Millisecond
+	minSlowWrites    = 3
+	slowDiskDuration = 10 * time.Second
 )
 
 // errStateFile suspends the service of a node, so that other candidates acquire its leases.
@@ -51,10 +56,13 @@ type StateFile struct {
 	path   string
 	// failure is nil, or matches errStateFile.
 	failure atomic.Pointer[error]
+	// slowAt is the last time at which the disk was found to be slow, or nil.
+	slowAt atomic.Pointer[time.Time]
 
 	// fileMutex serializes the writes. isAppendable means that the file ends with a complete line of this process.
 	fileMutex                             sync.Mutex
 	isAppendable, hasFailed, hasSucceeded bool
+	slowWriteCount                        int
 
 	// queueMutex protects the shards and the callbacks of the next sync.
 	queueMutex           sync.Mutex
@@ -104,6 +112,29 @@ func (f *StateFile) getFailure() error {
 	return nil
 }
 
+// isDiskSlow reports whether other candidates should serve the node's shards. f may be nil.
+func (f *StateFile) isDiskSlow() bool {
+	if f == nil {
+		return false
+	}
+	slowAt := f.slowAt.Load()
+	return slowAt != nil && time.Since(*slowAt) < slowDiskDuration
+}
+
+func (f *StateFile) markDiskSlow() {
+	now := time.Now()
+	f.slowAt.Store(&now)
+}
+
+// recordSyncLatency requires fileMutex.
+func (f *StateFile) recordSyncLatency(latency time.Duration) {
+	if latency <= slowSyncLatency {
+		f.slowWriteCount = 0
+	} else if f.slowWriteCount++; f.slowWriteCount >= minSlowWrites {
+		f.markDiskSlow()
+	}
+}
+
 // syncShard calls done once the current state of shard is durable, or with errStateFile. It does not block.
 func (f *StateFile) syncShard(shard int, done func(error)) {
 	f.queueMutex.Lock()
@@ -136,6 +167,7 @@ func (f *StateFile) runSyncs() {
 		case <-completion:
 			err = saveErr
 		case <-time.After(syncTimeout):
+			f.markDiskSlow()
 			f.failure.Store(&errSyncTimeout)
 			_, laterCallbacks := f.takeQueue(true)
 			callbacks = append(callbacks, laterCallbacks...)
@@ -183,12 +215,13 @@ func (f *StateFile) saveShards(shards map[int]bool) error {
 
 func (f *StateFile) writeShards(shards map[int]bool) error {
 	saved, writeFile := savedState{ClusterID: f.guard.cluster.ClusterID, Positions: map[int]savedShard{}}, appendDurably
+	syncCount := 1
 	if shards != nil && f.isAppendable {
 		for shard := range shards {
 			saved.Positions[shard] = f.guard.getStateToSave(shard)
 		}
 	} else {
-		writeFile = replaceDurably
+		writeFile, syncCount = replaceDurably, 2 // The file and its directory.
 		for shard := range f.guard.histories {
 			if state := f.guard.getStateToSave(shard); state.position != (position{}) {
 				saved.Positions[shard] = state
@@ -196,7 +229,10 @@ func (f *StateFile) writeShards(shards map[int]bool) error {
 		}
 	}
 	content, _ := json.Marshal(saved) // Strings and integers cannot fail.
-	return writeFile(f.path, append(content, '\n'))
+	startTime := time.Now()
+	err := writeFile(f.path, append(content, '\n'))
+	f.recordSyncLatency(time.Since(startTime) / time.Duration(syncCount))
+	return err
 }
 
 func replaceDurably(path string, content []byte) error {
