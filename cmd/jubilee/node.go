@@ -310,10 +310,16 @@ func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, errors.New("--shards is empty, expected a list such as 0,3,5"))
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		if err := client.UndoHistories(ctx, c.Shards, c.IDs); err != nil {
+		undoneShards, err := client.UndoHistories(ctx, c.Shards, c.IDs)
+		if err != nil {
 			return fmt.Errorf("return shards to the data of nodes %v: %w", c.IDs, err)
 		}
-		return env.printResult(map[string]any{"shards": c.Shards}, fmt.Sprintf("shards %v continue from the data of nodes %v; start the other nodes", c.Shards, c.IDs))
+		text := fmt.Sprintf("shards %v continue from the data of nodes %v", undoneShards, c.IDs)
+		omittedShards := slices.DeleteFunc(slices.Clone(c.Shards), func(shard int) bool { return slices.Contains(undoneShards, shard) })
+		for _, shard := range omittedShards {
+			text += fmt.Sprintf("\nshard %d is NOT undone, since only one of its nodes runs: %s", shard, admin.SingleNodeRemedy)
+		}
+		return env.printResult(map[string]any{"shards": undoneShards, "omitted_shards": omittedShards}, text+"\nthen start the other nodes")
 	})
 }
 

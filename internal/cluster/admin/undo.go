@@ -1,37 +1,54 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
+// SingleNodeRemedy applies to a shard that UndoHistories omits or refuses because only one of its nodes runs.
+const SingleNodeRemedy = "if it has another given-up node whose disk is lost, start that with an empty data directory, and repeat the command for this shard"
+
+var errSingleNode = errors.New("a new history needs two running nodes")
+
 // UndoHistories starts a new history of each of shards from the logs of originalNodes, whether or not the shard serves.
 // After a reboot those nodes have no record of the mistaken history, so only the caller can state which shards it has changed.
 // It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
-func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID) error {
+// It omits each shard with only one running node, whose log may lack commits from before the mistake, and refuses if that leaves none.
+func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID) (undoneShards []int, err error) {
 	if c.cluster.Store != nil {
-		return errOutsideStore
+		return nil, errOutsideStore
 	}
 	if err := c.WaitUntilReachable(ctx, originalNodes); err != nil {
-		return err
+		return nil, err
 	}
 	previousGenerations, minTerm := map[int]uint64{}, uint64(time.Now().UnixMicro())
-	return repeatUntilSuccess(ctx, func() error {
+	err = repeatUntilSuccess(ctx, func() error {
 		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		status, plans := c.GetClusterStatus(statusContext, nil), map[int]*ShardOutage{}
+		var singleNodeErr error
 		for _, shard := range shards {
 			if _, isForced := previousGenerations[shard]; !isForced {
 				plan, err := status.planUndo(shard, c.GetPlacement(), originalNodes)
-				if err != nil {
+				switch {
+				case errors.Is(err, errSingleNode):
+					singleNodeErr = cmp.Or(singleNodeErr, err)
+				case err != nil:
 					return err
+				default:
+					plans[shard] = plan
 				}
-				plans[shard] = plan
 			}
+		}
+		if len(plans) == 0 && len(previousGenerations) == 0 {
+			return singleNodeErr
 		}
 		for shard, plan := range plans {
 			if err := c.forceConfiguration(ctx, shard, plan); err != nil {
@@ -40,7 +57,7 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 			previousGenerations[shard] = plan.generation
 		}
 		_, replicas := status.listRunningReplicas()
-		for _, shard := range shards {
+		for shard := range previousGenerations {
 			if !slices.ContainsFunc(replicas[shard], func(replica nodeReplica) bool {
 				return replica.Leader != 0 && replica.Generation > previousGenerations[shard] && replica.LastTerm > minTerm
 			}) {
@@ -49,6 +66,7 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 		}
 		return nil
 	})
+	return slices.Sorted(maps.Keys(previousGenerations)), err
 }
 
 // planUndo selects the two voters of the new history.
@@ -83,6 +101,9 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 		if isRunning[node] && !slices.Contains(plan.survivors, node) {
 			plan.survivors = append(plan.survivors, node)
 		}
+	}
+	if plan.hasData && len(plan.survivors) == 1 {
+		return nil, fmt.Errorf("%w: %w, and shard %d has only node %d: %s", ErrRefused, errSingleNode, shard, plan.survivors[0], SingleNodeRemedy)
 	}
 	if !plan.isResumable() {
 		return nil, fmt.Errorf("%w: shard %d has running nodes %v, expected at least two, and data on one of them", ErrRefused, shard, plan.survivors)

@@ -42,10 +42,14 @@ type testCluster struct {
 }
 
 func startTestCluster(t *testing.T, enableFaultHooks bool) *testCluster {
+	return startClusterOfSize(t, 3, enableFaultHooks)
+}
+
+func startClusterOfSize(t *testing.T, nodeCount int, enableFaultHooks bool) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*transporttest.Timeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
-		Cluster: transporttest.NewCluster(t, 3, testShardCount), t: t, ctx: ctx, directory: t.TempDir(),
+		Cluster: transporttest.NewCluster(t, nodeCount, testShardCount), t: t, ctx: ctx, directory: t.TempDir(),
 		nodes: map[topology.NodeID]*Node{}, replies: make(chan *message.Message, 1<<14), losses: make(chan []int, 64),
 	}
 	t.Cleanup(func() {

@@ -42,10 +42,13 @@ func TestUndoneHistoryDoesNotReplaceCurrentReplicas(t *testing.T) {
 	c.admin, err = admin.NewClient(c.Config)
 	require.NoError(t, err)
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
-	require.ErrorIs(t, c.admin.UndoHistories(c.ctx, []int{0, len(shards)}, ids), admin.ErrRefused)
-	require.ErrorContains(t, c.admin.UndoHistories(c.ctx, shards, ids[:2]), "node 3 runs with data of shard 0")
+	_, err = c.admin.UndoHistories(c.ctx, []int{0, len(shards)}, ids)
+	require.ErrorIs(t, err, admin.ErrRefused)
+	_, err = c.admin.UndoHistories(c.ctx, shards, ids[:2])
+	require.ErrorContains(t, err, "node 3 runs with data of shard 0")
 	require.Zero(t, c.nodes[1].store.Load().GetHistoryID(0))
-	require.NoError(t, c.admin.UndoHistories(c.ctx, shards, ids))
+	_, err = c.admin.UndoHistories(c.ctx, shards, ids)
+	require.NoError(t, err)
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
 
 	c.restartInDirectory(mistakenDirectory, 1)
@@ -91,9 +94,32 @@ func TestUndoNeedsNoErasureOfTheSurvivor(t *testing.T) {
 
 	c.stopNode(3)
 	c.restartInDirectory(originalDirectory, ids...)
-	require.NoError(t, c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids))
+	_, err = c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids)
+	require.NoError(t, err)
 	c.startNode(3, false)
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
 	c.stopNode(1)
 	require.Equal(t, "saved", c.readValue("card"))
+}
+
+func TestUndoOmitsShardsWithOneRunningNode(t *testing.T) {
+	t.Parallel()
+	c, ids := startClusterOfSize(t, 4, false), []topology.NodeID{1, 2}
+	for _, id := range []topology.NodeID{3, 4} {
+		require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{id}))
+	}
+	shardsByNodeCount := map[int][]int{}
+	for shard := range testShardCount {
+		holders := slices.Clone(c.admin.GetPlacement().GetHolders(shard))
+		nodeCount := len(slices.DeleteFunc(holders, func(id topology.NodeID) bool { return !slices.Contains(ids, id) }))
+		shardsByNodeCount[nodeCount] = append(shardsByNodeCount[nodeCount], shard)
+	}
+	c.stopNode(3)
+	c.stopNode(4)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids)
+	require.NoError(t, err)
+	require.Equal(t, shardsByNodeCount[2], undoneShards)
+	_, err = c.admin.UndoHistories(c.ctx, shardsByNodeCount[1], ids)
+	require.ErrorIs(t, err, admin.ErrRefused)
+	require.ErrorContains(t, err, "empty data directory")
 }
