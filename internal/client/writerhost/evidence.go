@@ -18,6 +18,7 @@ const (
 	// evidenceTimeout bounds the wait for the shards of a session's tokens, and likewise that for their placement table.
 	evidenceTimeout = time.Second
 	// deferredEvidenceTimeout replaces it for a shard that has not answered before, unless the operation uses that shard.
+	// It applies only to an operation that had to fetch the placement table; the others do not wait.
 	deferredEvidenceTimeout = 50 * time.Millisecond
 	// minEvidenceDelay is the first delay between two checks of a requirement. It doubles up to maxEvidenceDelay.
 	minEvidenceDelay = time.Millisecond
@@ -27,9 +28,10 @@ const (
 var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
 
 // FormatToken returns the token of session. It passes on evidence that has not been verified yet.
+// A deferred position accompanies that of the last shard.
 // Refused evidence keeps the key that signed it, so that a rotation of that key invalidates it.
 func (h *Host) FormatToken(session *writer.Session) string {
-	var evidence token.SignedEvidence
+	var evidence, deferred token.SignedEvidence
 	timestamp, requirements := session.GetToken(), session.Evidence.GetRequirements()
 	if client, isClient := h.router.(*router.Client); isClient {
 		evidence.Evidence = client.GetEvidence(session.Evidence.GetLastShard())
@@ -43,11 +45,23 @@ func (h *Host) FormatToken(session *writer.Session) string {
 		if required.IsRefused {
 			evidence.Key, isRefused = required.Key, true
 		}
+		if required.IsDeferred {
+			if required.Evidence, deferred.Evidence = deferred.Evidence, required.Evidence; evidence.Term != 0 {
+				continue // The previous deferred position is included only if there is no other.
+			}
+		}
 		if required.Term != 0 && (required.IsRefused || !isRefused) {
 			evidence.Shard, evidence.Position, evidence.IsDeferred = required.Shard, required.Position, required.IsDeferred
 		}
 	}
-	return h.cluster.Tokens.FormatWithEvidence(timestamp, evidence)
+	if deferred.Term == 0 {
+		return h.cluster.Tokens.FormatWithEvidence(timestamp, evidence)
+	}
+	deferred.TableVersion, deferred.Key = evidence.TableVersion, evidence.Key
+	if evidence.Term == 0 || evidence.Shard == deferred.Shard {
+		return h.cluster.Tokens.FormatWithEvidence(timestamp, deferred)
+	}
+	return h.cluster.Tokens.FormatWithEvidencePair(timestamp, deferred, evidence.Evidence)
 }
 
 // MergeToken adds the comma-separated tokens in text to session, unless one is invalid, and returns their timestamp. Their evidence restricts
@@ -87,6 +101,13 @@ func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) e
 		if required.ClusterID != c.stripe.host.cluster.Tokens.GetClusterID() {
 			continue
 		}
+		isOptional := required.IsDeferred && usedIndex < 0
+		if isOptional && client.VerifyTable(required.Evidence) == nil { // The operation must not wait, since its transaction may hold locks.
+			if session.Evidence.GetLastShard() >= 0 && client.VerifyPosition(required.Evidence) == nil {
+				session.Evidence.RemoveRequirement(required)
+			}
+			continue
+		}
 		// The operation would wait for this shard anyway. So the timeouts below do not expire while a copy of the cluster is starting.
 		if usedIndex >= 0 || deadline == 0 && len(shards) > 0 {
 			if err := c.probeShard(ctx, shards[max(usedIndex, 0)], c.deadline); err != nil {
@@ -101,7 +122,7 @@ func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) e
 			deadline = now + min(evidenceTimeout, (c.deadline-now)/4)
 		}
 		positionDeadline := deadline
-		if required.IsDeferred && usedIndex < 0 {
+		if isOptional {
 			positionDeadline = min(deadline, c.stripe.GetElapsed()+deferredEvidenceTimeout)
 		}
 		isVerified, err := c.waitForPosition(ctx, client, required.Evidence, positionDeadline, usedIndex >= 0)

@@ -154,7 +154,7 @@ func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merge
 			return 0, nil, err
 		}
 		if merged = max(merged, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
-			evidence = append(evidence, SignedEvidence{decodeEvidence(payload[headerBytes:]), key})
+			evidence = appendDecodedEvidence(evidence, payload[headerBytes:], key)
 		}
 	}
 	return merged, evidence, nil

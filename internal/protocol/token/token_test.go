@@ -39,6 +39,30 @@ func TestTokensOfBothFormatsMerge(t *testing.T) {
 	require.Equal(t, evidence, actual[0].Evidence)
 }
 
+func TestEvidencePairHasTheSameTokenSize(t *testing.T) {
+	const historyID = 1 << 51 // A Unix time in microseconds.
+	first := continuity.Evidence{TableVersion: 10000, Shard: 255, IsDeferred: true, Position: continuity.Position{
+		HistoryID: historyID, Generation: historyID + 100, Term: historyID + 10000, LeaderID: 1<<32 - 1, CommitIndex: 1 << 34,
+	}}
+	second := first
+	second.Shard, second.IsDeferred, second.LeaderID = 254, false, 7
+	requirePositions := func(expected ...continuity.Evidence) {
+		text := codec.FormatWithEvidencePair(7, SignedEvidence{Evidence: first}, second)
+		require.Len(t, text, EvidenceTextBytes)
+		_, actual, err := codec.ParseWithEvidence(nil, text)
+		require.NoError(t, err)
+		require.Len(t, actual, len(expected))
+		for index := range expected {
+			require.Equal(t, expected[index], actual[index].Evidence)
+		}
+	}
+	requirePositions(first, second)
+	second.CommitIndex = 1 << 63
+	requirePositions(first)
+	second.Position = continuity.Position{Term: 1, CommitIndex: 1}
+	requirePositions(first, second)
+}
+
 func requireAlterationsRefused(t *testing.T, valid string) {
 	invalid := []string{
 		valid[1:], valid + "A", valid + ",x", strings.Repeat(valid+",", MaxJoinedBytes/TextBytes), codec.Format(hlc.MaxValid + 1),

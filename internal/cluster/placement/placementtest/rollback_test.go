@@ -147,6 +147,8 @@ func TestDeferredPositionIsPassedOnAndRestrictsOutcomeQueries(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected[0].Position, actual[0].Position)
 		require.True(t, actual[0].IsDeferred)
+		require.Len(t, actual, 2)
+		require.EqualValues(t, record.GetKeyShard(availableKey, len(shards)), actual[1].Shard)
 		return resumed
 	}
 	settling, committing := resumeWithDeferredPosition(), resumeWithDeferredPosition()
@@ -168,4 +170,15 @@ func TestDeferredPositionIsPassedOnAndRestrictsOutcomeQueries(t *testing.T) {
 	for range cap(results) {
 		require.ErrorContains(t, <-results, "older than the session token")
 	}
+
+	// A call on another shard does not wait for the deferred shard, whose reply would cause a refusal.
+	expected[0].IsDeferred, expected[0].TableVersion = true, 0
+	resumed, err := c.openClient(c.ConfigPath).ResumeSession(jubilee.Token(codec.FormatWithEvidence(timestamp, expected[0])))
+	require.NoError(t, err)
+	for range 5 {
+		_, err = resumed.Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: availableKey}}})
+		require.NoError(t, err)
+	}
+	_, err = resumed.Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: unavailableKey}}})
+	require.ErrorContains(t, err, "older than the session token")
 }
