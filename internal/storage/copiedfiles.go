@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"jubilee.example/jubilee/internal/storage/dirsync"
+	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
 // A tool that copies files cannot keep their birth time, whereas a remount, a rename and a change of owner do. A copy may be
@@ -51,17 +52,34 @@ func (d *dataDirectory) renewBirthTime() error {
 	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(d.fs, d.path))
 }
 
+// touchBirthTime advances the modification time, so that rsync does not skip the file when it restores a copy from the same incarnation.
+func (d *dataDirectory) touchBirthTime() {
+	if file, err := d.fs.Open(d.getPath(birthTimeName)); err == nil {
+		if file.Fd() != vfs.InvalidFd {
+			_ = unix.Futimes(int(file.Fd()), nil) // A failure loses only the detection.
+		}
+		_ = file.Close()
+	}
+}
+
 // markCopiedReplicas follows loadSyncRecords. A sync record is better evidence than a birth time.
-func (inc *incarnation) markCopiedReplicas() {
+// The marks are stored before any other log write, which would create a sync record of the copy.
+func (inc *incarnation) markCopiedReplicas() error {
 	isCopy := inc.node.directory.isCopy()
+	var updates []raftlog.Update
 	for shard, r := range inc.replicas {
 		if _, hasRecord := inc.syncRecords.records[shard]; isCopy && !hasRecord && r.log.last.Index > 0 {
 			r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
+			updates = append(updates, raftlog.Update{Group: uint64(shard), Metadata: r.encodeMetadata()})
 		}
 	}
-	if !inc.hasUnconfirmedCopy() {
-		_ = inc.node.directory.renewBirthTime() // A failure, as on a full disk, loses only the detection.
+	if len(updates) > 0 {
+		if err := inc.log.Write(updates, true); err != nil {
+			return err
+		}
 	}
+	_ = inc.node.directory.renewBirthTime() // A failure, as on a full disk, loses only the detection.
+	return nil
 }
 
 // isUnconfirmedCopy reports whether the replica's files are copies, and it has neither caught up nor entered a later history.
@@ -70,30 +88,11 @@ func (r *replica) isUnconfirmedCopy() bool {
 	return id != nil && *id == r.configuration.HistoryId && !r.recovery.isCaughtUp
 }
 
-func (inc *incarnation) hasUnconfirmedCopy() bool {
-	for _, r := range inc.replicas {
-		if r.isUnconfirmedCopy() {
-			return true
-		}
-	}
-	return false
-}
-
-// confirmCopy follows the catch-up of a replica. After the last one, the directory no longer counts as a copy.
+// confirmCopy follows the catch-up of a replica, and removes its stored mark.
 func (r *replica) confirmCopy() {
-	if inc := r.incarnation; r.recovery.copiedHistoryID != nil {
-		inc.runExclusively(func() {
-			if r.recovery.copiedHistoryID == nil || inc.hasUnconfirmedCopy() {
-				return
-			}
-			for _, other := range inc.replicas {
-				other.recovery.copiedHistoryID = nil
-			}
-			inc.flushes.pushItem(func() error {
-				_ = inc.node.directory.renewBirthTime()
-				return nil
-			})
-		})
+	if r.recovery.copiedHistoryID != nil {
+		r.recovery.copiedHistoryID = nil
+		r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
@@ -27,6 +28,27 @@ func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
 	require.NoError(t, os.Rename(original.path, renamed.path))
 	require.NoError(t, os.Chown(renamed.getPath(birthTimeName), os.Getuid(), os.Getgid()))
 	require.False(t, renamed.isCopy())
+}
+
+func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
+	node, err := Open(Config{NodeID: nodeA, ClusterID: "test", DataDirectory: t.TempDir(), Replicas: [][]NodeID{{nodeA}}})
+	require.NoError(t, err)
+	defer func() { _ = node.Close() }()
+	path := node.directory.getPath(birthTimeName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	copied, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		current, err := os.Stat(path)
+		return err == nil && current.ModTime().Unix() != copied.ModTime().Unix()
+	}, time.Minute, 50*time.Millisecond, "rsync skips a file with the same size and modification time")
+
+	require.NoError(t, node.Close())
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	knownbug.ExpectFailure(t, "copy-restored-in-place", func(t require.TestingT) {
+		require.True(t, (&dataDirectory{fs: vfs.Default, path: filepath.Dir(path)}).isCopy())
+	})
 }
 
 // copyFiles returns a copy of a node's disk whose files have other birth times.
@@ -79,5 +101,37 @@ func TestCopiesOfAllDirectoriesServeAndSurviveALaterLoss(t *testing.T) {
 		c.startNode(nodeA, newDisk())
 		c.startNodes(nodeB, nodeC)
 		c.requireValue("new", c.ids...)
+	})
+}
+
+// The copy learns a later generation, and that log write creates a sync record.
+func TestCopiedFilesRemainUnconfirmedAfterARestart(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		oldCopy := c.copyFiles(nodeB)
+		c.demoteNodeC()
+		c.reconnectNode(nodeC)
+		advanceClock(t, 20*electionTimeout)
+		c.isolateNode(nodeC)
+		c.writeValue("new", nodeA, nodeB)
+		c.deleteSyncRecords(nodeA, nodeB)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		c.startNode(nodeA, newDisk())
+		c.startNode(nodeB, oldCopy)
+		c.reconnectNode(nodeC)
+		require.Empty(t, c.listServedValues())
+		c.restartNode(nodeB)
+		require.Empty(t, c.listServedValues())
+	})
+}
+
+// A replica may be deleted before it has caught up. The replicas that replace it are no copies.
+func TestBirthTimeIsRenewedBeforeAnyCatchUp(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, disableSyncRecords)
+		copiedDisk := c.copyFiles(nodeB)
+		c.crashNodes(faultfs.DropUnsynced, c.ids...)
+		c.startNode(nodeB, copiedDisk)
+		require.False(t, c.getNode(nodeB).directory.isCopy())
 	})
 }

@@ -25,6 +25,7 @@ func (inc *incarnation) pollDirectory() error {
 		if err := inc.node.CheckDirectory(); err != nil {
 			return err
 		}
+		directory.touchBirthTime()
 		if inc.updateFreeBytes() && !hasReserve && inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {
 			_ = directory.createReserve(inc.config.LogSegmentBytes) // Not every file system can preallocate.
 			hasReserve = true

@@ -87,6 +87,9 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if err != nil {
 		return nil, nil, err
 	}
+	if metadata.IsUnconfirmedCopy {
+		r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
+	}
 	applied := decodePosition(state.Applied)
 	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {
 		return nil, nil, err

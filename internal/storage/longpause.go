@@ -44,11 +44,14 @@ func (inc *incarnation) detectLongPause(now time.Time) error {
 	return fmt.Errorf("%w: it has not run for %v", errLongPause, now.Sub(*last).Round(time.Second))
 }
 
-// applyRecordsBeforePause lets two paused voters of a demotion resume even if they have no runtime directory.
+// applyRecordsBeforePause lets two paused voters of a demotion resume even if they have no file of sync records.
+// The incarnation keeps the records, since it may be paused before its first log write.
 func (inc *incarnation) applyRecordsBeforePause(records map[uint32]syncRecord) {
 	for shard, r := range inc.replicas {
-		if inc.syncRecords.path == "" && comparePositions(r.log.last, records[shard].last) >= 0 {
-			r.verifyDisk(records[shard])
+		_, isLoaded := inc.syncRecords.records[shard]
+		if record, exists := records[shard]; exists && !isLoaded && comparePositions(r.log.last, record.last) >= 0 {
+			r.verifyDisk(record)
+			inc.syncRecords.setRecord(shard, record)
 		}
 	}
 }

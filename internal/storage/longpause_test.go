@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,41 @@ func TestShardResumesAfterLongPauses(t *testing.T) {
 					require.ErrorIs(t, context.Cause(inc.lifetime), errLongPause)
 				}
 				c.writeValue("new", c.ids...)
+			})
+		})
+	}
+}
+
+// deleteSyncRecords unlinks the files of running nodes, which keep writing to them.
+func (c *cluster) deleteSyncRecords(ids ...NodeID) {
+	for _, id := range ids {
+		config := &c.getNode(id).config
+		require.NoError(c.t, config.RuntimeFS.Remove(newSyncRecordFile(config).path))
+	}
+}
+
+func TestTwoVotersResumeAfterRepeatedPausesWithoutSyncRecordFiles(t *testing.T) {
+	for name, hasRuntimeDirectory := range map[string]bool{"deleted files": true, "no runtime directory": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOldValue(t, enableDemotion, func(config *Config) {
+					if !hasRuntimeDirectory {
+						disableSyncRecords(config)
+					}
+				})
+				if c.demoteNodeC(); hasRuntimeDirectory {
+					c.deleteSyncRecords(nodeA, nodeB)
+				}
+				a, b := c.getNode(nodeA), c.getNode(nodeB)
+				for range 2 {
+					stopped := []*incarnation{a.current.Load(), b.current.Load(), nil}
+					stopped[0].stop(errLongPause)
+					stopped[1].stop(errLongPause)
+					c.waitUntil("both voters have reopened their disks", func() bool {
+						return !slices.Contains(stopped, a.current.Load()) && !slices.Contains(stopped, b.current.Load())
+					})
+				}
+				c.writeValue("new", nodeA, nodeB)
 			})
 		})
 	}

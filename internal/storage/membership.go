@@ -114,6 +114,7 @@ func (r *replica) encodeMetadata() []byte {
 	return encodeMessage(&storagepb.ReplicaMetadata{
 		Committed: r.configuration, Proposed: r.proposed, AuthoredTerm: r.authoredTerm, TruncatedSample: r.log.truncatedSample,
 		RebuildFloor: encodePosition(r.recovery.rebuildFloor), RollbackFloor: encodePosition(r.recovery.rollbackFloor),
+		IsUnconfirmedCopy: r.isUnconfirmedCopy(),
 	})
 }
 

@@ -41,7 +41,7 @@ type recovery struct {
 	isAwaitingBootstrap bool
 	// isQuorumIncomplete means that the latest reports show data, but that a majority of the voters has lost its own.
 	isQuorumIncomplete bool
-	// rebuildFloor is the floor of a replica that had lost its data. Only it and rollbackFloor are stored.
+	// rebuildFloor is the floor of a replica that had lost its data. Only it, rollbackFloor and isUnconfirmedCopy are stored.
 	rebuildFloor position
 	// rollbackFloor is set if a sync record has proved the disk old. No committed entry that the replica has acknowledged is beyond it.
 	rollbackFloor position

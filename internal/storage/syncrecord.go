@@ -98,7 +98,7 @@ func (inc *incarnation) loadSyncRecords() error {
 		err = inc.applySyncRecords(isUpgrading)
 	}
 	if err == nil {
-		inc.markCopiedReplicas()
+		err = inc.markCopiedReplicas()
 	}
 	if err != nil || !isUpgrading {
 		return err

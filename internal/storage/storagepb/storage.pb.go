@@ -326,8 +326,10 @@ type ReplicaMetadata struct {
 	AuthoredTerm uint64 `protobuf:"varint,6,opt,name=authored_term,json=authoredTerm,proto3" json:"authored_term,omitempty"`
 	// The last entry that has been truncated, or replaced by a snapshot.
 	TruncatedSample *LogSample `protobuf:"bytes,7,opt,name=truncated_sample,json=truncatedSample,proto3" json:"truncated_sample,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replica was opened from copied files, and has neither caught up nor entered a later history since.
+	IsUnconfirmedCopy bool `protobuf:"varint,8,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -407,6 +409,13 @@ func (x *ReplicaMetadata) GetTruncatedSample() *LogSample {
 		return x.TruncatedSample
 	}
 	return nil
+}
+
+func (x *ReplicaMetadata) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
+	}
+	return false
 }
 
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
@@ -1768,7 +1777,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
-	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xad\x03\n" +
+	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xdd\x03\n" +
 	"\x0fReplicaMetadata\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
@@ -1777,7 +1786,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\rrebuild_floor\x18\x04 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\frebuildFloor\x12F\n" +
 	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
 	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
-	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\"\xca\b\n" +
+	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\x12.\n" +
+	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\xca\b\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +

@@ -332,6 +332,16 @@ func (m *ReplicaMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmedCopy {
+		i--
+		if m.IsUnconfirmedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TruncatedSample != nil {
 		size, err := m.TruncatedSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1752,6 +1762,9 @@ func (m *ReplicaMetadata) SizeVT() (n int) {
 	if m.TruncatedSample != nil {
 		l = m.TruncatedSample.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnconfirmedCopy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3268,6 +3281,26 @@ func (m *ReplicaMetadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
