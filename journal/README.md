@@ -148,13 +148,14 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 ### Bugs of release 1217076 and of their fixes
 
 **Open after an attempt:**
-[hot-update-under-faults](bug-hot-update-under-faults.md), [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md),
-[memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md), [old-disk-and-second-loss](bug-old-disk-and-second-loss.md),
-[outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md), [queued-entries-cause-election](bug-queued-entries-cause-election.md),
-[retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [short-poll-starves-closure](bug-short-poll-starves-closure.md),
-[slow-commit-starves](bug-slow-commit-starves.md), [slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md),
-[slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
-[two-intact-replicas-wait](bug-two-intact-replicas-wait.md), [two-old-voters-serve](bug-two-old-voters-serve.md).
+[copy-restored-in-place](bug-copy-restored-in-place.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
+[key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md), [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md),
+[old-disk-and-second-loss](bug-old-disk-and-second-loss.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
+[queued-entries-cause-election](bug-queued-entries-cause-election.md), [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md),
+[short-poll-starves-closure](bug-short-poll-starves-closure.md), [slow-commit-starves](bug-slow-commit-starves.md),
+[slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md), [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md),
+[tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md), [two-intact-replicas-wait](bug-two-intact-replicas-wait.md),
+[two-old-voters-serve](bug-two-old-voters-serve.md).
 
 **Impossible:**
 [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md), [cluster-copy-accepted](bug-cluster-copy-accepted.md),
@@ -191,6 +192,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [cut-off-coordinator-id-time](bug-cut-off-coordinator-id-time.md), [cut-shard-counts-as-overload](bug-cut-shard-counts-as-overload.md),
 [cut-stops-collection](bug-cut-stops-collection.md), [damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md),
 [dead-node-rebuild-fills-targets](bug-dead-node-rebuild-fills-targets.md), [dead-node-timer-restarts](bug-dead-node-timer-restarts.md),
+[deferred-position-hides-later-commits](bug-deferred-position-hides-later-commits.md), [deferred-position-throttles-healthy-key](bug-deferred-position-throttles-healthy-key.md),
 [degraded-alert-never-fires](bug-degraded-alert-never-fires.md), [dependent-read-starves](bug-dependent-read-starves.md),
 [detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md), [detour-large-commits-collapse](bug-detour-large-commits-collapse.md),
 [down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md), [drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md),
@@ -231,14 +233,15 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [many-clients-test-loosened](bug-many-clients-test-loosened.md), [marked-copy-hides-rollback](bug-marked-copy-hides-rollback.md),
 [missing-flag-value-prints-password](bug-missing-flag-value-prints-password.md), [missing-log-after-move](bug-missing-log-after-move.md),
 [missing-log-loses-writes](bug-missing-log-loses-writes.md), [move-cut-link](bug-move-cut-link.md),
-[moved-controller](bug-moved-controller.md), [nested-call-starves-closure](bug-nested-call-starves-closure.md),
-[old-typescript-refuses-shared-cookie](bug-old-typescript-refuses-shared-cookie.md), [outcome-classes](bug-outcome-classes.md),
-[outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md), [oversized-record](bug-oversized-record.md),
-[overwrite-never-frees-key](bug-overwrite-never-frees-key.md), [overwrite-with-counter-stays-blocked](bug-overwrite-with-counter-stays-blocked.md),
-[own-host-name-binds-loopback](bug-own-host-name-binds-loopback.md), [packet-loss-keeps-leaders](bug-packet-loss-keeps-leaders.md),
-[paged-closure-stalls-list](bug-paged-closure-stalls-list.md), [paged-restart-exceeds-reply-limit](bug-paged-restart-exceeds-reply-limit.md),
-[paged-snapshot-starves](bug-paged-snapshot-starves.md), [pause-ends-rebuild-permanently](bug-pause-ends-rebuild-permanently.md),
-[paused-caller-holds-lock-queue](bug-paused-caller-holds-lock-queue.md), [paused-reader-exhausts-coordinators](bug-paused-reader-exhausts-coordinators.md),
+[moved-controller](bug-moved-controller.md), [moved-directory-stays-a-copy](bug-moved-directory-stays-a-copy.md),
+[nested-call-starves-closure](bug-nested-call-starves-closure.md), [old-typescript-refuses-shared-cookie](bug-old-typescript-refuses-shared-cookie.md),
+[outcome-classes](bug-outcome-classes.md), [outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md),
+[oversized-record](bug-oversized-record.md), [overwrite-never-frees-key](bug-overwrite-never-frees-key.md),
+[overwrite-with-counter-stays-blocked](bug-overwrite-with-counter-stays-blocked.md), [own-host-name-binds-loopback](bug-own-host-name-binds-loopback.md),
+[packet-loss-keeps-leaders](bug-packet-loss-keeps-leaders.md), [paged-closure-stalls-list](bug-paged-closure-stalls-list.md),
+[paged-restart-exceeds-reply-limit](bug-paged-restart-exceeds-reply-limit.md), [paged-snapshot-starves](bug-paged-snapshot-starves.md),
+[pause-ends-rebuild-permanently](bug-pause-ends-rebuild-permanently.md), [paused-caller-holds-lock-queue](bug-paused-caller-holds-lock-queue.md),
+[paused-reader-exhausts-coordinators](bug-paused-reader-exhausts-coordinators.md), [paused-voters-need-operator](bug-paused-voters-need-operator.md),
 [placement-cache-written-to-new-volume](bug-placement-cache-written-to-new-volume.md), [polled-key-starves-closure](bug-polled-key-starves-closure.md),
 [position-limit](bug-position-limit.md), [post-after-aborted-removal](bug-post-after-aborted-removal.md),
 [post-after-out-of-range-removal](bug-post-after-out-of-range-removal.md), [postgres-16-keeps-locks](bug-postgres-16-keeps-locks.md),
@@ -257,23 +260,24 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [replace-chain-stuck](bug-replace-chain-stuck.md), [replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
 [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md), [replication-latency-never-relearned](bug-replication-latency-never-relearned.md),
 [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md), [restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md),
-[restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),
-[restore-slow-link](bug-restore-slow-link.md), [resume-complete-backup](bug-resume-complete-backup.md),
-[resumed-agent-serves-stale-snapshot](bug-resumed-agent-serves-stale-snapshot.md), [resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md),
-[resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md), [resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md),
-[resumed-leader-forks-log](bug-resumed-leader-forks-log.md), [resumed-old-import-reapplies-ids](bug-resumed-old-import-reapplies-ids.md),
-[retry-after-import](bug-retry-after-import.md), [retry-after-resharding-restore](bug-retry-after-resharding-restore.md),
-[returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md), [returning-node-never-catches-up](bug-returning-node-never-catches-up.md),
-[role-check-serializes-list](bug-role-check-serializes-list.md), [rollback-error-outlasts-current-disks](bug-rollback-error-outlasts-current-disks.md),
-[rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md), [rotate-switch-interrupted](bug-rotate-switch-interrupted.md),
-[rotation-keeps-refused-sessions](bug-rotation-keeps-refused-sessions.md), [second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md),
-[second-bootstrap-without-records](bug-second-bootstrap-without-records.md), [second-upgrade-refuses-sessions](bug-second-upgrade-refuses-sessions.md),
-[serving-without-quorum](bug-serving-without-quorum.md), [settle-ignores-token-position](bug-settle-ignores-token-position.md),
-[shared-session-starves-read-only](bug-shared-session-starves-read-only.md), [shutdown-truncates-reply](bug-shutdown-truncates-reply.md),
-[silent-first-name-server](bug-silent-first-name-server.md), [silent-seeds](bug-silent-seeds.md),
-[simulation-omits-early-copies](bug-simulation-omits-early-copies.md), [single-shard-update-loses-turn](bug-single-shard-update-loses-turn.md),
-[slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md), [slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md),
-[slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md), [slow-store-livelock](bug-slow-store-livelock.md),
+[restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md), [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md),
+[restore-races](bug-restore-races.md), [restore-slow-link](bug-restore-slow-link.md),
+[resume-complete-backup](bug-resume-complete-backup.md), [resumed-agent-serves-stale-snapshot](bug-resumed-agent-serves-stale-snapshot.md),
+[resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md), [resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md),
+[resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md), [resumed-leader-forks-log](bug-resumed-leader-forks-log.md),
+[resumed-old-import-reapplies-ids](bug-resumed-old-import-reapplies-ids.md), [retry-after-import](bug-retry-after-import.md),
+[retry-after-resharding-restore](bug-retry-after-resharding-restore.md), [returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md),
+[returning-node-never-catches-up](bug-returning-node-never-catches-up.md), [role-check-serializes-list](bug-role-check-serializes-list.md),
+[rollback-error-outlasts-current-disks](bug-rollback-error-outlasts-current-disks.md), [rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md),
+[rotate-switch-interrupted](bug-rotate-switch-interrupted.md), [rotation-keeps-refused-sessions](bug-rotation-keeps-refused-sessions.md),
+[second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md), [second-bootstrap-without-records](bug-second-bootstrap-without-records.md),
+[second-upgrade-refuses-sessions](bug-second-upgrade-refuses-sessions.md), [serving-without-quorum](bug-serving-without-quorum.md),
+[settle-ignores-token-position](bug-settle-ignores-token-position.md), [shared-session-starves-read-only](bug-shared-session-starves-read-only.md),
+[shutdown-truncates-reply](bug-shutdown-truncates-reply.md), [silent-first-name-server](bug-silent-first-name-server.md),
+[silent-seeds](bug-silent-seeds.md), [simulation-omits-early-copies](bug-simulation-omits-early-copies.md),
+[single-shard-update-loses-turn](bug-single-shard-update-loses-turn.md), [slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md),
+[slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md), [slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md),
+[slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md), [slow-store-livelock](bug-slow-store-livelock.md),
 [slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md), [slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md),
 [slow-upload-stalls-key](bug-slow-upload-stalls-key.md), [snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md),
 [stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md), [stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md),
@@ -295,17 +299,17 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
 [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md), [undo-fails-after-first-start](bug-undo-fails-after-first-start.md),
 [undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md), [undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md),
-[undo-step-two-never-ends](bug-undo-step-two-never-ends.md), [undone-history-returns](bug-undone-history-returns.md),
-[unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
-[unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md), [up-after-node-removal](bug-up-after-node-removal.md),
-[up-interrupted-creation](bug-up-interrupted-creation.md), [up-interrupted-store-creation](bug-up-interrupted-store-creation.md),
-[up-seeds-only-panic](bug-up-seeds-only-panic.md), [upgrade-after-revert](bug-upgrade-after-revert.md),
-[upgrade-needs-more-space](bug-upgrade-needs-more-space.md), [usage-error-prints-value](bug-usage-error-prints-value.md),
-[valid-store-urls-refused](bug-valid-store-urls-refused.md), [vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md),
-[vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md), [version-not-advanced](bug-version-not-advanced.md),
-[very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md), [wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md),
-[wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md), [wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md),
-[wide-read-starves](bug-wide-read-starves.md).
+[undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md), [undo-step-two-never-ends](bug-undo-step-two-never-ends.md),
+[undone-history-returns](bug-undone-history-returns.md), [unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md),
+[unused-permit-skips-history](bug-unused-permit-skips-history.md), [unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md),
+[up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),
+[up-interrupted-store-creation](bug-up-interrupted-store-creation.md), [up-seeds-only-panic](bug-up-seeds-only-panic.md),
+[upgrade-after-revert](bug-upgrade-after-revert.md), [upgrade-needs-more-space](bug-upgrade-needs-more-space.md),
+[usage-error-prints-value](bug-usage-error-prints-value.md), [valid-store-urls-refused](bug-valid-store-urls-refused.md),
+[vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md), [vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md),
+[version-not-advanced](bug-version-not-advanced.md), [very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md),
+[wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md), [wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md),
+[wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md), [wide-read-starves](bug-wide-read-starves.md).
 
 ## Measurement
 
