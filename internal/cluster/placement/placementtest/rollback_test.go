@@ -16,6 +16,7 @@ import (
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
@@ -91,6 +92,14 @@ func TestRunningClientRefusesOldCopiesOfAllDisks(t *testing.T) {
 
 // checkRotationInvalidatesToken takes the token of refused once all clients sign with the new session token key.
 func (c *testCluster) checkRotationInvalidatesToken(refused *jubilee.Session, clients ...*jubilee.Client) {
+	var refusedToken jubilee.Token
+	c.rotateTokenKey(func() { refusedToken = refused.GetToken() }, clients...)
+	_, err := c.openClient(c.ConfigPath).ResumeSession(refusedToken)
+	require.ErrorIs(c.t, err, jubilee.ErrInvalidToken)
+}
+
+// rotateTokenKey calls beforeFinish once all clients sign with the new session token key.
+func (c *testCluster) rotateTokenKey(beforeFinish func(), clients ...*jubilee.Client) {
 	runStep := func(step string) {
 		output, err := exec.CommandContext(c.ctx, testbinary.GetPath(c.t), "rotate", "session-token-key", step, "--config", c.ConfigPath).CombinedOutput()
 		require.NoError(c.t, err, string(output))
@@ -104,10 +113,47 @@ func (c *testCluster) checkRotationInvalidatesToken(refused *jubilee.Session, cl
 	for _, client := range clients {
 		require.Eventually(c.t, func() bool { return formatEmptyToken(client) != oldToken }, time.Minute, 10*time.Millisecond)
 	}
-	refusedToken := refused.GetToken()
+	beforeFinish()
 	runStep("finish")
-	_, err := c.openClient(c.ConfigPath).ResumeSession(refusedToken)
-	require.ErrorIs(c.t, err, jubilee.ErrInvalidToken)
+}
+
+func TestRotationDiscardsDeferredPosition(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	c.waitUntilFinal()
+	shardCount := len(c.admin.GetClusterStatus(c.ctx, nil).Shards)
+	deferredKey, _ := getMarker(0)
+	otherKey := deferredKey
+	for index := 1; record.GetKeyShard(otherKey, shardCount) == record.GetKeyShard(deferredKey, shardCount); index++ {
+		otherKey, _ = getMarker(index)
+	}
+	session := c.client.NewSession()
+	_, err := session.Commit(c.ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(deferredKey)}})
+	require.NoError(t, err)
+
+	// The token defers a position whose term is later than that of its shard, as after a return to old disks.
+	codec := (*writerhost.Handle)(c.client).GetHost().GetTokens()
+	timestamp, evidence, err := codec.ParseWithEvidence(nil, string(session.GetToken()))
+	require.NoError(t, err)
+	evidence[0].Term += 1000
+	evidence[0].IsDeferred, evidence[0].TableVersion = true, 0
+	sessionToken := jubilee.Token(codec.FormatWithEvidence(timestamp, evidence[0]))
+
+	c.rotateTokenKey(func() {
+		session, err = c.client.ResumeSession(sessionToken)
+		require.NoError(t, err)
+		_, err = session.Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: otherKey}}})
+		require.NoError(t, err)
+		sessionToken = session.GetToken()
+	}, c.client)
+
+	session, err = c.openClient(c.ConfigPath).ResumeSession(sessionToken)
+	var readErr error
+	if err == nil {
+		_, readErr = session.Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: deferredKey}}})
+	} else {
+		require.ErrorIs(t, err, jubilee.ErrInvalidToken) // This is correct too: the application starts a new session.
+	}
+	knownbug.ExpectFailure(t, "rotation-keeps-deferred-position", func(t require.TestingT) { require.NoError(t, readErr) })
 }
 
 func TestDeferredPositionIsPassedOnAndRestrictsOutcomeQueries(t *testing.T) {
