@@ -317,7 +317,7 @@ func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
 		text := fmt.Sprintf("shards %v continue from the data of nodes %v", undoneShards, c.IDs)
 		omittedShards := slices.DeleteFunc(slices.Clone(c.Shards), func(shard int) bool { return slices.Contains(undoneShards, shard) })
 		for _, shard := range omittedShards {
-			text += fmt.Sprintf("\nshard %d is NOT undone, since only one of its nodes runs: %s", shard, admin.SingleNodeRemedy)
+			text += fmt.Sprintf("\nshard %d is NOT undone: %v", shard, admin.ErrTooFewOriginals)
 		}
 		return env.printResult(map[string]any{"shards": undoneShards, "omitted_shards": omittedShards}, text+"\nthen start the other nodes")
 	})

@@ -12,15 +12,13 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// SingleNodeRemedy applies to a shard that UndoHistories omits or refuses because only one of its nodes runs.
-const SingleNodeRemedy = "if it has another given-up node whose disk is lost, start that with an empty data directory, and repeat the command for this shard"
-
-var errSingleNode = errors.New("a new history needs two running nodes")
+// ErrTooFewOriginals is the reason for which UndoHistories omits a shard.
+var ErrTooFewOriginals = errors.New("fewer than two running nodes have its original data, so writes from before the mistake could be lost")
 
 // UndoHistories starts a new history of each of shards from the logs of originalNodes, whether or not the shard serves.
 // After a reboot those nodes have no record of the mistaken history, so only the caller can state which shards it has changed.
 // It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
-// It omits each shard with only one running node, whose log may lack commits from before the mistake, and refuses if that leaves none.
+// It omits each shard with fewer than two original logs, which may lack commits from before the mistake, and refuses if that leaves none.
 func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID) (undoneShards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore
@@ -33,13 +31,13 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		status, plans := c.GetClusterStatus(statusContext, nil), map[int]*ShardOutage{}
-		var singleNodeErr error
+		var omissionErr error
 		for _, shard := range shards {
 			if _, isForced := previousGenerations[shard]; !isForced {
 				plan, err := status.planUndo(shard, c.GetPlacement(), originalNodes)
 				switch {
-				case errors.Is(err, errSingleNode):
-					singleNodeErr = cmp.Or(singleNodeErr, err)
+				case errors.Is(err, ErrTooFewOriginals):
+					omissionErr = cmp.Or(omissionErr, err)
 				case err != nil:
 					return err
 				default:
@@ -48,7 +46,7 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 			}
 		}
 		if len(plans) == 0 && len(previousGenerations) == 0 {
-			return singleNodeErr
+			return omissionErr
 		}
 		for shard, plan := range plans {
 			if err := c.forceConfiguration(ctx, shard, plan); err != nil {
@@ -82,7 +80,7 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 	}
 	replicas := replicasByShard[shard]
 	sortSurvivors(replicas)
-	plan := &ShardOutage{}
+	plan, originalCount := &ShardOutage{}, 0
 	for _, replica := range replicas {
 		switch {
 		case replica.LastIndex > 0 && !slices.Contains(originalNodes, replica.node):
@@ -96,17 +94,17 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 			plan.survivors = append(plan.survivors, replica.node)
 		}
 		plan.generation, plan.hasData = replica.Generation, plan.hasData || replica.LastIndex > 0
+		if replica.LastIndex > 0 {
+			originalCount++
+		}
 	}
 	for _, node := range placement.GetHolders(shard) {
 		if isRunning[node] && !slices.Contains(plan.survivors, node) {
 			plan.survivors = append(plan.survivors, node)
 		}
 	}
-	if plan.hasData && len(plan.survivors) == 1 {
-		return nil, fmt.Errorf("%w: %w, and shard %d has only node %d: %s", ErrRefused, errSingleNode, shard, plan.survivors[0], SingleNodeRemedy)
-	}
-	if !plan.isResumable() {
-		return nil, fmt.Errorf("%w: shard %d has running nodes %v, expected at least two, and data on one of them", ErrRefused, shard, plan.survivors)
+	if originalCount < 2 {
+		return nil, fmt.Errorf("%w: shard %d: %w", ErrRefused, shard, ErrTooFewOriginals)
 	}
 	return plan, nil
 }

@@ -86,6 +86,7 @@ func TestUndoNeedsNoErasureOfTheSurvivor(t *testing.T) {
 	t.Parallel()
 	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2}
 	c.commitValue("card", "saved")
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{3})) // Both originals must have a log of each shard.
 	originalDirectory := c.directory
 	c.restartInDirectory(t.TempDir(), ids...)
 	_, err := c.admin.AcceptLoss(c.ctx, ids)
@@ -94,8 +95,9 @@ func TestUndoNeedsNoErasureOfTheSurvivor(t *testing.T) {
 
 	c.stopNode(3)
 	c.restartInDirectory(originalDirectory, ids...)
-	_, err = c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids)
 	require.NoError(t, err)
+	require.Equal(t, []int{0, 1, 2}, undoneShards)
 	c.startNode(3, false)
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
 	c.stopNode(1)
@@ -121,5 +123,23 @@ func TestUndoOmitsShardsWithOneRunningNode(t *testing.T) {
 	require.Equal(t, shardsByNodeCount[2], undoneShards)
 	_, err = c.admin.UndoHistories(c.ctx, shardsByNodeCount[1], ids)
 	require.ErrorIs(t, err, admin.ErrRefused)
-	require.ErrorContains(t, err, "empty data directory")
+	require.ErrorContains(t, err, "fewer than two running nodes have its original data")
+}
+
+func TestUndoDoesNotCountEmptyNodeAsOriginal(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, false)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{3}))
+	c.stopNode(3)
+	c.stopNode(1)
+	originalDirectory := c.directory
+	c.restartInDirectory(t.TempDir(), 2)
+	_, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, []topology.NodeID{2})
+	require.ErrorContains(t, err, "fewer than two running nodes have its original data")
+
+	c.directory = originalDirectory
+	c.startNode(1, false)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, []topology.NodeID{1, 2})
+	require.ErrorIs(t, err, admin.ErrRefused)
+	require.Empty(t, undoneShards)
 }
