@@ -162,6 +162,9 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [former-replicas-serve](bug-former-replicas-serve.md), [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md),
 [page-blocked-by-other-field](bug-page-blocked-by-other-field.md).
 
+**Not reached:**
+[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md).
+
 **Fixed:**
 [abandoned-handover-panic](bug-abandoned-handover-panic.md), [abandoned-history-deleted](bug-abandoned-history-deleted.md),
 [aborted-predecessors-fail-commits](bug-aborted-predecessors-fail-commits.md), [absent-agent-blocks-loss-acceptance](bug-absent-agent-blocks-loss-acceptance.md),
@@ -299,7 +302,8 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
 [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md), [undo-fails-after-first-start](bug-undo-fails-after-first-start.md),
 [undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md), [undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md),
-[undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md), [undo-step-two-never-ends](bug-undo-step-two-never-ends.md),
+[undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md), [undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md),
+[undo-step-two-never-ends](bug-undo-step-two-never-ends.md), [undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md),
 [undone-history-returns](bug-undone-history-returns.md), [unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md),
 [unused-permit-skips-history](bug-unused-permit-skips-history.md), [unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md),
 [up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),

@@ -69,3 +69,4 @@ Each verdict is by a model that did not write the change. Changes that only add 
 | `TestRestartOfAllNodesKeepsWritesOnOneCurrentDisk` waits for a term before its copy (2 of 87, then 0 of 356); `scanRecords` reads all pages | As strict |
 | The simulation enables Q9 and G12 in half of the seeds; [expired probes](bug-contended-progress-expired-ids.md) get later IDs under the same timeout | As strict or stricter |
 | `TestUsageErrorsNameTheArgument` expects the flag's name instead of its value | Follows the changed rule |
+| `TestUndoNeedsNoErasureOfTheSurvivor` waits until each original has a log (4 of 16 runs hung, then 0 of 48) | Follows [the changed rule](bug-undo-with-empty-node-loses-earlier-writes.md), and also asserts the undone shards |
