@@ -1,6 +1,6 @@
 # Healthy calls were refused when a shard returned
 
-State: fixed.
+State: open after an attempt.
 
 Found by a model testing a cluster under load.
 
@@ -24,3 +24,6 @@ Sending resumed calls through the queues of new calls was wrong: they were shed 
 
 `TestParkedOperationsResumeThroughAdmission`, `TestResumedCallYieldsOnlyWhileItsNodeIsBusy`. On real processes and a busy machine, no healthy commit failed after the cut
 in three of four runs. In the fourth, 36 did, and 380 had failed before the shard returned.
+
+**Reopened.** At 2e935a1, on an idle host at 80% of the measured capacity, 39 of 5,651 healthy commits were refused within 6 s of the shard's return. The control had none.
+A run beside other load had 17 of 3,321. The reproduction had passed once at 50b60f0. The cause is unknown, and no test shows this remainder.

@@ -70,3 +70,6 @@ Each verdict is by a model that did not write the change. Changes that only add 
 | The simulation enables Q9 and G12 in half of the seeds; [expired probes](bug-contended-progress-expired-ids.md) get later IDs under the same timeout | As strict or stricter |
 | `TestUsageErrorsNameTheArgument` expects the flag's name instead of its value | Follows the changed rule |
 | `TestUndoNeedsNoErasureOfTheSurvivor` waits until each original has a log (4 of 16 runs hung, then 0 of 48) | Follows [the changed rule](bug-undo-with-empty-node-loses-earlier-writes.md), and also asserts the undone shards |
+
+`TestSnapshotOvertakesTheWritesOnALinkWithLatency` failed 6 of about 400 runs with the race detector. Its link had one timer per frame, and so reordered the chunks at random.
+The link now keeps their order, with the same delay, losses and limit. Nobody else has checked that change. A receiver discards a chunk that arrives early, so reordering does slow a rebuild.

@@ -20,13 +20,19 @@ func TestSnapshotOvertakesTheWritesOnALinkWithLatency(t *testing.T) {
 				c := startCluster(t, 1, func(config *Config) { config.KeyCacheBytes, config.LogRetentionBytes = 1<<20, 64<<10 })
 				c.crashNode(nodeC)
 				c.overwriteKeys(100, 1)
-				chunkCount := 0
+				chunkCount, inFlight := 0, make(chan sentMessage, 1<<12)
+				var delivery sync.Mutex // Timers of one instant run in any order, but a link keeps that of its frames.
 				c.network.setFilter(func(sent sentMessage) bool {
 					if len(sent.frame.SnapshotChunks) == 0 {
 						return true
 					}
 					if chunkCount++; chunkCount%lossInterval != 0 {
-						time.AfterFunc(5*testTick, func() { c.deliverMessage(sent) })
+						inFlight <- sent
+						time.AfterFunc(5*testTick, func() {
+							delivery.Lock()
+							defer delivery.Unlock()
+							c.deliverMessage(<-inFlight)
+						})
 					}
 					return false
 				})
