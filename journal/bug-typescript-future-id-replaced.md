@@ -21,4 +21,4 @@ by over 10 minutes backward leaves the commits in progress unknown. Their sessio
 
 ## Test
 
-"with a clock error of ... each commit has one ID" and "after a step of ... an ID is replaced only if no copy can commit" in `clients/typescript/test/outcome.test.ts`.
+"with a clock error of ... each commit has one ID" and "after a step of ... a sent ID is not replaced" in `clients/typescript/test/outcome.test.ts`.

@@ -20,14 +20,11 @@ Once it has made an attempt, the client throws `NotCommittedError` only after a 
 |---|---|
 | `resource_exhausted`, `unauthenticated` | The outcome is unknown, also with a caller's ID. |
 | `invalid_argument` of a generated ID | The client settles the ID, and reports that outcome. |
-| `out_of_range` of a generated ID that has expired | It is replaced only if it had expired before the call began. A query of a younger ID proves that. |
-| `out_of_range` of a generated ID from the future | It is replaced only if every attempt that was sent was refused. It cannot have committed yet. |
+| `out_of_range` of a generated ID | The outcome is unknown. Replacing such an ID was wrong, whether it was [from the future](bug-typescript-future-id-replaced.md) or [expired](bug-typescript-commit-twice-after-suspend.md). |
 
 A generated ID that was never sent is not returned, since it could still commit.
 
 The cost: a commit that is refused as overloaded until its timeout needs a retry with its ID, or a `settle`.
-
-The replacement of an ID from the future has [an open bug](bug-typescript-future-id-replaced.md).
 
 ## Test
 

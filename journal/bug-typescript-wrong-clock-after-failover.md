@@ -14,9 +14,8 @@ A refused connection counted as a request that may have executed, so the ID was 
 
 ## Fix
 
-An attempt counts only once an open stream has taken it. An ID that had expired before its call began is replaced in any case. The client keeps the offset of its
-clock, so only the first commits need a second ID.
+An attempt counts only once an open stream has taken it. IDs have [the cluster's time](bug-typescript-future-id-replaced.md).
 
 ## Test
 
-"with a clock error ... an ID is replaced only if it was never valid" in `clients/typescript/test/outcome.test.ts`.
+"with a clock error ... each commit has one ID" in `clients/typescript/test/outcome.test.ts`.

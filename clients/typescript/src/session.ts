@@ -4,7 +4,7 @@ import { convertItem, type Item } from "./item.js";
 import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { mergeTokens } from "./token.js";
-import { getIdTime, type TransactionIdSource } from "./transactionid.js";
+import type { TransactionIdSource } from "./transactionid.js";
 import { UnknownCommits } from "./unknowncommits.js";
 
 export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[]> {
@@ -139,16 +139,14 @@ export class Session {
     return (await this.#pool.sendRequest("commit", [identity, content], { ...context, ...observers })).version;
   }
 
-  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, homeKey: string, context: CallContext, mayReplaceId = true): Promise<string> {
+  /** It never replaces the ID: an earlier copy may have committed an expired one, and a delayed copy may commit one from the future. */
+  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, homeKey: string, context: CallContext): Promise<string> {
     call.transactionId = await this.#idSource.generateId(homeKey, context);
-    const startTime = performance.now();
     try {
       return await this.#sendCommit(call, content, context);
     } catch (error) {
       const code = error instanceof JubileeError ? error.code : undefined;
-      if (code === "out_of_range" && mayReplaceId && (await this.#replaceId(call, startTime, context))) {
-        return this.#commitWithGeneratedId(call, content, homeKey, context, false);
-      }
+      if (code === "out_of_range") this.#idSource.invalidateTime();
       if (code === "invalid_argument") {
         call.mayBeCommitted = true;
         const result = await this.#abortOwnId(call, context).catch(() => undefined);
@@ -156,16 +154,6 @@ export class Session {
       }
       throw error;
     }
-  }
-
-  /** Discards an ID that is out of range, unless a copy that was sent since `startTime` may commit it. It reports whether it did. */
-  async #replaceId(call: CommitCall, startTime: number, context: CallContext): Promise<boolean> {
-    call.mayBeCommitted = true; // The queries may fail.
-    // A delayed copy commits an ID from the future once the cluster's time has reached it.
-    const isFromFuture = getIdTime(call.transactionId) > getIdTime(await this.#idSource.fetchId("", context));
-    if (isFromFuture || !(await this.#idSource.wasExpiredAt(call.transactionId, startTime, context))) return false;
-    [call.transactionId, call.isAttempted, call.mayBeCommitted] = ["", false, false];
-    return true;
   }
 
   /** It sends no session token, which may be the reason for the failure. */

@@ -4,7 +4,8 @@ import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { checkName } from "./operations.js";
 import { type CallContext, type CoordinatorPool, encodeRequest } from "./pool.js";
 
-const expiryQueryTimeoutMs = 10_000;
+/** A larger divergence of the wall and monotonic clocks can mean that the host was suspended. */
+const maxClockDivergenceMs = 1000;
 /** A restore can change the shard count. */
 const shardCountLifetimeMs = 60_000;
 
@@ -22,20 +23,24 @@ export class TransactionIdSource {
   #shardCount = 0n;
   /** A time of `Date.now()`, which unlike `performance.now()` advances while the host is suspended. */
   #lastFetchTime = -Infinity;
+  /** `performance.now()` at `#lastFetchTime`. */
+  #lastFetchMonotonicTime = 0;
 
   constructor(private readonly pool: CoordinatorPool) {}
 
   /** Returns an ID whose status is on the shard of `homeKey`, so that its commit needs no further shard. */
   async generateId(homeKey: string, context: CallContext): Promise<string> {
-    if (Math.abs(Date.now() - this.#lastFetchTime) >= shardCountLifetimeMs) await this.fetchId("", context);
+    const elapsedMs = Date.now() - this.#lastFetchTime;
+    const divergenceMs = Math.abs(elapsedMs - (performance.now() - this.#lastFetchMonotonicTime));
+    if (elapsedMs >= shardCountLifetimeMs || divergenceMs > maxClockDivergenceMs) await this.fetchId("", context);
     return this.#moveId(generateUuidV7({ msecs: Math.floor(performance.now() + this.#clockOffsetMs) }), homeKey);
   }
 
   async fetchId(homeKey: string, context: CallContext): Promise<string> {
     const encoded = encodeRequest(api.NewTransactionIdRequestSchema, { homeKey: checkName(homeKey) });
-    const startTime = Date.now();
+    const [startTime, monotonicStartTime] = [Date.now(), performance.now()];
     const { transactionId, shardCount } = await this.pool.sendRequest("newTransactionId", [encoded], context);
-    [this.#shardCount, this.#lastFetchTime] = [BigInt(Math.max(shardCount, 1)), startTime];
+    [this.#shardCount, this.#lastFetchTime, this.#lastFetchMonotonicTime] = [BigInt(Math.max(shardCount, 1)), startTime, monotonicStartTime];
     this.#clockOffsetMs = getIdTime(transactionId) - performance.now();
     return transactionId;
   }
@@ -53,14 +58,8 @@ export class TransactionIdSource {
     return formatUuid(bytes);
   }
 
-  /**
-   * Reports whether `transactionId` had already expired at `startTime`, a time of `performance.now()`. That is so if an ID
-   * has expired by now that is younger by at least the time since then.
-   */
-  async wasExpiredAt(transactionId: string, startTime: number, context: CallContext): Promise<boolean> {
-    const deadline = Math.min(context.deadline, performance.now() + expiryQueryTimeoutMs);
-    const youngerId = generateUuidV7({ msecs: getIdTime(transactionId) + Math.ceil(deadline - startTime) });
-    const encoded = encodeRequest(api.GetOutcomeRequestSchema, { transactionId: youngerId });
-    return (await this.pool.sendRequest("getOutcome", [encoded], { ...context, deadline })).outcome === api.Outcome.EXPIRED;
+  /** Makes the next `generateId` fetch the cluster's time. */
+  invalidateTime(): void {
+    this.#lastFetchTime = -Infinity;
   }
 }

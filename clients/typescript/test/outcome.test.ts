@@ -49,23 +49,51 @@ for (const clockErrorMs of [-3_600_000, 3_600_000, -600_001, 601_000]) {
   });
 }
 
-for (const [clockStepMs, expectedCount] of [[3_600_000, 2], [600_001, 0], [-601_000, 0], [-3_600_000, 0]] as const) {
-  test(`after a step of ${clockStepMs} ms in the cluster's time and with a stopped coordinator, an ID is replaced only if no copy can commit`, async (t) => {
+for (const clockStepMs of [3_600_000, 600_001, -601_000, -3_600_000]) {
+  test(`after a step of ${clockStepMs} ms in the cluster's time and with a stopped coordinator, a sent ID is not replaced, and the next has the new time`, async (t) => {
     const coordinator = await startRangeCheckingCoordinator(t);
     let elapsedMs = 0;
     t.mock.method(performance, "now", () => elapsedMs);
+    t.mock.method(Date, "now", () => elapsedMs);
     t.mock.method(Math, "random", () => 0); // The query of the time goes to the first URL, and the commit to the second.
     const client = new Client({ urls: [coordinator.url, `http://127.0.0.1:${await reserveClosedPort(t)}`], apiToken: "token", timeoutMs: 60_000 });
     await client.newTransactionId();
     elapsedMs = 5000;
     coordinator.clusterTime += elapsedMs + clockStepMs;
     const session = client.newSession();
-    if (expectedCount === 0) await assert.rejects(session.commit(request), { name: "OutcomeUnknownError", code: "out_of_range" });
-    for (let index = 0; index < expectedCount; index++) await session.commit(request);
-    assert.deepEqual([coordinator.committedIds.length, coordinator.refusedIds.length], [expectedCount, 1]);
-    assert.deepEqual(session.getUnknownCommits(), expectedCount === 0 ? coordinator.refusedIds : []);
+    await assert.rejects(session.commit(request), { name: "OutcomeUnknownError", code: "out_of_range" });
+    assert.deepEqual([coordinator.committedIds.length, coordinator.refusedIds.length], [0, 1]);
+    assert.deepEqual(session.getUnknownCommits(), coordinator.refusedIds);
+    for (let index = 0; index < 2; index++) await client.newSession().commit(request);
+    assert.deepEqual([coordinator.committedIds.length, coordinator.refusedIds.length], [2, 1]);
   });
 }
+
+for (const isRepeatedByProxy of [false, true]) {
+  test(`a committed ID that expires before ${isRepeatedByProxy ? "a proxy" : "the client"} repeats it is not replaced`, async (t) => {
+    const committedIds: string[] = [];
+    let clusterTime = Date.now();
+    const { url } = await startMockCoordinator(t, (call) => {
+      if (call.case !== "commit") return { case: "getOutcome", value: { outcome: Outcome.EXPIRED } };
+      if (committedIds.includes(call.value.transactionId)) return newError("out_of_range");
+      if (committedIds.push(call.value.transactionId) > 1) return committed;
+      clusterTime += 3_600_000; // The client's host is suspended, and misses the reply.
+      return newError(isRepeatedByProxy ? "out_of_range" : "unavailable");
+    }, () => clusterTime);
+    await assert.rejects(newSession(url).commit(request), { name: "OutcomeUnknownError", code: "out_of_range" });
+    assert.equal(committedIds.length, 1);
+  });
+}
+
+test("an ID has the cluster's time after a suspension of 30 s", async (t) => {
+  const coordinator = await startRangeCheckingCoordinator(t);
+  t.mock.method(performance, "now", () => 1);
+  t.mock.method(Date, "now", () => coordinator.clusterTime);
+  const session = newSession(coordinator.url);
+  await session.commit(request);
+  coordinator.clusterTime += 30_000;
+  assert.equal(getIdTime((await session.commit(request)).transactionId), coordinator.clusterTime);
+});
 
 test("a reply renews a token of the same timestamp", async (t) => {
   const [oldToken, sessionToken] = ["AQ".padEnd(35, "A") + "B", "AQ".padEnd(35, "A") + "C"];
