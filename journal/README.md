@@ -297,23 +297,24 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md), [typescript-empty-field-list](bug-typescript-empty-field-list.md),
 [typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md), [typescript-future-id-replaced](bug-typescript-future-id-replaced.md),
 [typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md), [typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md),
-[typescript-receive-window](bug-typescript-receive-window.md), [typescript-settle-storm](bug-typescript-settle-storm.md),
-[typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md), [typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md),
-[typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
-[undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md), [undo-fails-after-first-start](bug-undo-fails-after-first-start.md),
-[undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md), [undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md),
-[undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md), [undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md),
-[undo-step-two-never-ends](bug-undo-step-two-never-ends.md), [undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md),
-[undone-history-returns](bug-undone-history-returns.md), [unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md),
-[unused-permit-skips-history](bug-unused-permit-skips-history.md), [unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md),
-[up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),
-[up-interrupted-store-creation](bug-up-interrupted-store-creation.md), [up-seeds-only-panic](bug-up-seeds-only-panic.md),
-[upgrade-after-revert](bug-upgrade-after-revert.md), [upgrade-needs-more-space](bug-upgrade-needs-more-space.md),
-[usage-error-prints-value](bug-usage-error-prints-value.md), [valid-store-urls-refused](bug-valid-store-urls-refused.md),
-[vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md), [vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md),
-[version-not-advanced](bug-version-not-advanced.md), [very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md),
-[wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md), [wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md),
-[wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md), [wide-read-starves](bug-wide-read-starves.md).
+[typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md), [typescript-receive-window](bug-typescript-receive-window.md),
+[typescript-settle-storm](bug-typescript-settle-storm.md), [typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md),
+[typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md), [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md),
+[unbounded-merge-inputs](bug-unbounded-merge-inputs.md), [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md),
+[undo-fails-after-first-start](bug-undo-fails-after-first-start.md), [undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md),
+[undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md), [undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md),
+[undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md), [undo-step-two-never-ends](bug-undo-step-two-never-ends.md),
+[undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md), [undone-history-returns](bug-undone-history-returns.md),
+[unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
+[unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md), [up-after-node-removal](bug-up-after-node-removal.md),
+[up-interrupted-creation](bug-up-interrupted-creation.md), [up-interrupted-store-creation](bug-up-interrupted-store-creation.md),
+[up-seeds-only-panic](bug-up-seeds-only-panic.md), [upgrade-after-revert](bug-upgrade-after-revert.md),
+[upgrade-needs-more-space](bug-upgrade-needs-more-space.md), [usage-error-prints-value](bug-usage-error-prints-value.md),
+[valid-store-urls-refused](bug-valid-store-urls-refused.md), [vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md),
+[vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md), [version-not-advanced](bug-version-not-advanced.md),
+[very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md), [wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md),
+[wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md), [wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md),
+[wide-read-starves](bug-wide-read-starves.md).
 
 ## Measurement
 

@@ -1,3 +1,5 @@
+import { types } from "node:util";
+
 /** The cause of an error: a code of the coordinator API, or one of the last four, which the client adds. */
 export type ErrorCode =
   | "failed_precondition"
@@ -69,10 +71,18 @@ export class OutcomeUnknownError extends JubileeError {
 
 /** Refuses a misspelled property, which in JavaScript would drop an access check without an error. */
 export function checkProperties<T extends object>(name: string, object: T, allowed: readonly (keyof T & string)[]): void {
-  const unknown = Object.keys(object).find((property) => !(allowed as readonly string[]).includes(property));
+  const unknown = Object.keys(checkRecord(name, object)).find((property) => !(allowed as readonly string[]).includes(property));
   if (unknown !== undefined) {
     throw new JubileeError("invalid_argument", `${name} has the unknown property "${unknown}"; expected ${allowed.join(", ")}`);
   }
+}
+
+/** Refuses a value, such as a promise or a map, whose content is not in its properties and would be ignored. */
+export function checkRecord<T extends object>(name: string, value: T): T {
+  if (typeof value !== "object" || value === null || types.isPromise(value) || Symbol.iterator in value) {
+    throw new JubileeError("invalid_argument", `${name} is ${Object.prototype.toString.call(value)}; expected an object with properties`);
+  }
+  return value;
 }
 
 export function checkInteger(name: string, value: number, maximum: number): number {

@@ -1,5 +1,5 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { checkProperties, JubileeError } from "./errors.js";
+import { checkProperties, checkRecord, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 
 /** A string is stored as UTF-8. */
@@ -36,7 +36,11 @@ function convertBytes(bytes: Bytes): Uint8Array {
 }
 
 function convertNamedValues<T, U>(values: NamedValues<T>, convert: (value: T) => U): Record<string, U> {
-  const entries: [string, T][] = values instanceof Map ? [...values] : Object.entries(values);
+  const isIterable = Symbol.iterator in Object(values);
+  const entries: [string, T][] = isIterable ? [...(values as ReadonlyMap<string, T>)] : Object.entries(checkRecord("fields or counters", values));
+  if (!entries.every((entry) => Array.isArray(entry) && entry.length === 2)) {
+    throw new JubileeError("invalid_argument", "fields or counters has an element that is not a pair of name and value; expected a map or a record");
+  }
   return Object.fromEntries(entries.map(([name, value]) => [checkName(name), convert(value)]));
 }
 
