@@ -116,6 +116,7 @@ func (c *Call) acquireLargeShare(ctx context.Context, w *waiter, operation write
 func (c *Call) waitForOperation(ctx context.Context, w *waiter, operation writer.Operation) {
 	s, canceled := c.stripe, ctx.Done()
 	var parkTimeout <-chan time.Time
+	releaseResumeRoom := func() {}
 	for parkedAt := time.Duration(0); ; {
 		select {
 		case <-parkTimeout:
@@ -128,18 +129,20 @@ func (c *Call) waitForOperation(ctx context.Context, w *waiter, operation writer
 		case event := <-w.events:
 			switch event {
 			case eventParked:
+				releaseResumeRoom()
 				parkedAt = s.GetElapsed()
 				if w.largeShare.ReduceTo(0); getParkObserver(ctx) != nil {
 					parkTimeout = time.After(getParkObserver(ctx).GetParkDelay())
 				}
 			case eventResumable:
 				parkTimeout = nil
-				s.host.yieldToNewCalls(ctx, w, parkedAt, c.deadline)
+				releaseResumeRoom = s.host.admitResumedCall(ctx, w, parkedAt, c.deadline)
 				c.readyAt = s.GetElapsed()
-				if refusal := c.acquireLargeShare(ctx, w, operation); ctx.Err() == nil {
+				if refusal := c.acquireLargeShare(ctx, w, operation); ctx.Err() == nil && c.readyAt < c.deadline {
 					s.resumeOperation(operation, refusal)
 				}
 			default:
+				releaseResumeRoom()
 				return
 			}
 		}

@@ -72,6 +72,7 @@ type Host struct {
 	inFlightCount atomic.Int64
 	nodes         nodeTable
 	gate          clientGate
+	resumeGate    gate // See admitResumedCall.
 	shedder       shedder
 	largeCommits  *bulk.Limiter
 	tracer        trace.Tracer // nil without a TracerProvider.
@@ -103,6 +104,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
 	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byKey: map[nodeKey]*node{}}
 	h.gate.limit.Store(initialLimit)
+	h.resumeGate.limit.Store(minLimit)
 	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
@@ -138,6 +140,7 @@ func (h *Host) Close() error {
 	h.stopWatcher()
 	h.watcher.Wait()
 	h.gate.admitAll()
+	h.resumeGate.admitAll()
 	for _, known := range h.nodes.listNodes() {
 		known.admitAll()
 	}

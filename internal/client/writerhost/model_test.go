@@ -53,6 +53,8 @@ type model struct {
 	serverDelays []atomic.Int64
 	// replyTimeoutMs is the TimeoutMs of the latest reply to a Read.
 	replyTimeoutMs atomic.Uint32
+	// isDropped, if set, selects the messages that are lost.
+	isDropped atomic.Pointer[func(*message.Message) bool]
 }
 
 // process is a node or a client. It handles its input in arrival order.
@@ -158,6 +160,9 @@ func (p *process) getRemainingStall() time.Duration {
 }
 
 func (p *process) sendMessage(address agent.Address, m *message.Message) {
+	if isDropped := p.isDropped.Load(); isDropped != nil && (*isDropped)(m) {
+		return
+	}
 	var receiver *process
 	if index := int(address) - 1; index < len(p.nodes) {
 		receiver = p.nodes[index]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -39,11 +40,49 @@ func getParkObserver(ctx context.Context) ParkObserver {
 	return observer
 }
 
+// admitResumedCall waits until an operation that was parked at parkedAt may resume. A node's report does not include the operations
+// that have only just resumed, so Host.resumeGate limits their number. release, which may be repeated, must follow when the operation ends or is parked.
+func (h *Host) admitResumedCall(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) (release func()) {
+	for end := getYieldEnd(parkedAt, deadline, h.getElapsed()); ; h.resumeGate.removeCost(requestCost) {
+		h.yieldToNewCalls(ctx, w, parkedAt, end)
+		if h.resumeGate.usedCost.Load() == 0 && h.resumeGate.queueLength.Load() == 0 { // An unused limit says nothing about the present load.
+			h.resumeGate.limit.Store(minLimit)
+		}
+		if timeout := end - h.getElapsed(); timeout <= 0 || len(w.events) > 0 || ctx.Err() != nil || h.resumeGate.waitForRoom(ctx, requestCost, timeout) != nil {
+			return func() {}
+		}
+		if h.hasSpareCapacity(w.shards, h.getElapsed()) {
+			return h.scheduleResumeRelease(slices.Clone(w.shards))
+		}
+	}
+}
+
+// scheduleResumeRelease removes an operation from Host.resumeGate after reportLifetime, unless the result is called earlier.
+// The limit grows if the nodes of shards then still have spare capacity.
+func (h *Host) scheduleResumeRelease(shards []int) (release func()) {
+	release = sync.OnceFunc(func() {
+		load, now := maxLoad, h.getElapsed()
+		if h.hasSpareCapacity(shards, now) {
+			load = 0
+		}
+		h.resumeGate.mutex.Lock()
+		h.resumeGate.countReply(0, load, now)
+		h.resumeGate.mutex.Unlock()
+		h.resumeGate.removeCost(requestCost)
+	})
+	time.AfterFunc(reportLifetime, release)
+	return release
+}
+
+func getYieldEnd(parkedAt, deadline, now time.Duration) time.Duration {
+	return now + min(yieldFactor*(now-parkedAt), deadline-now)
+}
+
 // yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity. An old one may
 // reach its deadline first. It joins no queue, where it would cause the shedding of new calls.
 func (h *Host) yieldToNewCalls(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) {
 	now := h.getElapsed()
-	end := now + min(yieldFactor*(now-parkedAt), deadline-now)
+	end := getYieldEnd(parkedAt, deadline, now)
 	for ; now < end && len(w.events) == 0 && !h.hasSpareCapacity(w.shards, now); now = h.getElapsed() {
 		if wait.ForDuration(ctx, min(rand.N(maxYieldInterval), end-now)) != nil {
 			return

@@ -1,10 +1,16 @@
 package writerhost
 
 import (
+	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 func TestResumedCallYieldsOnlyWhileItsNodeIsBusy(t *testing.T) {
@@ -23,5 +29,55 @@ func TestResumedCallYieldsOnlyWhileItsNodeIsBusy(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { c.node.removeCost(windowCost) })
 		require.InDelta(t, time.Second+maxYieldInterval/2, measureYield(time.Minute, time.Minute), float64(maxYieldInterval/2))
+	})
+}
+
+const parkedCommitCount = 400
+
+// parkCommits starts parkedCommitCount commits of one client with timeout, and returns after outageDuration. All messages are still dropped then.
+func parkCommits(t *testing.T, timeout, outageDuration time.Duration) (*model, *callGroup) {
+	m, calls := newModel(t, 3, 1), &callGroup{}
+	m.clients[0].host.options.DefaultTimeout = timeout
+	m.isDropped.Store(new(func(*message.Message) bool { return true }))
+	for index := range parkedCommitCount {
+		m.group.Go(func() {
+			calls.addResult(0, m.clients[0].runCall(map[string]bool{fmt.Sprint("key/", index): true}, true))
+		})
+	}
+	time.Sleep(outageDuration)
+	return m, calls
+}
+
+// Two commits resume at first. Each that ends makes room for at most two more, however idle the nodes appear.
+func TestBacklogDoesNotResumeBeforeReportsIncludeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, _ := parkCommits(t, 10*time.Second, 8*time.Second)
+		for _, node := range m.nodes {
+			node.diskDelay.Store(int64(maxSpareQueueing))
+		}
+		var beginCount, commitCount, earlyCount atomic.Int64
+		var requestIDs sync.Map
+		m.isDropped.Store(new(func(m *message.Message) bool {
+			if m.GetCommit() != nil {
+				commitCount.Add(1)
+			} else if m.GetBegin() != nil {
+				if _, isCopy := requestIDs.LoadOrStore(m.RequestId, true); !isCopy && beginCount.Add(1) > 2+2*commitCount.Load() {
+					earlyCount.Add(1)
+				}
+			}
+			return false
+		}))
+		m.group.Wait()
+		require.Positive(t, commitCount.Load())
+		require.Zero(t, earlyCount.Load())
+	})
+}
+
+func TestWholeBacklogResumesOnIdleNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, calls := parkCommits(t, 20*time.Second, 10*time.Second)
+		m.isDropped.Store(nil)
+		m.group.Wait()
+		require.Len(t, calls.latencies, parkedCommitCount)
 	})
 }
