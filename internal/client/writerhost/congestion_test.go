@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 var (
@@ -342,5 +344,22 @@ func TestSlowDisksDoNotShrinkTheWindowOfTheWholeClient(t *testing.T) {
 		m.offerLoad(100, 3*time.Second, nil)
 		assert.GreaterOrEqual(t, m.clients[0].host.gate.limit.Load(), int64(initialLimit))
 		m.group.Wait()
+	})
+}
+
+func TestLightLoadIsNotRefusedWhenDisksBecomeSlower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 200
+		m := newModel(t, 3, 16)
+		m.hasUniqueKeys = true
+		m.offerLoad(rate, baselineDuration, nil)
+		for _, node := range m.nodes {
+			node.diskDelay.Store(int64(300 * time.Millisecond))
+		}
+		_, calls := m.offerLoad(rate, 10*time.Second, nil)
+		m.group.Wait()
+		knownbug.ExpectFailure(t, "slowdown-refuses-light-load", func(t require.TestingT) {
+			assert.Equal(t, 1.0, calls.getDoneShare(), calls.String())
+		})
 	})
 }

@@ -76,6 +76,8 @@ type Config struct {
 	MaxKeyVersions int
 	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs waits until they are marked (G11).
 	MaxUnresolvedVersions int
+	// MaxMarkedAttempts bounds the attempts with marked versions (G11). At the bound, resolvedTs stops.
+	MaxMarkedAttempts int
 	// CacheBytes bounds the memory of idle keys that have entries; others get a 32nd of it.
 	// Those not recently used are evicted.
 	CacheBytes int
@@ -126,6 +128,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		MaxOvertakingDistance:    128,
 		MaxKeyVersions:           1024,
 		MaxUnresolvedVersions:    1024,
+		MaxMarkedAttempts:        maxMarkedAttempts,
 		CacheBytes:               64 << 20,
 		MaxInlineBytes:           4 << 10,
 		ChunkBytes:               256 << 10,

@@ -45,7 +45,7 @@ func (a *Agent) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount int) {
 	m, attempts := &marking{agent: a}, map[*attemptState]bool{}
 	for k := range a.activeKeys.iterateValues() {
 		for _, v := range k.undecided {
-			hasRoom := attempts[v.attempt] || markedAttemptCount+len(attempts) < maxMarkedAttempts
+			hasRoom := attempts[v.attempt] || markedAttemptCount+len(attempts) < a.config.MaxMarkedAttempts
 			if !hasRoom || !v.isStored || v.stored.IsMarked || v.stored.PrepareTs > resolvedTs || !v.attempt.hasLateQuery() {
 				continue
 			}

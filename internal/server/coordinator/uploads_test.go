@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // runOnUploadProcedures runs test in parallel for a stream and for a unary method, with each of starts.
@@ -49,4 +52,36 @@ func TestSlowUploadsOfOneConnectionLeaveCapacityForOthers(t *testing.T) {
 		}
 		require.False(s, limit.isLow())
 	})
+}
+
+// fillBudgetFromManyConnections starts a server whose budget is held by one incomplete upload on each of many connections.
+func fillBudgetFromManyConnections(t *testing.T, uploadStallTimeout time.Duration) (s *testServer, hasEndedUpload func() bool) {
+	const connectionCount, sentBytes = 37, 400 << 10
+	s = startTestServer(t, apiclient.ClientOptions{}, Options{MaxCalls: 256, MaxBufferedBytes: 16 << 20, ShutdownTimeout: time.Second})
+	limit := s.server.admission.budget
+	limit.uploadStallTimeout = uploadStallTimeout
+	endedCounts := make([]*atomic.Int64, connectionCount)
+	for index := range endedCounts {
+		endedCounts[index] = s.startPartialRequests(jubileev1connect.TransactionServiceCommitProcedure, 1, newPartialMessage(480<<10, sentBytes))
+	}
+	hasEndedUpload = func() bool {
+		return slices.ContainsFunc(endedCounts, func(count *atomic.Int64) bool { return count.Load() > 0 })
+	}
+	require.Eventually(s, func() bool { return limit.used.Load() >= connectionCount*sentBytes || hasEndedUpload() }, stallTestTimeout, time.Millisecond)
+	return s, hasEndedUpload
+}
+
+func TestStalledUploadsOfManyConnectionsReleaseTheBudget(t *testing.T) {
+	t.Parallel()
+	s, hasEndedUpload := fillBudgetFromManyConnections(t, stallTimeout)
+	require.Eventually(s, func() bool { return hasEndedUpload() && !s.server.admission.budget.isLow() }, stallTestTimeout, time.Millisecond)
+	require.NoError(s, commitWrites(s, s.client, newPuts("other", 1, 480<<10)...))
+}
+
+func TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers(t *testing.T) {
+	t.Parallel()
+	s, _ := fillBudgetFromManyConnections(t, time.Hour)
+	s.mustCommit(incrementViews)
+	err := commitWrites(s, s.client, newPuts("other", 1, 480<<10)...)
+	knownbug.ExpectFailure(t, "slow-connections-hold-budget", func(t require.TestingT) { require.NoError(t, err) })
 }

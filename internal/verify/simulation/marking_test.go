@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -84,4 +87,34 @@ func TestRaceAgentMarksNothingWithoutOwnershipCheck(t *testing.T) {
 		s.interceptBatch = nil
 		s.waitUntil("the version is marked", func() bool { return s.hasMarkedVersion(s.keys[0]) })
 	}, shortenUnresolvedList)
+}
+
+// isTombstoneCollectedBesideTwoAttempts deletes a key of shard 0, whose agents cannot learn the outcomes of two other commits.
+func (s *scenario) isTombstoneCollectedBesideTwoAttempts() bool {
+	deletedKey := findKeyOnShard(len(s.keys), 0, s.shardCount)
+	s.keys = append(s.keys, deletedKey)
+	outcomes := s.holdMessages(func(e envelope) bool { return isResolve(e) || isStatus(e) && e.message.Shard == 2 })
+	defer func() { outcomes.isStopped = true }()
+	for _, key := range []string{s.keys[0], s.keys[3]} {
+		s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{addCounter(key, 1)}})().Err)
+	}
+	s.requireCommit(s.addClient(), putCounter(deletedKey, 5))
+	s.requireCommit(s.addClient(), deleteKey(deletedKey))
+	s.runFor(30 * time.Second)
+	return s.store.getValue(0, record.GetDataKey(deletedKey)) == nil
+}
+
+func limitMarkedAttempts(attemptCount int) func(*agent.Config) {
+	return func(config *agent.Config) { config.MaxUnresolvedVersions, config.MaxMarkedAttempts = 0, attemptCount }
+}
+
+func TestCollectionContinuesAtMaxMarkedAttempts(t *testing.T) {
+	runScenario(t, func(s *scenario) { s.True(s.isTombstoneCollectedBesideTwoAttempts()) }, limitMarkedAttempts(2))
+}
+
+func TestCollectionContinuesBeyondMaxMarkedAttempts(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		isCollected := s.isTombstoneCollectedBesideTwoAttempts()
+		knownbug.ExpectFailure(t, "many-attempts-stop-collection", func(t require.TestingT) { require.True(t, isCollected) })
+	}, limitMarkedAttempts(1))
 }
