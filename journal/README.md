@@ -151,7 +151,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [copy-restored-in-place](bug-copy-restored-in-place.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
 [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md), [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md),
 [old-disk-and-second-loss](bug-old-disk-and-second-loss.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
-[queued-entries-cause-election](bug-queued-entries-cause-election.md), [replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
+[queued-entries-cause-election](bug-queued-entries-cause-election.md),
 [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [short-poll-starves-closure](bug-short-poll-starves-closure.md),
 [slow-commit-starves](bug-slow-commit-starves.md), [slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md),
 [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
@@ -163,6 +163,10 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [page-blocked-by-other-field](bug-page-blocked-by-other-field.md).
 
 **Not reached:**
+[many-attempts-stop-collection](bug-many-attempts-stop-collection.md),
+[slow-connections-hold-budget](bug-slow-connections-hold-budget.md),
+[slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md),
+[wide-read-is-refused](bug-wide-read-is-refused.md),
 [rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md).
 
 **Fixed:**
@@ -261,6 +265,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [rebuild-never-finishes](bug-rebuild-never-finishes.md), [rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md),
 [recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md), [replace-and-remove-stuck](bug-replace-and-remove-stuck.md),
 [replace-chain-stuck](bug-replace-chain-stuck.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
+[replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
 [replication-latency-never-relearned](bug-replication-latency-never-relearned.md), [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md),
 [restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md), [restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md),
 [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),

@@ -39,3 +39,17 @@ The simulation now requires collection during a partition for every size of the 
 
 On real processes, a cut of 3 minutes began with 21,591 status records and 19,036 tombstones, and ended with 22,000 and 18,922. No healthy call failed.
 In a cut of 14 minutes the counts stayed level too, and the resident memory of three nodes rose to 3.3 GiB in 7 minutes and stayed there.
+
+## Memory
+
+The memory of the Raft log's `applyUpdate` is its index, with 40 bytes per retained entry. It grows until the log reaches its 512 MiB, which takes long at a low rate. It is no leak.
+Three nodes with `GOMEMLIMIT=512MiB` took 1,800 healthy calls/s on constant live data, through a cut of 20 minutes:
+
+| Minute | 4 | 8 | 12 | 16 | 20 |
+|---|---|---|---|---|---|
+| Most resident memory of a node (MB) | 551 | 555 | 563 | 562 | 570 |
+| Live heap of node 1, sampled (MiB) | | 134 | 145 | 154 | 166 |
+| Of that, the index | | 22 | 41 | 23 | 29 |
+
+The live heap was 187 MiB at minute 14, and 138 at minute 18. Status records went from 31,378 to 32,947, tombstones from 28,383 to 23,461, and both to 0 after the cut.
+2,280 of about 2.16 million healthy calls were refused, all within 40 s, when other jobs took the load average of the host, whose disk they shared, to 68.

@@ -1,0 +1,11 @@
+# A light load is refused until a slowdown counts as normal
+
+State: not reached.
+
+Found by a model reviewing the fix of [replication-latency-never-relearned](bug-replication-latency-never-relearned.md).
+
+**Symptom.** All disks or replication links become much slower, with many clients. Part of a light load is refused as overloaded for 5 to about 20 s.
+
+**Cause.** A node needs that long to tell a slow resource from a queue. In the model, 1,111 of 2,000 calls were refused in the 10 s after the disks' latency rose by 300 ms.
+
+**Test.** `TestLightLoadIsNotRefusedWhenDisksBecomeSlower` is expected to fail.
