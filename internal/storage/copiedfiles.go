@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +25,10 @@ func (d *dataDirectory) readBirthTime() string {
 		return ""
 	}
 	defer func() { _ = file.Close() }()
+	return getBirthTime(file)
+}
+
+func getBirthTime(file vfs.File) string {
 	var status unix.Statx_t
 	if file.Fd() == vfs.InvalidFd || unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return ""
@@ -38,27 +41,25 @@ func (d *dataDirectory) isCopy() bool {
 	return len(recorded) > 0 && string(recorded) != d.readBirthTime()
 }
 
-// renewBirthTime creates a new file, so that an earlier copy which overwrites it in place is detected too.
+// renewBirthTime replaces the file, so that an earlier copy which overwrites it in place is detected too.
 func (d *dataDirectory) renewBirthTime() error {
 	path := d.getPath(birthTimeName)
-	if err := d.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := d.fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write([]byte(d.readBirthTime()))
-	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(d.fs, d.path))
+	_, err = file.Write([]byte(getBirthTime(file)))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, d.fs.Remove(path+".tmp"))
+	}
+	return errors.Join(d.fs.Rename(path+".tmp", path), dirsync.SyncDirectory(d.fs, d.path))
 }
 
-// touchBirthTime advances the modification time, so that rsync does not skip the file when it restores a copy from the same incarnation.
-func (d *dataDirectory) touchBirthTime() {
-	if file, err := d.fs.Open(d.getPath(birthTimeName)); err == nil {
-		if file.Fd() != vfs.InvalidFd {
-			_ = unix.Futimes(int(file.Fd()), nil) // A failure loses only the detection.
-		}
-		_ = file.Close()
+// advanceBirthTime invalidates the copies of a running node. A failure loses only their detection.
+func (n *Node) advanceBirthTime() {
+	// A copy that has replaced the files since the start must be marked by the next incarnation.
+	if d := n.directory; d.readBirthTime() != "" && !d.isCopy() && n.CheckDirectory() == nil {
+		_ = d.renewBirthTime()
 	}
 }
 
@@ -78,7 +79,9 @@ func (inc *incarnation) markCopiedReplicas() error {
 			return err
 		}
 	}
-	_ = inc.node.directory.renewBirthTime() // A failure, as on a full disk, loses only the detection.
+	if d := inc.node.directory; d.renewBirthTime() != nil && isCopy {
+		_ = d.fs.Remove(d.getPath(birthTimeName)) // A failure, as on a full disk, loses only the detection.
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
@@ -37,6 +37,9 @@ func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
 	path := node.directory.getPath(birthTimeName)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
+	if len(content) == 0 {
+		t.Skip("the file system of the temporary directory has no birth times")
+	}
 	copied, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
@@ -46,9 +49,22 @@ func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
 
 	require.NoError(t, node.Close())
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	knownbug.ExpectFailure(t, "copy-restored-in-place", func(t require.TestingT) {
-		require.True(t, (&dataDirectory{fs: vfs.Default, path: filepath.Dir(path)}).isCopy())
-	})
+	require.True(t, (&dataDirectory{fs: vfs.Default, path: filepath.Dir(path)}).isCopy())
+}
+
+func TestCopyFromTheEndOfARunIsDetected(t *testing.T) {
+	directory := &dataDirectory{fs: vfs.Default, path: t.TempDir()}
+	node, err := Open(Config{NodeID: nodeA, ClusterID: "test", DataDirectory: directory.path, Replicas: [][]NodeID{{nodeA}}})
+	require.NoError(t, err)
+	content, err := os.ReadFile(directory.getPath(birthTimeName))
+	time.Sleep(50 * time.Millisecond) // Exceeds the granularity of file times.
+	require.NoError(t, errors.Join(err, node.Close()))
+	if len(content) == 0 {
+		t.Skip("the file system of the temporary directory has no birth times")
+	}
+	require.False(t, directory.isCopy())
+	require.NoError(t, os.WriteFile(directory.getPath(birthTimeName), content, 0o600))
+	require.True(t, directory.isCopy())
 }
 
 // copyFiles returns a copy of a node's disk whose files have other birth times.

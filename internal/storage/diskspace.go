@@ -21,11 +21,12 @@ const (
 // files would otherwise accept writes that no restart finds.
 func (inc *incarnation) pollDirectory() error {
 	directory := inc.node.directory
+	defer inc.node.advanceBirthTime()
 	for hasReserve := false; inc.awaitDelay(directoryPollTicks * inc.config.TickInterval); {
 		if err := inc.node.CheckDirectory(); err != nil {
 			return err
 		}
-		directory.touchBirthTime()
+		inc.node.advanceBirthTime()
 		if inc.updateFreeBytes() && !hasReserve && inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {
 			_ = directory.createReserve(inc.config.LogSegmentBytes) // Not every file system can preallocate.
 			hasReserve = true
