@@ -13,6 +13,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/tuning"
+	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 // NodeID identifies a storage node. Zero means no node.
@@ -62,6 +63,9 @@ type Config struct {
 	// after the loss of all their disks. The replica waits until it returns true, until another one has
 	// data, or for Node.BootstrapShard. Nil means true. It must not block.
 	MayStartEmpty func() bool
+	// KnownCommits gets the commits of this node's leaders. The caller exchanges them with other nodes. A replica does not lead
+	// while it lacks one. The default is a table of its own.
+	KnownCommits *witness.Table
 	// Network may be nil if every hosted shard has one replica.
 	Network Network
 	// Loop runs Raft and the log writes, and must outlive the node. The default is one of its own.
@@ -128,6 +132,9 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	if c.CompleteRetainedCopy == nil {
 		c.CompleteRetainedCopy = func(string) error { return nil }
+	}
+	if c.KnownCommits == nil {
+		c.KnownCommits = witness.NewTable(len(c.Replicas))
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default

@@ -140,6 +140,7 @@ func (inc *incarnation) openDisk() error {
 		return err
 	}
 	inc.markRetainedReplicas()
+	inc.loadKnownCommits()
 	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers())
 }
 
@@ -181,6 +182,7 @@ func (inc *incarnation) runUntilStopped() error {
 	inc.startWorker(inc.scrubEngine)
 	inc.startWorker(inc.purgeLogPeriodically)
 	inc.startWorker(inc.pollDirectory)
+	inc.startWorker(inc.saveKnownCommitsPeriodically)
 	inc.runLoop()
 	stopTime := time.Now()
 	inc.stop(nil)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 // Flow control of one Raft group.
@@ -79,6 +80,10 @@ type replica struct {
 	commitIndex uint64
 	// announcedCommit is storagepb.StateReport.AnnouncedCommit.
 	announcedCommit position
+	// knownCommit is the latest one in Config.KnownCommits at the last tick.
+	knownCommit witness.Commit
+	// missingCommitTickCount counts the consecutive ticks with no leader and without that commit.
+	missingCommitTickCount uint64
 	// ledTerm is storagepb.StateReport.LedTerm.
 	ledTerm uint64
 	// authoredTerm is storagepb.ReplicaMetadata.AuthoredTerm.
@@ -202,6 +207,7 @@ func (r *replica) handleTick() {
 		r.searchForLaterHistory()
 		return
 	}
+	r.exchangeKnownCommits()
 	r.searchForGroup()
 	if !r.recovery.isCaughtUp {
 		r.advanceRecovery()
@@ -257,9 +263,15 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 		return
 	}
 	message := decodeRaftMessage(peer.session.peer, inc.config.NodeID, encoded)
+	if message.GetType() == raftpb.MsgPreVoteResp && !encoded.Reject && r.lacksKnownCommit() {
+		return // It still requests pre-votes, which prevent its demotion.
+	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		r.reportLiveCandidate(peer)
+		if message.GetType() == raftpb.MsgPreVote && r.endsBeforeKnownCommit(position{Index: encoded.Index, Term: encoded.LogTerm}) {
+			return
+		}
 		if !r.canVoteFor(peer, position{Index: encoded.Index, Term: encoded.LogTerm}) {
 			return
 		}
@@ -396,6 +408,7 @@ func (r *replica) publishStatus() {
 		Shard: int(r.shard), Role: r.getRole(), Leader: r.leader, IsReadyLeader: r.isReadyLeader(), Term: r.log.term,
 		CommitIndex: r.getCommitIndex(), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
 		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.hasLostData(),
+		LacksKnownCommit: r.leader == 0 && r.lacksKnownCommit(),
 	}
 	if r.leadership != nil {
 		status.Progress, status.IsQuorumStalled = r.leadership.progress, r.leadership.quorumMonitor.isStalled

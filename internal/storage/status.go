@@ -61,6 +61,9 @@ type ShardStatus struct {
 	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.
 	// The shard waits until one of them has its data again, or for Node.ForceConfiguration.
 	IsQuorumIncomplete bool
+	// LacksKnownCommit means that the log lacks a commit of Config.KnownCommits, so that the replica cannot lead. If that holds
+	// for all voters, the shard waits as with IsQuorumIncomplete. It is false while a leader is known.
+	LacksKnownCommit bool
 	// WaitingFor lists the nodes whose answer a recovering replica lacks.
 	WaitingFor []NodeID
 	// IsAwaitingBootstrap means that no voter has data, and that the replica waits for Config.MayStartEmpty or Node.BootstrapShard.

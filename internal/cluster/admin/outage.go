@@ -114,8 +114,11 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 			outage.IncompleteNodes = append(outage.IncompleteNodes, replica.node)
 		}
 	}
-	if !isBlocked {
+	if !isBlocked && !isKnownCommitLost(replicas) {
 		return nil
+	}
+	if !isBlocked && len(outage.IncompleteNodes) == 0 { // Any voter may have had the commit.
+		outage.IncompleteNodes = slices.Clone(latest.Voters)
 	}
 	slices.Sort(outage.IncompleteNodes)
 	for _, node := range mergeNodes(latest.Voters, latest.Learners, holders) {
@@ -126,6 +129,13 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 		}
 	}
 	return outage
+}
+
+// isKnownCommitLost reports whether each voter of the first replica's configuration lacks a commit that its node has heard of.
+func isKnownCommitLost(replicas []nodeReplica) bool {
+	return !slices.ContainsFunc(replicas[0].Voters, func(voter topology.NodeID) bool {
+		return !slices.ContainsFunc(replicas, func(replica nodeReplica) bool { return replica.node == voter && replica.LacksKnownCommit })
+	})
 }
 
 // mergeNodes returns the union of lists in ascending order.

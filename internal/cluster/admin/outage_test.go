@@ -44,3 +44,16 @@ func TestOutageNamesAcceptLossIfOnlyAFormerReplicaHasData(t *testing.T) {
 	require.EqualValues(t, 4, outage.survivors[0])
 	require.Contains(t, outage.describeOutage(), "`jubilee node accept-loss 1 2 3`")
 }
+
+func TestOutageRequiresThatAllVotersLackAKnownCommit(t *testing.T) {
+	voters, isRunning := []topology.NodeID{1, 2, 3}, map[topology.NodeID]bool{1: true, 2: true, 3: true}
+	var replicas []nodeReplica
+	for _, node := range voters {
+		replicas = append(replicas, nodeReplica{node, &adminpb.ReplicaStatus{Voters: voters, LastIndex: 5, LacksKnownCommit: node != 3}})
+	}
+	require.Nil(t, findOutage(replicas, voters, isRunning))
+	replicas[2].LacksKnownCommit = true
+	require.Contains(t, findOutage(replicas, voters, isRunning).describeOutage(), "`jubilee node accept-loss 1 2 3`")
+	replicas[1].IsIncomplete = true
+	require.Contains(t, findOutage(replicas, voters, isRunning).describeOutage(), "`jubilee node accept-loss 2`")
+}

@@ -1,4 +1,4 @@
-// Package gossip spreads each shard's resolvedTs (G7), and each node's estimate of wall time, among
+// Package gossip spreads each shard's resolvedTs (G7) and latest commit, and each node's estimate of wall time, among
 // the storage nodes. A node's cost depends on neither the number of nodes nor that of shards.
 package gossip
 
@@ -16,6 +16,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport"
 	record "jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
+	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 const (
@@ -39,11 +40,15 @@ type Network interface {
 
 // Gossiper is one node's side of the gossip. Receive may be called concurrently.
 type Gossiper struct {
+	// ListHostedShards returns the shards of which this node has a replica. It may be replaced before the first exchange.
+	ListHostedShards func() []int
+
 	network       Network
 	self          topology.NodeID
 	neighbors     atomic.Pointer[[]topology.NodeID]
 	resolvedState *record.ResolvedStateTable
 	time          *clustertime.Estimator
+	knownCommits  *witness.Table
 	// copyCredit counts the copies that this node may still send. It belongs to Run.
 	copyCredit int
 
@@ -56,6 +61,7 @@ type Gossiper struct {
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
 func New(self topology.NodeID, nodes []topology.NodeID, network Network, resolvedState *record.ResolvedStateTable, estimator *clustertime.Estimator) *Gossiper {
 	gossiper := &Gossiper{network: network, self: self, resolvedState: resolvedState, time: estimator, unansweredCounts: map[topology.NodeID]int{}}
+	gossiper.knownCommits, gossiper.ListHostedShards = witness.NewTable(resolvedState.GetShardCount()), func() []int { return nil }
 	gossiper.SetNodes(nodes)
 	return gossiper
 }
@@ -86,6 +92,9 @@ func findNeighbors(self topology.NodeID, nodes []topology.NodeID) (neighbors []t
 // Run starts exchanges until ctx ends.
 func (g *Gossiper) Run(ctx context.Context) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	for _, neighbor := range g.GetNeighbors() { // Their commits should precede the first election.
+		g.network.Send(neighbor, transport.ChannelGossip, g.buildTimeOnlyRequest(), 0)
+	}
 	for round := 0; ; round++ {
 		g.runRound(random)
 		interval := roundInterval
@@ -135,15 +144,22 @@ func (g *Gossiper) choosePeers(random *rand.Rand) (peers []topology.NodeID) {
 // buildRequest returns the result of buildCopies, or a request with only the time.
 func (g *Gossiper) buildRequest(buildCopies func() *gossippb.Exchange) *gossippb.Exchange {
 	if g.copyCredit += meanCopiesPerExchange; g.copyCredit < g.resolvedState.GetShardCount() {
-		return &gossippb.Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0)}
+		return g.buildTimeOnlyRequest()
 	}
 	g.copyCredit %= g.resolvedState.GetShardCount()
 	return buildCopies()
 }
 
+func (g *Gossiper) buildTimeOnlyRequest() *gossippb.Exchange {
+	return &gossippb.Exchange{IsTimeOnly: true, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0), Commits: g.listCommits(false)}
+}
+
 // buildExchange returns a request or, if peerVersions is not nil, the reply to a peer that has those.
 func (g *Gossiper) buildExchange(peerVersions []record.ResolvedStateVersion) *gossippb.Exchange {
 	exchange := &gossippb.Exchange{IsReply: peerVersions != nil, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0)}
+	if !exchange.IsReply {
+		exchange.Commits = g.listCommits(true)
+	}
 	shardCount := g.resolvedState.GetShardCount()
 	firstShard, byteCount := rand.N(shardCount), 0
 	for offset := 0; offset < shardCount && byteCount < maxExchangeBytes; offset++ {
@@ -170,13 +186,17 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*gossippb.Exch
 	g.mutex.Unlock()
 	g.time.Observe(from, exchange.TimeMs)
 	g.time.MinIDTime.RaiseTimeMs(exchange.MinIdTimeMs)
+	replyCommits, err := g.mergeCommits(exchange)
+	if err != nil {
+		return nil, err
+	}
 	if exchange.IsTimeOnly {
-		return &gossippb.Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0)}, nil
+		return &gossippb.Exchange{IsReply: true, TimeMs: g.time.GetOwnEstimateMs(), MinIdTimeMs: g.time.MinIDTime.RaiseTimeMs(0), Commits: replyCommits}, nil
 	}
 	peerVersions := make([]record.ResolvedStateVersion, g.resolvedState.GetShardCount())
 	for _, received := range exchange.Copies {
-		if int(received.Shard) >= len(peerVersions) {
-			return nil, fmt.Errorf("gossip names shard %d, which is not below the shard count %d", received.Shard, len(peerVersions))
+		if err := g.checkShard(received.Shard); err != nil {
+			return nil, err
 		}
 		version := record.ResolvedStateVersion{Epoch: received.Epoch, Sequence: received.Sequence}
 		peerVersions[received.Shard] = version
@@ -185,5 +205,14 @@ func (g *Gossiper) Receive(from topology.NodeID, payload []byte) (*gossippb.Exch
 	if exchange.IsReply {
 		return nil, nil
 	}
-	return g.buildExchange(peerVersions), nil
+	reply := g.buildExchange(peerVersions)
+	reply.Commits = replyCommits
+	return reply, nil
+}
+
+func (g *Gossiper) checkShard(shard uint32) error {
+	if shardCount := g.resolvedState.GetShardCount(); int(shard) >= shardCount {
+		return fmt.Errorf("gossip names shard %d, which is not below the shard count %d", shard, shardCount)
+	}
+	return nil
 }

@@ -196,6 +196,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		Logger:        config.Logger,
 	})
 	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetResolvedStateTable(), n.clusterTime)
+	n.gossiper.ListHostedShards = func() []int { return n.GetPlacement().GetShards(config.NodeID) }
 	n.initializeMembership(placement)
 	n.adminServer = admin.NewServer(n)
 	return n
@@ -216,6 +217,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Placement:             new(convertPlacement(placement)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.hasCurrentTable() },
 		MayStartEmpty:         func() bool { return false },
+		KnownCommits:          n.gossiper.GetKnownCommits(),
 		PurgeInterval:         n.config.PurgeInterval,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,
 		Loop:                  n.transport.GetLoop(),

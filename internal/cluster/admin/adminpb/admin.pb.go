@@ -1299,10 +1299,12 @@ type ReplicaStatus struct {
 	Voters     []uint32 `protobuf:"varint,26,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners   []uint32 `protobuf:"varint,27,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The last entry of its log.
-	LastTerm      uint64 `protobuf:"varint,28,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,29,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastTerm  uint64 `protobuf:"varint,28,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,29,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// It knows no leader, and cannot lead, because its log lacks a commit that its node has heard of.
+	LacksKnownCommit bool `protobuf:"varint,30,opt,name=lacks_known_commit,json=lacksKnownCommit,proto3" json:"lacks_known_commit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1466,6 +1468,13 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLacksKnownCommit() bool {
+	if x != nil {
+		return x.LacksKnownCommit
+	}
+	return false
 }
 
 type AgentStatus struct {
@@ -1834,7 +1843,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\x89\x05\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xb7\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1859,7 +1868,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x1b \x03(\rR\blearners\x12\x1b\n" +
 	"\tlast_term\x18\x1c \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x1d \x01(\x04R\tlastIndex\"\xdf\x06\n" +
+	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
+	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\"\xdf\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

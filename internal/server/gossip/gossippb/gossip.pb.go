@@ -34,7 +34,10 @@ type Exchange struct {
 	// Neither this request nor its reply carries copies.
 	IsTimeOnly bool `protobuf:"varint,4,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
 	// The sender's lower bound of the time in new transaction IDs, in Unix milliseconds, or 0.
-	MinIdTimeMs   int64 `protobuf:"varint,5,opt,name=min_id_time_ms,json=minIdTimeMs,proto3" json:"min_id_time_ms,omitempty"`
+	MinIdTimeMs int64 `protobuf:"varint,5,opt,name=min_id_time_ms,json=minIdTimeMs,proto3" json:"min_id_time_ms,omitempty"`
+	// A request with is_time_only has one for each shard of the sender, and any other has all that the sender knows.
+	// The reply has the receiver's commits of those shards that the sender needs.
+	Commits       []*Commit `protobuf:"bytes,6,rep,name=commits,proto3" json:"commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +107,140 @@ func (x *Exchange) GetMinIdTimeMs() int64 {
 	return 0
 }
 
+func (x *Exchange) GetCommits() []*Commit {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+// Commit is a witness.Commit. Index 0 means that the sender knows none.
+type Commit struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	HistoryId uint64                 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The offsets are from history_id.
+	GenerationOffset uint64 `protobuf:"varint,3,opt,name=generation_offset,json=generationOffset,proto3" json:"generation_offset,omitempty"`
+	TermOffset       uint64 `protobuf:"varint,4,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`
+	Index            uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	StartIndex       uint64 `protobuf:"varint,6,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	PreviousTerm     uint64 `protobuf:"varint,7,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	LeaderId         uint32 `protobuf:"fixed32,8,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	Checksum         uint32 `protobuf:"fixed32,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	IsForked         bool   `protobuf:"varint,10,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
+	// In a request: the sender has a replica, with whose log it compares earlier commits too.
+	HasReplica    bool `protobuf:"varint,11,opt,name=has_replica,json=hasReplica,proto3" json:"has_replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commit) Reset() {
+	*x = Commit{}
+	mi := &file_jubilee_gossip_v1_gossip_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commit) ProtoMessage() {}
+
+func (x *Commit) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_gossip_v1_gossip_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commit.ProtoReflect.Descriptor instead.
+func (*Commit) Descriptor() ([]byte, []int) {
+	return file_jubilee_gossip_v1_gossip_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Commit) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Commit) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Commit) GetGenerationOffset() uint64 {
+	if x != nil {
+		return x.GenerationOffset
+	}
+	return 0
+}
+
+func (x *Commit) GetTermOffset() uint64 {
+	if x != nil {
+		return x.TermOffset
+	}
+	return 0
+}
+
+func (x *Commit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Commit) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *Commit) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
+func (x *Commit) GetLeaderId() uint32 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *Commit) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Commit) GetIsForked() bool {
+	if x != nil {
+		return x.IsForked
+	}
+	return false
+}
+
+func (x *Commit) GetHasReplica() bool {
+	if x != nil {
+		return x.HasReplica
+	}
+	return false
+}
+
 // Copy is one whole copy of a shard's resolvedTs and unresolved versions, without the unresolved versions' keys.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -117,7 +254,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_jubilee_gossip_v1_gossip_proto_msgTypes[1]
+	mi := &file_jubilee_gossip_v1_gossip_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -129,7 +266,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_gossip_v1_gossip_proto_msgTypes[1]
+	mi := &file_jubilee_gossip_v1_gossip_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -142,7 +279,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_jubilee_gossip_v1_gossip_proto_rawDescGZIP(), []int{1}
+	return file_jubilee_gossip_v1_gossip_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Copy) GetShard() uint32 {
@@ -177,14 +314,32 @@ var File_jubilee_gossip_v1_gossip_proto protoreflect.FileDescriptor
 
 const file_jubilee_gossip_v1_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\x1ejubilee/gossip/v1/gossip.proto\x12\x11jubilee.gossip.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb6\x01\n" +
+	"\x1ejubilee/gossip/v1/gossip.proto\x12\x11jubilee.gossip.v1\x1a\x1ejubilee/record/v1/record.proto\"\xeb\x01\n" +
 	"\bExchange\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12/\n" +
 	"\x06copies\x18\x03 \x03(\v2\x17.jubilee.gossip.v1.CopyR\x06copies\x12 \n" +
 	"\fis_time_only\x18\x04 \x01(\bR\n" +
 	"isTimeOnly\x12#\n" +
-	"\x0emin_id_time_ms\x18\x05 \x01(\x03R\vminIdTimeMs\"\x97\x01\n" +
+	"\x0emin_id_time_ms\x18\x05 \x01(\x03R\vminIdTimeMs\x123\n" +
+	"\acommits\x18\x06 \x03(\v2\x19.jubilee.gossip.v1.CommitR\acommits\"\xde\x02\n" +
+	"\x06Commit\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x02 \x01(\x04R\thistoryId\x12+\n" +
+	"\x11generation_offset\x18\x03 \x01(\x04R\x10generationOffset\x12\x1f\n" +
+	"\vterm_offset\x18\x04 \x01(\x04R\n" +
+	"termOffset\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vstart_index\x18\x06 \x01(\x04R\n" +
+	"startIndex\x12#\n" +
+	"\rprevious_term\x18\a \x01(\x04R\fpreviousTerm\x12\x1b\n" +
+	"\tleader_id\x18\b \x01(\aR\bleaderId\x12\x1a\n" +
+	"\bchecksum\x18\t \x01(\aR\bchecksum\x12\x1b\n" +
+	"\tis_forked\x18\n" +
+	" \x01(\bR\bisForked\x12\x1f\n" +
+	"\vhas_replica\x18\v \x01(\bR\n" +
+	"hasReplica\"\x97\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -203,20 +358,22 @@ func file_jubilee_gossip_v1_gossip_proto_rawDescGZIP() []byte {
 	return file_jubilee_gossip_v1_gossip_proto_rawDescData
 }
 
-var file_jubilee_gossip_v1_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_jubilee_gossip_v1_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_jubilee_gossip_v1_gossip_proto_goTypes = []any{
 	(*Exchange)(nil),             // 0: jubilee.gossip.v1.Exchange
-	(*Copy)(nil),                 // 1: jubilee.gossip.v1.Copy
-	(*record.ResolvedState)(nil), // 2: jubilee.record.v1.ResolvedState
+	(*Commit)(nil),               // 1: jubilee.gossip.v1.Commit
+	(*Copy)(nil),                 // 2: jubilee.gossip.v1.Copy
+	(*record.ResolvedState)(nil), // 3: jubilee.record.v1.ResolvedState
 }
 var file_jubilee_gossip_v1_gossip_proto_depIdxs = []int32{
-	1, // 0: jubilee.gossip.v1.Exchange.copies:type_name -> jubilee.gossip.v1.Copy
-	2, // 1: jubilee.gossip.v1.Copy.resolved_state:type_name -> jubilee.record.v1.ResolvedState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: jubilee.gossip.v1.Exchange.copies:type_name -> jubilee.gossip.v1.Copy
+	1, // 1: jubilee.gossip.v1.Exchange.commits:type_name -> jubilee.gossip.v1.Commit
+	3, // 2: jubilee.gossip.v1.Copy.resolved_state:type_name -> jubilee.record.v1.ResolvedState
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_gossip_v1_gossip_proto_init() }
@@ -230,7 +387,7 @@ func file_jubilee_gossip_v1_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_gossip_v1_gossip_proto_rawDesc), len(file_jubilee_gossip_v1_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,64 @@
+package gossip
+
+import (
+	"jubilee.example/jubilee/internal/server/gossip/gossippb"
+	"jubilee.example/jubilee/internal/storage/witness"
+)
+
+// GetKnownCommits returns the table for storage.Config.KnownCommits.
+func (g *Gossiper) GetKnownCommits() *witness.Table { return g.knownCommits }
+
+// listCommits returns the commits of a request.
+func (g *Gossiper) listCommits(includesAllShards bool) (commits []*gossippb.Commit) {
+	hasReplica := make([]bool, g.resolvedState.GetShardCount())
+	for _, shard := range g.ListHostedShards() {
+		hasReplica[shard] = true
+	}
+	for shard := range hasReplica {
+		if known := g.knownCommits.GetLatestCommit(shard); hasReplica[shard] || (includesAllShards && known.Index > 0) {
+			encoded := encodeCommit(shard, known)
+			encoded.HasReplica = hasReplica[shard]
+			commits = append(commits, encoded)
+		}
+	}
+	return commits
+}
+
+// mergeCommits returns the commits of the reply. They are from before the merge, since the sender may have overtaken a commit that it has lost.
+func (g *Gossiper) mergeCommits(exchange *gossippb.Exchange) (replyCommits []*gossippb.Commit, err error) {
+	receivedCommits := make([]*gossippb.Commit, g.resolvedState.GetShardCount())
+	for _, encoded := range exchange.Commits {
+		if err := g.checkShard(encoded.Shard); err != nil {
+			return nil, err
+		}
+		receivedCommits[encoded.Shard] = encoded
+	}
+	for shard, encoded := range receivedCommits {
+		if encoded == nil && (exchange.IsReply || exchange.IsTimeOnly) {
+			continue
+		}
+		known, received := g.knownCommits.GetLatestCommit(shard), decodeCommit(encoded)
+		g.knownCommits.AddCommit(shard, received)
+		if !exchange.IsReply && known.Index > 0 && known != received && (encoded.GetHasReplica() || known.IsForked || witness.CompareCommits(known, received) > 0) {
+			replyCommits = append(replyCommits, encodeCommit(shard, known))
+		}
+	}
+	return replyCommits, nil
+}
+
+func encodeCommit(shard int, c witness.Commit) *gossippb.Commit {
+	return &gossippb.Commit{
+		Shard: uint32(shard), HistoryId: c.HistoryID, GenerationOffset: c.Generation - c.HistoryID, TermOffset: c.Term - c.HistoryID, Index: c.Index,
+		StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderId: c.LeaderID, Checksum: c.Checksum, IsForked: c.IsForked,
+	}
+}
+
+func decodeCommit(c *gossippb.Commit) witness.Commit {
+	if c.GetIndex() == 0 {
+		return witness.Commit{}
+	}
+	return witness.Commit{
+		HistoryID: c.HistoryId, Generation: c.HistoryId + c.GenerationOffset, Term: c.HistoryId + c.TermOffset, Index: c.Index,
+		StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderID: c.LeaderId, Checksum: c.Checksum, IsForked: c.IsForked,
+	}
+}

@@ -1,0 +1,54 @@
+package gossip
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/server/gossip/gossippb"
+	"jubilee.example/jubilee/internal/storage/witness"
+)
+
+var lostCommit = witness.Commit{Generation: 9, Term: 50, Index: 1e9, StartIndex: 9e8, PreviousTerm: 49, LeaderID: 1, Checksum: 2}
+
+func TestLostCommitReachesAReplicaThatHasOvertakenIt(t *testing.T) {
+	network := newSimulatedNetwork(t, 400, 1)
+	replica, overtakingCommit := network.gossipers[0], lostCommit
+	overtakingCommit.Term++
+	for _, gossiper := range slices.Delete(slices.Clone(network.gossipers), 171, 172) {
+		gossiper.knownCommits.AddCommit(0, overtakingCommit)
+	}
+	network.gossipers[171].knownCommits.AddCommit(0, lostCommit)
+	for range 8 {
+		network.runRound()
+	}
+	require.True(t, replica.knownCommits.GetLatestCommit(0).IsForked)
+}
+
+func TestEveryExchangeHasTheCommitsOfTheSendersShards(t *testing.T) {
+	const shardCount, hostedShard = 2000, 7
+	network := newSimulatedNetwork(t, 2, shardCount)
+	replica, other := network.gossipers[0], network.gossipers[1]
+	replica.ListHostedShards = func() []int { return []int{hostedShard} }
+	for shard := range shardCount {
+		other.knownCommits.AddCommit(shard, lostCommit)
+	}
+	overtakingCommit := lostCommit
+	overtakingCommit.Index++
+	replica.knownCommits.AddCommit(hostedShard, overtakingCommit)
+	replica.knownCommits.TakeEarlierCommits(hostedShard)
+	network.runRound()
+	_, earlier := replica.knownCommits.TakeEarlierCommits(hostedShard)
+	require.Equal(t, []witness.Commit{lostCommit}, earlier)
+	require.Equal(t, overtakingCommit, other.knownCommits.GetLatestCommit(hostedShard))
+	require.Zero(t, replica.knownCommits.GetLatestCommit(hostedShard+1))
+	require.Less(t, other.buildExchange(nil).SizeVT(), 35*shardCount)
+}
+
+func TestCommitOfAnUnknownShardIsRefused(t *testing.T) {
+	encoded, err := (&gossippb.Exchange{Commits: []*gossippb.Commit{encodeCommit(3, lostCommit)}}).MarshalVT()
+	require.NoError(t, err)
+	_, err = newSimulatedNetwork(t, 2, 3).gossipers[0].Receive(2, encoded)
+	require.ErrorContains(t, err, "shard 3")
+}

@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/storage/witness"
+)
+
+// A replica does not lead while its log lacks a commit that its node has heard of. Unless a quorum has lost that
+// commit, Raft would neither elect it nor let it commit. docs/recovery.md has the argument.
+
+// missingCommitWarningTicks exceeds the time of several elections.
+const missingCommitWarningTicks = 10 * electionTicks
+
+// isBoundBy reports whether every leader of the replica's configuration must have commit. A later history has given it up.
+func (r *replica) isBoundBy(commit witness.Commit) bool {
+	return commit.Index > 0 && len(r.peers) > 0 && commit.HistoryID == r.configuration.HistoryId && commit.Generation >= r.configuration.Generation
+}
+
+// lacksEntry reports whether the log provably does not have the entry of commit.
+func (l *replicaLog) lacksEntry(commit witness.Commit) bool {
+	if commit.Index > l.last.Index || (commit.Index <= l.truncated.Index && commit.Term > l.truncated.Term) {
+		return true
+	}
+	term, err := l.Term(commit.Index)
+	return err == nil && term != commit.Term
+}
+
+// hasOtherData reports whether the log has other data at the position of commit. See logsample.go.
+func (l *replicaLog) hasOtherData(commit witness.Commit) bool {
+	checksum, isKnown := l.getChecksum(position{Index: commit.Index, Term: commit.Term})
+	return isKnown && commit.Checksum != 0 && checksum != commit.Checksum
+}
+
+func (r *replica) lacksKnownCommit() bool {
+	return r.isBoundBy(r.knownCommit) && (r.knownCommit.IsForked || r.log.lacksEntry(r.knownCommit))
+}
+
+// endsBeforeKnownCommit is lacksKnownCommit for a candidate whose log ends at last.
+func (r *replica) endsBeforeKnownCommit(last position) bool {
+	known := r.knownCommit
+	return r.isBoundBy(known) && (known.IsForked || last.Index < known.Index || last.Term < known.Term)
+}
+
+// exchangeKnownCommits runs on every tick.
+func (r *replica) exchangeKnownCommits() {
+	inc, shard := r.incarnation, int(r.shard)
+	if r.leadership != nil && inc.tickCount%heartbeatTicks == 0 {
+		r.publishCommit()
+	}
+	latest, earlierCommits := inc.config.KnownCommits.TakeEarlierCommits(shard)
+	isMissing := func(commit witness.Commit) bool { return r.log.lacksEntry(commit) || r.log.hasOtherData(commit) }
+	// An uncommitted entry may be from a leader that has resumed from a snapshot of its memory, and proves nothing.
+	if latest.Generation == r.configuration.Generation && latest.Index <= r.getCommitIndex() && slices.ContainsFunc(earlierCommits, isMissing) && !isMissing(latest) {
+		latest.IsForked = true
+		inc.config.KnownCommits.AddCommit(shard, latest)
+	}
+	if r.knownCommit = latest; r.leadership != nil && r.lacksKnownCommit() {
+		r.stepDown()
+	}
+	if r.missingCommitTickCount++; r.raft == nil || r.leader != 0 || !r.lacksKnownCommit() {
+		r.missingCommitTickCount = 0
+	} else if r.missingCommitTickCount == missingCommitWarningTicks {
+		inc.config.Logger.Warn("the shard has no leader, and this replica lacks a commit that another node knows; `jubilee status` names the remedy",
+			"shard_id", r.shard, "commit_term", latest.Term, "commit_index", latest.Index, "last_index", r.log.last.Index, "is_forked", latest.IsForked)
+	}
+}
+
+// publishCommit requires that the replica leads.
+func (r *replica) publishCommit() {
+	inc := r.incarnation
+	served := inc.node.GetServedPosition(int(r.shard))
+	if served.Term != r.leadership.term || served.Incarnation != inc.id {
+		return
+	}
+	checksum, _ := r.log.getChecksum(position{Index: served.CommitIndex, Term: served.Term})
+	inc.config.KnownCommits.AddCommit(int(r.shard), witness.Commit{
+		HistoryID: served.HistoryID, Generation: served.Generation, Term: served.Term, Index: served.CommitIndex,
+		StartIndex: served.StartIndex, PreviousTerm: served.PreviousTerm, LeaderID: uint32(served.Incarnation), Checksum: checksum,
+	})
+}
