@@ -3,7 +3,7 @@
 State: open after an attempt.
 
 Only the case at the end remains. It needs a restore within 0.5 s of the snapshot, or within 6.5 s if the hypervisor advances the guest's monotonic clock.
-[Gossip](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) was tried. The kernel log's line about a new VM generation was not.
+The shard then [stops if another node has heard of a lost commit](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits): `TestKnownCommitExposesAMemorySnapshot` and `TestKnownCommitWithOtherDataStopsItsOwnLeader`. That was not run on a virtual machine.
 
 A model found it among the manual's limits. Recovery runs when a process opens its disk, which a resumed snapshot does not do. It then formed a quorum with a lagging replica.
 
@@ -18,7 +18,8 @@ A model found it among the manual's limits. Recovery runs when a process opens i
 
 | Signal of a resume | Result |
 |---|---|
-| VM generation ID | Not built. The driver's source offers no file, and other projects report that its uevent was reverted after Linux 6.8. That leaves a line in the kernel log. Debian's 6.1 cloud kernel lacks the driver. |
+| VM generation ID | Not built. The driver's source offers no file, and other projects report that its uevent was reverted after Linux 6.8. That leaves a line in the kernel log. Debian's 6.1 cloud kernel lacks the driver. The service cannot read that log: its unit sets `ProtectKernelLogs` and has no capability, and `kernel.dmesg_restrict=1` requires `CAP_SYSLOG`. |
+| Generation counter in `/dev/vmclock0` | Not built. Firecracker [advances it before the guest resumes](https://github.com/firecracker-microvm/firecracker/pull/5564), so it could end the case there. But the unit's `PrivateDevices` hides it, and the test host has no such device. |
 | Wall clock against monotonic clock | Neither advanced across QEMU's `-loadvm`. A time service would step the wall clock only later, and also does so without a resume. |
 | Hardware clock | `/sys/class/rtc/rtc0/since_epoch` did jump in QEMU. But it counts whole seconds, and a poll can come after the first frame. |
 | Disk against memory | Not built: the snapshot restores both. |
@@ -36,6 +37,6 @@ A process that is paused for over 6 s now also waits for a replica that was lost
 1. C is cut off. B's process is paused for less than 6 s, A fails, and B continues and reaches C. One replica is lost, so B and C must serve.
 2. B's machine is copied at the instant of that pause, and continues. A and B acknowledge a write, and A fails. B returns to the copy, with its clocks advanced, and reaches C. They must not serve.
 
-B and C have the same memory, disks, clocks and messages in both, unless the hypervisor announces the restore in the kernel log.
+B and C have the same memory, disks, clocks and messages in both, unless the hypervisor announces the restore to a privileged process.
 
 **Tests.** `TestNodeFromAnOldSnapshotWithAnAdvancedClockFormsNoQuorum`, `TestShardResumesAfterLongPauses`, `TestSimulationOfRollbacks`, `TestOnlyAClockThatHasLostTimeEndsTheIncarnation` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.

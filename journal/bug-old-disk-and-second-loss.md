@@ -1,8 +1,8 @@
 # One old disk and a second lost one lost writes silently
 
-State: open after an attempt.
+State: impossible.
 
-What remains needs an image of the disk, and that no surviving sync record has the commit. With three nodes, no fix is possible. With more, [gossip could expose it](#attempt-ask-the-other-nodes).
+What remains needs an image of the disk, and that neither a surviving sync record nor [a reachable node](#second-attempt-gossip-the-commits) knows the commit.
 
 A model found it among the manual's limits, and showed it on three processes: node 3 is down, nodes 1 and 2 commit, node 1 returns with an old copy and node 2 with an empty disk. Release 1217076 served the old values.
 
@@ -43,4 +43,33 @@ In a prototype, an agent did not take over a shard whose stored ceilingTs was be
 | Two empty disks, an old one, and `accept-loss` | The shard stayed down, and the command timed out |
 
 It was not kept, since it defeats the operator's remedy. Waiting for the other nodes would stop a shard whose replicas all run.
-A version with history IDs in gossip, a check after the takeover, and an outage that `accept-loss` recognizes has not been built.
+
+## Second attempt: gossip the commits
+
+Kept. Leaders gossip their latest commit with its history and generation, and a replica that lacks it does not lead. [recovery.md](../docs/recovery.md#commits-that-other-nodes-know) has the argument.
+The rule compares log entries instead of timestamps, so it needs no threshold. `accept-loss` starts a history, which voids the evidence.
+
+Old replicas can overtake the lost commit before they hear of it. So a reply has the commit from before the merge, and a node that finds two commits contradictory gossips that too.
+
+| Run on five processes with one shard, one each | 629f406 | Now |
+|---|---|---|
+| All replicas restart with their disks | Not run | The new value |
+| An empty disk, an image and a lagging replica | The old value | No answer. The new value once the first disk returned; in another run, `accept-loss` resumed the shard. |
+| Three images | The old value | No answer, until `accept-loss` |
+| The same, and the other two nodes are killed and restarted too | Not run | No answer, until `accept-loss` |
+| Three images, while the other two nodes are paused | Not run | The old value, but no answer 3 s after they had continued |
+
+An image was a copy without `birth-time`. In 480 simulated runs with random faults and repeated old commits, no shard was stopped by mistake.
+
+**Cost.** Under 35 bytes per shard in a gossip exchange, and about 17 more after an `accept-loss`. One synced file of 57 bytes per shard every 5 s. Throughput was not measured.
+A return to copies from different instants can now need `accept-loss`.
+
+**What other nodes cannot expose.** In each case, an execution without a loss looks the same to the replicas, and requires service.
+
+| Case | The execution without a loss |
+|---|---|
+| No node has heard of the commit: it is from the last gossip rounds, or from 5 s more if those nodes restart too | The shard was cut off from the other nodes, and wrote nothing. Shorter intervals would narrow this case, but only a wait for them would end it. |
+| No such node has answered yet | Those nodes are down. |
+| The old replicas have reached a later configuration first, as by a demotion | The commit is from former replicas that returned with old disks. Times in the commits could stop the shard belatedly; that is not built. |
+
+**Tests.** Those in `internal/storage/knowncommit_test.go`, `internal/storage/witness` and `internal/server/gossip/commits_test.go`.

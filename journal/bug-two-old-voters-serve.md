@@ -1,8 +1,8 @@
 # Two voters with old disks and old sync records serve old data
 
-State: open after an attempt.
+State: impossible.
 
-Only the case at the end remains. No fix is possible unless the two voters reach a node that ran meanwhile. A [prototype that asked such nodes](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) failed.
+Only the case at the end remains. The two voters [stop once they reach a node that has heard of a lost commit](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits), as `TestLateKnownCommitStopsTwoOldVoters` shows.
 
 A model found it among the manual's limits. Two voters restart without their demoted replica if their [sync records](storage-lost-replicas.md) prove their disks current.
 Records in a runtime directory that a node had stopped using still proved a copy of the disk from that time.

@@ -7,9 +7,9 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 
 | Bug | The argument holds for | Left to try |
 |---|---|---|
-| [old-disk-and-second-loss](bug-old-disk-and-second-loss.md) | An image of the disk, if no sync record and no other node survives | 4, with history IDs |
-| [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md) | An unannounced restore whose clock has advanced by less than 6 s | 4, with history IDs; the kernel log |
-| [two-old-voters-serve](bug-two-old-voters-serve.md) | Two voters that reach no node that ran meanwhile | 4, with history IDs |
+| [old-disk-and-second-loss](bug-old-disk-and-second-loss.md) | An image of the disk, if no sync record and no other node survives | Nothing found |
+| [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md) | An unannounced restore whose clock has advanced by less than 6 s | Only signals that need privileges |
+| [two-old-voters-serve](bug-two-old-voters-serve.md) | Two voters that reach no node that ran meanwhile | Nothing found |
 | [former-replicas-serve](bug-former-replicas-serve.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | 6 |
@@ -27,7 +27,7 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 2. **Recover after a long pause.** [Built and kept](bug-memory-snapshot-skips-recovery.md). The kernel's log line about a new VM generation is still unused.
 3. **Recognize copied files.** [Built and kept](bug-old-disk-and-second-loss.md) for a shard that has also lost a disk. Copies alone must serve, since directories may be moved with `cp`.
 4. **Ask the other nodes.** In a larger cluster, every node has a gossiped copy of the shard's resolvedTs. [A prototype](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) detected old disks, but defeated `accept-loss`.
-   A version with history IDs in gossip has not been built. It would miss the last seconds.
+   A version with history IDs was [built and kept](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits). It misses the last seconds.
 5. **Let the running voter confirm a restart.** [A prototype](bug-two-intact-replicas-wait.md) lost an acknowledged write.
 6. **Send the count of batches to the other candidates.** A loss of one agent's last writes goes unnoticed while that agent is down, even if it has its file.
    It could tell the candidates that it reaches before it replies, at the cost of a round trip. It [no longer replies](bug-outside-store-rollback-undetected.md#a-further-attempt) when the sync of its file stalls or begins to fail.
