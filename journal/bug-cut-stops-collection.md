@@ -53,3 +53,5 @@ Three nodes with `GOMEMLIMIT=512MiB` took 1,800 healthy calls/s on constant live
 
 The live heap was 187 MiB at minute 14, and 138 at minute 18. Status records went from 31,378 to 32,947, tombstones from 28,383 to 23,461, and both to 0 after the cut.
 2,280 of about 2.16 million healthy calls were refused, all within 40 s, when other jobs took the load average of the host, whose disk they shared, to 68.
+
+A second run had its data in a tmpfs. None of 2.2 million healthy calls failed. The counts were as level, and from minute 4 on each node had 535 to 583 MB of resident memory.
