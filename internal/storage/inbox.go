@@ -44,6 +44,7 @@ func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, enco
 	if (counter != nil && !inc.verifyNumbers(counter, frame)) || !inc.reserveInbox(frame.sizeBytes) {
 		return
 	}
+	inc.dropAppendsBeforePurge(decoded)
 	var messages []*storagepb.RaftMessage
 	if counter != nil && counter.isEstablished.Load() {
 		messages, frame.RaftMessages = frame.RaftMessages, nil

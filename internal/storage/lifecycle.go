@@ -193,6 +193,7 @@ func (r *replica) finishDeletion() {
 	inc, a := r.incarnation, r.applier
 	a.tasks.pushItem(func() error {
 		defer a.stop()
+		a.discardIncoming()
 		if err := a.store.Delete(); err != nil {
 			return err
 		}

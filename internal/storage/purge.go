@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // Purge returns once no file of the log, the engine, a staged snapshot or a damaged state holds a value whose deletion or replacement the node had
@@ -22,8 +24,10 @@ func (n *Node) Purge(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(inc.lifetime, cancel)()
-	for _, hosted := range n.shards {
+	purgedReplicas := make([]*replica, len(n.shards))
+	for shard, hosted := range n.shards {
 		if r := hosted.replica.Load(); r != nil {
+			purgedReplicas[shard] = r
 			if err := r.purgeTables(ctx, hosted); err != nil {
 				return fmt.Errorf("purge shard %d: %w", r.shard, err)
 			}
@@ -32,12 +36,54 @@ func (n *Node) Purge(ctx context.Context) error {
 	if err := inc.purgeLog(ctx, 0); err != nil {
 		return err
 	}
+	if err := inc.awaitReplicaDeletions(ctx, purgedReplicas); err != nil {
+		return fmt.Errorf("wait for the deletion of removed replicas: %w", err)
+	}
 	return inc.awaitDamagedRelease(ctx)
+}
+
+// awaitReplicaDeletions returns once the replicas that have been removed so far have no table files. purgedReplicas is indexed by shard.
+func (inc *incarnation) awaitReplicaDeletions(ctx context.Context, purgedReplicas []*replica) error {
+	busyCounts := make(chan int, 1)
+	for {
+		inc.events.pushItem(func() { busyCounts <- len(inc.busyShards) })
+		select {
+		case <-ctx.Done():
+		case busyCount := <-busyCounts:
+			if busyCount == 0 {
+				return inc.engine.WaitForRemovals(ctx, func(shard uint32) bool {
+					return purgedReplicas[shard] == nil || purgedReplicas[shard].applier.isDeleted.Load()
+				})
+			}
+		}
+		if err := wait.ForDuration(ctx, inc.config.TickInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// mayPredatePurge makes an empty replica that has been purged refuse records in a first chunk, which no acknowledgment
+// has invited. A sender that still runs repeats the offer without them.
+func (a *applier) mayPredatePurge(chunk *storagepb.SnapshotChunk) bool {
+	return chunk.SequenceNumber == 0 && len(chunk.Records) > 0 && a.appliedIndex.Load() == 0 && a.purgeTimestamp.Load() > 0
+}
+
+// dropAppendsBeforePurge removes the appends that an empty log would accept, if frame may have been sent before the
+// last purge. The echo of a frame never exceeds this node's timestamp at its departure. It is safe for concurrent use.
+func (inc *incarnation) dropAppendsBeforePurge(frame *storagepb.Frame) {
+	frame.RaftMessages = slices.DeleteFunc(frame.RaftMessages, func(message *storagepb.RaftMessage) bool {
+		if message.Index > 0 || len(message.Entries) == 0 || frame.EchoTimeUs == 0 || int(message.Shard) >= len(inc.node.shards) {
+			return false
+		}
+		r := inc.node.shards[message.Shard].replica.Load()
+		return r != nil && frame.EchoTimeUs < r.applier.purgeTimestamp.Load()
+	})
 }
 
 // purgeTables first waits until the snapshot that is being staged is discarded, or is installed and visible in the status of hosted.
 func (r *replica) purgeTables(ctx context.Context, hosted *hostedShard) error {
 	a := r.applier
+	a.purgeTimestamp.Store(r.incarnation.balancer.getTimestamp())
 	a.activePurgeCount.Add(1)
 	defer a.activePurgeCount.Add(-1)
 	waitForValue := func(getValue func() uint64, minimum uint64) error {

@@ -307,7 +307,7 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (*storagepb.Snapsho
 		incoming.writer.Discard()
 		incoming.writer, incoming.isIncremental = a.store.NewIncrementalWriter(encodeMessage(chunk.State)), true
 	}
-	if incoming.chunkTime = time.Now(); a.replica.isMovePaused() || !a.reserveSpace(chunk) {
+	if incoming.chunkTime = time.Now(); a.replica.isMovePaused() || a.mayPredatePurge(chunk) || !a.reserveSpace(chunk) {
 		a.discardIncoming()
 		return ack, nil
 	}

@@ -64,7 +64,7 @@ func (c *Client) purgeFiles(ctx context.Context) (nodeCount int, err error) {
 func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeNode func(topology.NodeID) error) (nodeCount int, err error) {
 	progress := purgeProgress{getStatus: getStatus}
 	var previousStates map[topology.NodeID]nodePurgeState
-	for hadChanges := false; ; {
+	for roundIndex, hadChanges := 0, false; ; roundIndex++ {
 		states, err := progress.waitForRound(ctx, previousStates == nil)
 		if err != nil {
 			return 0, err
@@ -74,6 +74,8 @@ func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeN
 		for _, id := range slices.Sorted(maps.Keys(states)) {
 			state, previous := states[id], previousStates[id]
 			isChanged := previous.replicas == nil || state.processID != previous.processID || !maps.Equal(state.replicas, previous.replicas)
+			// Only the first round has stale senders. Its snapshots also reveal a replica that it has removed and added again.
+			isChanged = isChanged || (roundIndex == 1 && state.snapshotCount != previous.snapshotCount)
 			if hasChanges = hasChanges || isChanged; isChanged || (hadChanges && state.hasEmptyReplica) {
 				pendingIDs = append(pendingIDs, id)
 			}
@@ -115,6 +117,7 @@ const (
 // nodePurgeState describes a node before a round.
 type nodePurgeState struct {
 	processID       uint32
+	snapshotCount   uint64
 	replicas        map[uint32]replicaPurgeState
 	hasEmptyReplica bool
 }
@@ -184,7 +187,7 @@ func (p *purgeProgress) classifyReplicas(status *ClusterStatus, maxState replica
 	states := map[topology.NodeID]nodePurgeState{}
 	snapshotBytes := getShardMaximums(status, (*adminpb.ReplicaStatus).GetSnapshotBytes)
 	for _, node := range status.Nodes {
-		nodeState := nodePurgeState{processID: node.Status.ProcessId, replicas: map[uint32]replicaPurgeState{}}
+		nodeState := nodePurgeState{processID: node.Status.ProcessId, snapshotCount: node.Status.InstalledSnapshotCount, replicas: map[uint32]replicaPurgeState{}}
 		for _, replica := range node.Status.Replicas {
 			state, expected := replicaStale, p.commitIndexes[replica.Shard]
 			if replica.AppliedIndex >= expected {

@@ -59,3 +59,21 @@ func TestPurgeRounds(t *testing.T) {
 		})
 	}
 }
+
+// Node 2 is current in each status, but has installed another snapshot, as a replica does that is removed and added again.
+func TestSnapshotDuringTheFirstRoundRepeatsThePurgeOnce(t *testing.T) {
+	var purgeCounts [3]atomic.Uint64
+	_, err := runPurgeRounds(t.Context(), func() *ClusterStatus {
+		replicas := []*adminpb.ReplicaStatus{{CommitIndex: 9, AppliedIndex: 9}}
+		return &ClusterStatus{Nodes: []NodeReport{
+			{ID: 1, Status: &adminpb.NodeStatus{Replicas: replicas}},
+			{ID: 2, Status: &adminpb.NodeStatus{Replicas: replicas, InstalledSnapshotCount: min(purgeCounts[2].Load(), 10)}},
+		}}
+	}, func(id topology.NodeID) error {
+		purgeCounts[id].Add(1)
+		return nil
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, purgeCounts[1].Load())
+	require.EqualValues(t, 2, purgeCounts[2].Load())
+}

@@ -65,10 +65,9 @@ func (e *Engine) runRemover() {
 	}
 }
 
-// waitForRemovals returns once the files of the shard that are obsolete now have been durably deleted.
-func (s *Shard) waitForRemovals(ctx context.Context) error {
-	e := s.engine
-	for files := e.listObsoleteFiles(func(file *tableFile) bool { return file.shard == s }); len(files) > 0; {
+// WaitForRemovals returns once the files of the selected shards that are obsolete now have been durably deleted.
+func (e *Engine) WaitForRemovals(ctx context.Context, isSelected func(shard uint32) bool) error {
+	for files := e.listObsoleteFiles(func(file *tableFile) bool { return isSelected(file.shard.number) }); len(files) > 0; {
 		if err := wait.ForDuration(ctx, removalPollInterval); err != nil {
 			return err
 		}
@@ -78,4 +77,8 @@ func (s *Shard) waitForRemovals(ctx context.Context) error {
 		files = e.listObsoleteFiles(func(file *tableFile) bool { return slices.Contains(files, file) })
 	}
 	return e.syncDirectory(e.options.Directory)
+}
+
+func (s *Shard) waitForRemovals(ctx context.Context) error {
+	return s.engine.WaitForRemovals(ctx, func(shard uint32) bool { return shard == s.number })
 }
