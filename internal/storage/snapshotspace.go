@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	overflowDelayFactor = 10
 	// After stagingTimeoutTicks without a chunk, a transfer gives up its space if another or a purge waits, or if space is low.
 	stagingTimeoutTicks = 6 * transferTimeoutTicks
+	// A shard counts as oversized for at most oversizeTimeout after a refusal, because it may shrink.
+	oversizeTimeout = time.Hour
 )
 
 // snapshotSpace divides the free space among the incoming snapshots of a node. It is safe for concurrent use.
@@ -26,6 +29,8 @@ type snapshotSpace struct {
 	refusal      string
 	refusedShard uint32
 	refusalTime  time.Time
+	// shortages has the free space that each refused shard needs, unless other snapshots had reserved any.
+	shortages map[uint32]spaceOverflow
 }
 
 // spaceOverflow records a transfer that ran out of space. Until endTime, the next one needs requiredBytes.
@@ -43,6 +48,30 @@ func (inc *incarnation) describeSnapshotWait() string {
 		return ""
 	}
 	return space.refusal
+}
+
+// ListOversizedShards returns the shards whose snapshot the node has refused, and for which it still lacks the disk space.
+func (n *Node) ListOversizedShards() (shards []uint32) {
+	inc := n.current.Load()
+	if inc == nil {
+		return nil
+	}
+	inc.snapshotSpace.mutex.Lock()
+	defer inc.snapshotSpace.mutex.Unlock()
+	for shard, shortage := range inc.snapshotSpace.shortages {
+		if inc.freeBytes.Load() < shortage.requiredBytes && time.Now().Before(shortage.endTime) {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+func (s *snapshotSpace) recordShortage(shard uint32, requiredBytes int64) {
+	if s.shortages == nil {
+		s.shortages = map[uint32]spaceOverflow{}
+	}
+	s.shortages[shard] = spaceOverflow{requiredBytes, time.Now().Add(oversizeTimeout)}
 }
 
 // reserveSpace reports whether the incoming snapshot may stage chunk, which is nil while the transfer is idle.
@@ -81,6 +110,9 @@ func (a *applier) reserveSpace(chunk *storagepb.SnapshotChunk) bool {
 		if incoming.chunkCount > sizeSequenceNumber {
 			a.overflow = spaceOverflow{2 * (writtenBytes + pendingBytes), time.Now().Add(overflowDelayFactor * time.Since(incoming.startTime))}
 		}
+		if otherBytes == 0 {
+			space.recordShortage(a.replica.shard, 2*writtenBytes+minBytes+marginBytes)
+		}
 		space.refusal = fmt.Sprintf("shard %d waits for disk space: its snapshot needs %d MiB and a margin of %d MiB; %d MiB are free, and %d MiB reserved for other snapshots",
 			a.replica.shard, (writtenBytes+maxBytes)>>20, marginBytes>>20, (writtenBytes+freeBytes)>>20, otherBytes>>20)
 		if time.Since(space.refusalTime) > stagingTimeoutTicks*inc.config.TickInterval {
@@ -91,6 +123,9 @@ func (a *applier) reserveSpace(chunk *storagepb.SnapshotChunk) bool {
 	}
 	if space.refusedShard == a.replica.shard && (chunk.GetSequenceNumber() == sizeSequenceNumber || chunk.GetIsLast()) {
 		space.refusal = ""
+	}
+	if chunk.GetIsLast() {
+		delete(space.shortages, a.replica.shard)
 	}
 	incoming.reservedBytes = max(incoming.grantedBytes-writtenBytes, 0)
 	space.reservedBytes = otherBytes + incoming.reservedBytes

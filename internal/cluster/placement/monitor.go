@@ -29,6 +29,7 @@ type nodeRecord struct {
 	isInService      bool
 	hasAnswered      bool
 	recoveringShards []uint32
+	oversizedShards  []uint32
 	awaitedSince     map[topology.NodeID]time.Duration
 	// changedAt is the start of the current period in or out of service.
 	changedAt, nextProbeAt time.Duration
@@ -187,7 +188,7 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 	for _, node := range message.Report.AwaitedNodes {
 		awaitedSince[node] = cmp.Or(record.awaitedSince[node], m.now)
 	}
-	record.awaitedSince = awaitedSince
+	record.awaitedSince, record.oversizedShards = awaitedSince, message.Report.OversizedShards
 	probeInterval := m.getProbeInterval()
 	if len(record.recoveringShards) > 0 || len(message.Report.NewHistories) > 0 {
 		probeInterval = min(probeInterval, suspectProbeInterval)
@@ -238,7 +239,7 @@ func (m *monitor) getObservation() Observation {
 		if duration >= replyTimeout { // Until then, a node that has returned may not have answered this controller.
 			duration += record.inheritedOutage
 		}
-		health := Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards}
+		health := Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards, OversizedShards: record.oversizedShards}
 		if len(record.awaitedSince) > 0 {
 			health.WaitDurations = map[topology.NodeID]time.Duration{}
 		}

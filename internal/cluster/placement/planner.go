@@ -34,6 +34,8 @@ type Health struct {
 	RecoveringShards []uint32
 	// WaitDurations says for how long those replicas have lacked the answer of each node.
 	WaitDurations map[topology.NodeID]time.Duration
+	// OversizedShards is topologypb.Report.OversizedShards.
+	OversizedShards []uint32
 }
 
 // Observation is what the controller knows of the cluster.
@@ -75,6 +77,13 @@ type nodeState struct {
 func (n *nodeState) isRetained() bool { return n.State == topologypb.Node_ACTIVE && !n.IsDead }
 
 func (n *nodeState) canReceive() bool { return n.isRetained() && n.IsInService && !n.isReserved }
+
+// canGrow reports whether the node can receive replicas, and has refused none for lack of disk space.
+func (n *nodeState) canGrow() bool { return n.canReceive() && len(n.OversizedShards) == 0 }
+
+func (n *nodeState) lacksSpaceFor(shard int) bool {
+	return slices.Contains(n.OversizedShards, uint32(shard))
+}
 
 func (n *nodeState) isVoting(shard int) bool {
 	return n.IsInService && !slices.Contains(n.RecoveringShards, uint32(shard))
@@ -324,7 +333,7 @@ func (p *planner) isRebuildCutOff(shard int) bool {
 	})
 }
 
-// redirectMoves undoes each move whose target has failed or is to be emptied, or else finds another target.
+// redirectMoves undoes each move whose target has failed, lacks disk space or is to be emptied, or else finds another target.
 // A move cannot end either while a replica that stays is out of service, so one that is not retained is replaced.
 func (p *planner) redirectMoves() {
 	for index, shard := range p.table.Shards {
@@ -333,15 +342,17 @@ func (p *planner) redirectMoves() {
 		}
 		source, target := p.nodesByID[shard.Move.Source], p.nodesByID[shard.Move.Target]
 		position := slices.IndexFunc(p.replicas[index][:], func(node *nodeState) bool { return !node.isRetained() && !node.IsInService && p.hasFailed(node) })
-		isUrgent := position >= 0
+		isUrgent, needsOtherTarget := position >= 0, source.lacksSpaceFor(index)
 		if !isUrgent {
-			if !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService) {
+			isTargetValid := !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService)
+			if isTargetValid && !target.lacksSpaceFor(index) {
 				continue
 			}
+			needsOtherTarget = needsOtherTarget || isTargetValid && !source.isRetained()
 			position = slices.Index(shard.Replicas, target.Id)
 		}
 		move := candidateMove{shard: index, position: position, target: source}
-		if slices.Contains(shard.Replicas, source.Id) || !source.IsInService || source.IsDead {
+		if needsOtherTarget || slices.Contains(shard.Replicas, source.Id) || !source.IsInService || source.IsDead {
 			move.target = p.chooseReplacement(index, position)
 		}
 		if move.target != nil && move.target.IsInService && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {

@@ -44,7 +44,7 @@ func (p *planner) evacuateReplica(shard, position int) (isThrottled bool) {
 // chooseReplacement returns the target for a replica that must leave its node, or nil. Only that node's successor may be
 // out of service. The successors of other nodes come last, but are not excluded: their reservations may depend on this move.
 func (p *planner) chooseReplacement(shard, position int) *nodeState {
-	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && !slices.Contains(p.replicas[shard][:], successor) {
+	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && !successor.lacksSpaceFor(shard) && !slices.Contains(p.replicas[shard][:], successor) {
 		return successor
 	}
 	if target := p.chooseTarget(shard, position, (*nodeState).canReceive); target != nil {
@@ -56,13 +56,15 @@ func (p *planner) chooseReplacement(shard, position int) *nodeState {
 // chooseTarget returns the best eligible node for the replica at position of shard, or nil. It ignores the
 // limits on concurrent moves: waiting for the best node saves a later move.
 func (p *planner) chooseTarget(shard, position int, isEligible func(*nodeState) bool) (best *nodeState) {
-	var bestCost [5]int
+	var bestCost [6]int
 	for _, target := range p.nodes {
-		if !isEligible(target) || slices.Contains(p.replicas[shard][:], target) {
+		if !isEligible(target) || target.lacksSpaceFor(shard) || slices.Contains(p.replicas[shard][:], target) {
 			continue
 		}
 		move := candidateMove{shard, position, target}
-		cost := [...]int{max(0, target.replicaCount+1-p.capacity), -p.getZoneGain(move), target.replicaCount, p.getPeerCost(move), target.incomingCount}
+		cost := [...]int{
+			len(target.OversizedShards), max(0, target.replicaCount+1-p.capacity), -p.getZoneGain(move), target.replicaCount, p.getPeerCost(move), target.incomingCount,
+		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = target, cost
 		}
@@ -118,7 +120,7 @@ func (p *planner) isMovable(shard int) bool {
 func (p *planner) spreadOverZones() {
 	zones := map[string]bool{}
 	for _, node := range p.nodes {
-		if node.canReceive() && node.replicaCount < p.capacity {
+		if node.canGrow() && node.replicaCount < p.capacity {
 			zones[node.Zone] = true
 		}
 	}
@@ -140,7 +142,7 @@ func (p *planner) spreadOverZones() {
 		if unusedZoneCount == 0 {
 			continue
 		}
-		move := candidateMove{shard, position, p.chooseTarget(shard, position, (*nodeState).canReceive)}
+		move := candidateMove{shard, position, p.chooseTarget(shard, position, (*nodeState).canGrow)}
 		if move.target == nil || move.target.replicaCount >= p.capacity || p.getZoneGain(move) <= 0 {
 			continue
 		}
@@ -154,7 +156,7 @@ func (p *planner) spreadOverZones() {
 
 // balanceReplicas moves replicas to the nodes with the fewest, from nodes that have at least two more.
 func (p *planner) balanceReplicas() {
-	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() })
+	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canGrow() })
 	compareLoad := func(a, b *nodeState) int {
 		return cmp.Or(cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.Id, b.Id))
 	}

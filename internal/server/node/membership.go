@@ -252,6 +252,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 	}
 	status := n.store.Load().GetStatus()
 	report := &topologypb.Report{IsHealthy: status.DiskError == "" && status.RecurringDiskError == "", ConvergedShards: map[uint32][]byte{}, NewHistories: map[uint32][]byte{}}
+	report.OversizedShards = n.store.Load().ListOversizedShards()
 	for _, shard := range status.Shards {
 		if shard.Role == storage.RoleRecovering {
 			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))

@@ -633,6 +633,8 @@ type Report struct {
 	RecoveringShards []uint32 `protobuf:"varint,3,rep,packed,name=recovering_shards,json=recoveringShards,proto3" json:"recovering_shards,omitempty"`
 	// The nodes whose answer any replica on this node lacks.
 	AwaitedNodes []uint32 `protobuf:"varint,20,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// The shards whose snapshot this node has refused, and for which it still lacks the disk space.
+	OversizedShards []uint32 `protobuf:"varint,40,rep,packed,name=oversized_shards,json=oversizedShards,proto3" json:"oversized_shards,omitempty"`
 	// The Raft configuration of each shard that this node leads, and whose history is later than the table's.
 	NewHistories  map[uint32][]byte `protobuf:"bytes,10,rep,name=new_histories,json=newHistories,proto3" json:"new_histories,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -693,6 +695,13 @@ func (x *Report) GetRecoveringShards() []uint32 {
 func (x *Report) GetAwaitedNodes() []uint32 {
 	if x != nil {
 		return x.AwaitedNodes
+	}
+	return nil
+}
+
+func (x *Report) GetOversizedShards() []uint32 {
+	if x != nil {
+		return x.OversizedShards
 	}
 	return nil
 }
@@ -1093,13 +1102,14 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\frelayed_from\x18\x15 \x01(\rR\vrelayedFrom\x1aD\n" +
 	"\x16OutageDurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x03\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
 	"\x10converged_shards\x18\x02 \x03(\v20.jubilee.topology.v1.Report.ConvergedShardsEntryR\x0fconvergedShards\x12+\n" +
 	"\x11recovering_shards\x18\x03 \x03(\rR\x10recoveringShards\x12#\n" +
-	"\rawaited_nodes\x18\x14 \x03(\rR\fawaitedNodes\x12R\n" +
+	"\rawaited_nodes\x18\x14 \x03(\rR\fawaitedNodes\x12)\n" +
+	"\x10oversized_shards\x18( \x03(\rR\x0foversizedShards\x12R\n" +
 	"\rnew_histories\x18\n" +
 	" \x03(\v2-.jubilee.topology.v1.Report.NewHistoriesEntryR\fnewHistories\x1aB\n" +
 	"\x14ConvergedShardsEntry\x12\x10\n" +
