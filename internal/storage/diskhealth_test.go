@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -156,4 +157,30 @@ func TestDiskThatFillsAfterEachReopeningIsNeverReportedHealthy(t *testing.T) {
 		c.waitUntil("the node is healthy", func() bool { return c.getStatus(nodeC).RecurringDiskError == "" })
 		c.requireEqualReplicas()
 	})
+}
+
+func TestNodeWhoseReadsStallDoesNotLeadUntilTheyResume(t *testing.T) {
+	for name, readDuration := range map[string]time.Duration{"slow": shortRequestTimeout, "hung": 4 * shortRequestTimeout} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOptions(t, clusterOptions{})
+				c.createKeys(0, "key", 100)
+				require.NoError(t, c.getNode(nodeA).Purge(t.Context()))
+				c.machines[nodeA].diskHook.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The signature is that of a disk hook.
+					if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+						time.Sleep(readDuration)
+					}
+					return nil
+				}))
+				c.machines[nodeA].startOperation(kv.Operation{Kind: kv.Get, Key: "key0"})
+				c.waitForLeader(nodeB, nodeC)
+				for range 10 * stallPenaltyTicks / electionTicks {
+					advanceClock(t, electionTimeout)
+					require.NotEqual(t, nodeA, c.getNode(nodeB).GetLeader(0))
+				}
+				c.machines[nodeA].diskHook.Store(nil)
+				c.waitUntilBalanced()
+			})
+		})
+	}
 }

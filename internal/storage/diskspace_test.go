@@ -85,3 +85,17 @@ func TestRunningNodeRefusesTheDirectoryOfAnotherNode(t *testing.T) {
 		c.waitUntil("node C refuses the directory", func() bool { return strings.Contains(c.getStatus(nodeC).DiskError, "belongs to node 2") })
 	})
 }
+
+func TestFullNodeWithMoreUnflushedKeysThanItsReserveRecoversOnceItHasSpace(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1, func(config *Config) { config.LogRetentionBytes, config.KeyCacheBytes = 256<<10, 1<<20 })
+		c.setDiskFaults(faultfs.Faults{CapacityBytes: 1 << 20}, c.ids...)
+		c.overwriteKeys(100, 1)
+		c.setFreeBytes(nodeC, 0)
+		c.overwriteKeys(100, 12)
+		require.Positive(t, c.getStatus(nodeC).DiskFailureCount)
+		require.Zero(t, c.getStatus(nodeA).DiskFailureCount+c.getStatus(nodeB).DiskFailureCount)
+		c.setFreeBytes(nodeC, 1<<20)
+		c.requireEqualReplicas()
+	})
+}

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -81,4 +82,23 @@ func (f *tableFile) verifyBlocks(job *backgroundJob) error {
 			return err
 		}
 	}
+}
+
+// ReadRandomBlock reads one block of a table file, if there is any. It bypasses the page cache where the file system allows that.
+func (e *Engine) ReadRandomBlock() error {
+	shards := slices.DeleteFunc(e.listShards(), func(shard *Shard) bool { return len(shard.getManifest().runs) == 0 })
+	if len(shards) == 0 {
+		return nil
+	}
+	pinned := shards[rand.N(len(shards))].acquireFiles()
+	defer pinned.releaseFiles()
+	files := slices.Collect(pinned.iterateFiles)
+	if len(files) == 0 {
+		return nil
+	}
+	reader, err := files[rand.N(len(files))].openReader(true)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(reader.readFully(make([]byte, 1), rand.N(reader.BlockBytes)), reader.handle.Close())
 }
