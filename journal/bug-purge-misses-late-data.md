@@ -10,6 +10,6 @@ Found by a model reading [an earlier fix](bug-purge-waits-for-refused-snapshot.m
 | A replica that was removed and added again during the first round looked unchanged, but could have a snapshot of a sender that had not applied the deletion. | A node that installs a snapshot during that round is purged again. Later rounds have no such sender. |
 | A node's purge skipped a removed replica whose files were not deleted yet. | It waits for their deletion. |
 
-**Cost.** Not measured. The snapshot for an empty replica that has been purged starts up to 2 s later. A sender of release 1217076 has no offer without records, so that replica waits for the upgrade of its leader, or its own restart.
+**Cost.** Not measured. The snapshot for an empty replica that has been purged starts up to 2 s later.
 
 **Tests.** `TestFrameThatArrivesAfterAPurgeStoresNoDeletedValue`, `TestSnapshotDuringTheFirstRoundRepeatsThePurgeOnce`, `TestPurgeWaitsForTheFilesOfARemovedReplica`.

@@ -14,7 +14,7 @@ import (
 )
 
 // listFilesWithText returns the files of all nodes that contain text.
-func (c *cluster) listFilesWithText(text string) (paths []string) {
+func (c *cluster) listFilesWithText(text string) (paths []string) { //nolint:unparam // Each test names the text that it has written.
 	for _, id := range testNodeIDs {
 		for _, listed := range c.machines[id].disk.ListFiles(testDirectory) {
 			file, err := c.machines[id].disk.GetFS().Open(listed.Path)

@@ -34,7 +34,7 @@ func TestSlowRebuildDoesNotFillTheDiskOfTheLeader(t *testing.T) {
 	}
 }
 
-func (c *cluster) setFreeBytes(id NodeID, freeBytes uint64) {
+func (c *cluster) setFreeBytes(id NodeID, freeBytes uint64) { //nolint:unparam // Each test names the node.
 	for _, file := range c.machines[id].disk.ListFiles("/") {
 		freeBytes += uint64(file.SizeBytes)
 	}
