@@ -24,8 +24,6 @@ type catchUpLimiter struct {
 	creditBytes int
 	// activeTicks counts down from the last attempted read. On an idle shard, only heartbeats cause attempts.
 	activeTicks int
-	// These are the sums since the last tick.
-	appendedBytes, readBytes int64
 }
 
 func (l *catchUpLimiter) admitRead() bool {
@@ -34,19 +32,15 @@ func (l *catchUpLimiter) admitRead() bool {
 }
 
 func (l *catchUpLimiter) countRead(sizeBytes int) {
-	if l.readBytes += int64(sizeBytes); l.isEnabled {
+	if l.isEnabled {
 		l.creditBytes -= sizeBytes
 	}
 }
 
-func (l *catchUpLimiter) countAppend(sizeBytes int) {
-	l.creditBytes += catchUpFactor * sizeBytes
-	l.appendedBytes += int64(sizeBytes)
-}
+func (l *catchUpLimiter) countAppend(sizeBytes int) { l.creditBytes += catchUpFactor * sizeBytes }
 
 // handleTick adds shareBytes to the credit if a follower is catching up.
 func (l *catchUpLimiter) handleTick(shareBytes int) {
-	l.appendedBytes, l.readBytes = 0, 0
 	l.creditBytes -= max(l.creditBytes, 0) / creditDecayTicks
 	if l.activeTicks > 0 {
 		l.activeTicks--
@@ -67,9 +61,6 @@ func (inc *incarnation) refillCatchUpLimiters() {
 	}
 	shareBytes := int(catchUpBytesPerSecond*inc.config.TickInterval.Seconds()) / max(activeCount, 1)
 	for _, r := range inc.checkpointOrder {
-		if r.leadership != nil {
-			r.updateWriteThrottle()
-		}
 		r.log.catchUp.handleTick(shareBytes)
 	}
 }

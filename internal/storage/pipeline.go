@@ -28,7 +28,6 @@ type pipeline struct {
 	readRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
 	pruneTick uint64
-	throttle  writeThrottle
 	// See earlycopy.go.
 	proposalTimer, readTimer roundTimer
 }
@@ -47,7 +46,6 @@ func (r *replica) queueRequest(submitted *request) {
 		r.hosted.requests.failRequests([]*request{submitted}, reasonNotLeader)
 	case submitted.mutationCount > 0:
 		l.waitingWrites = append(l.waitingWrites, submitted)
-		l.throttle.batchBytes += int64(submitted.sizeBytes)
 	default:
 		l.waitingReads = append(l.waitingReads, submitted)
 	}

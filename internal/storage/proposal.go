@@ -43,7 +43,7 @@ func (r *replica) isLargeBatch(batch *request) bool {
 // effects of all earlier terms.
 func (r *replica) canProposeWrites() bool {
 	l := r.leadership
-	if len(l.waitingWrites) == 0 || l.isEvaluating || r.incarnation.isLogBacklogFull() || r.log.applied.Term != l.term || r.isWriteDelayed() {
+	if len(l.waitingWrites) == 0 || l.isEvaluating || r.incarnation.isLogBacklogFull() || r.log.applied.Term != l.term {
 		return false
 	}
 	return len(l.proposals) == 0 || (len(l.proposals) < maxProposalsInFlight && !r.isLargeBatch(l.waitingWrites[0]))

@@ -44,8 +44,6 @@ type snapshotTransfer struct {
 	isOptional bool
 	// finalIndex is zero until the last chunk. From then on, the log keeps the entries after it.
 	finalIndex atomic.Uint64
-	// isLate means that the transfer runs at full speed, and may still not overtake the writes.
-	isLate atomic.Bool
 	// roundNumber belongs to the sending goroutine.
 	roundNumber int
 }
@@ -106,7 +104,6 @@ func (r *replica) runTransfer(peer *replicaPeer, term uint64, isOptional bool) {
 				return 0, false
 			}
 			chunk.Term, chunk.TransferNumber = term, transfer.number
-			transfer.isLate.Store(!chunk.IsLast && (chunk.IsUrgent || transfer.roundNumber > maxWindowDoublingCount))
 			ack := window.deliverChunk(ctx, chunk)
 			if ack.GetIsComplete() {
 				status = raft.SnapshotFinish
