@@ -10,7 +10,7 @@ and 8 to 24% of the reads failed. `node configure --max-moves 0` did not stop th
 **Fix.** The sender announces the size. The receiver [reserves it beside a margin](../docs/storage.md#design), and checks the free space before each chunk of every round.
 A refused snapshot is offered again without data, and `status` and the log give the reason. With max moves 0, the target of a move refuses and discards its snapshot.
 
-**Cost.** A snapshot that fits only without the margin now waits. Each offer flushes the sender's shard, every 2 s. The planner still ignores free space, so a move waits
-even if another node has room. A paused move loses its progress, and keeps `wait-stoppable` waiting.
+**Cost.** A snapshot that fits only without the margin now waits. Each offer flushes the sender's shard, every 2 s. A refused move
+[gets another target](bug-move-waits-for-full-target.md). A paused move loses its progress, and keeps `wait-stoppable` waiting.
 
 **Tests.** `TestSnapshotThatDoesNotFitWaitsWithoutTraffic`, `TestLaterRoundDoesNotFillTheDiskOfTheReceiver`, `TestPausedMoveTransfersNothing`, `TestZeroMaxMovesPausesAMoveUnlessItIsBeingUndone`.

@@ -10,6 +10,7 @@ Found by a model testing the storage engine. On volumes of 1,200 MiB, the leader
 table files, and a preallocated reserve of one segment if the disk is nearly full.
 
 **Cost.** 16 MiB of disk per node, and two system calls every 0.5 s. On a nearly full disk, flushes are more frequent and a lagging follower needs a snapshot sooner.
-A node whose unflushed keys exceed the reserve can still need more space to release its log.
+A node whose unflushed keys exceed the reserve can still need more space to release its log. That is the documented case of one full disk: its shards serve from the other replicas,
+and it recovers without a restart once it has space.
 
-**Tests.** `TestLogForAStalledFollowerDoesNotFillTheDisk`, `TestFullNodeReopensAndReleasesItsLog`.
+**Tests.** `TestLogForAStalledFollowerDoesNotFillTheDisk`, `TestFullNodeReopensAndReleasesItsLog`, `TestFullNodeWithMoreUnflushedKeysThanItsReserveRecoversOnceItHasSpace`.

@@ -8,6 +8,7 @@ Found by a model testing the storage engine. With 20 s per read on one node, a t
 
 **Fix.** [Every read of a file is watched](bug-hung-disk-reported-ok.md): those of loads, scans, snapshots and the log. After half of the request timeout the node hands over its shards, and after two it is out of service.
 
-**Cost.** A node that reads nothing cannot know that the fault persists. It asks to lead again 11 s after its last stalled read, and some reads then time out again.
+**Cost.** After a stalled read, the node reads one random block and its index per tick, until none has stalled for 10 s (not measured). Without those probes it asked to lead again after 11 s,
+and reads timed out again, as a model reviewing this entry noted. A fault that affects only a few blocks can escape the probes.
 
-**Test.** `TestLeaderWhoseReadsStallHandsOver`.
+**Test.** `TestLeaderWhoseReadsStallHandsOver`, `TestNodeWhoseReadsStallDoesNotLeadUntilTheyResume`.
