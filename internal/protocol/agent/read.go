@@ -255,6 +255,9 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 			shared = &k.readRefresh
 		}
 		r.awaitVersions(k, footprint, isSkipped, shared)
+		if !isReadAt && !footprint.IsWhole() && !r.body.Keys[index].IgnoresVersion {
+			r.awaitOtherNames(k)
+		}
 	}
 }
 
