@@ -50,7 +50,9 @@ func (s *sessionStore) saveSession(session *jubilee.Session) error {
 	for _, id := range session.GetUnknownCommits() {
 		names = append(names, unknownCommitFilePrefix+id.String())
 	}
-	names = append(names, tokenFilePrefix+string(session.GetToken()))
+	for element := range strings.SplitSeq(string(session.GetToken()), ",") { // A whole token can exceed the length of a file name.
+		names = append(names, tokenFilePrefix+element)
+	}
 	for _, name := range names {
 		if !slices.Contains(s.loadedNames, name) {
 			if err := os.WriteFile(filepath.Join(s.directory, name), nil, 0o600); err != nil {

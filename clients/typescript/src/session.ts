@@ -3,7 +3,7 @@ import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { convertItem, type Item } from "./item.js";
 import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
-import { mergeTokens } from "./token.js";
+import { TokenSet } from "./token.js";
 import type { TransactionIdSource } from "./transactionid.js";
 import { UnknownCommits } from "./unknowncommits.js";
 
@@ -54,7 +54,7 @@ export class Session {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
   readonly #unknownCommits = new UnknownCommits((transactionId, context) => this.#settlePredecessor(transactionId, context));
-  #token = "";
+  readonly #tokens = new TokenSet();
 
   constructor(pool: CoordinatorPool, idSource: TransactionIdSource) {
     this.#pool = pool;
@@ -63,12 +63,12 @@ export class Session {
 
   /** Returns the session's history, safe in a cookie. A failed call can extend it too. It omits unknown commits. */
   getToken(): string {
-    return this.#token;
+    return this.#tokens.exportToken();
   }
 
   /** Adds the history of `token`, which may be several tokens joined by commas. */
   mergeToken(token: string): void {
-    this.#token = mergeTokens(this.#token, token);
+    this.#tokens.mergeTokens(token);
   }
 
   /** Returns the IDs that ended with `OutcomeUnknownError`, and that the next commit settles first. */
@@ -85,10 +85,12 @@ export class Session {
   async read<const Keys extends readonly KeyRead[]>(request: ReadRequest<Keys>, options: CallOptions = {}): Promise<{ -readonly [Index in keyof Keys]: Item }> {
     checkProperties("read request", request, ["conditions", "keys", "reserveForTransactionId"]);
     const encoded = encodeRequest(api.ReadRequestSchema, {
-      sessionToken: this.#token, conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead),
+      conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead),
       reserveForTransactionId: request.reserveForTransactionId ?? "",
     });
-    const { items } = await this.#pool.sendRequest("read", [encoded], this.#newContext(options));
+    const context = this.#pool.newContext(options);
+    const { items } = await this.#tokens.runRequest((sessionToken, onToken) =>
+      this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], { ...context, onToken }));
     return items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };
   }
 
@@ -104,7 +106,7 @@ export class Session {
     };
     try {
       checkProperties("commit request", request, ["transactionId", "afterTransactionIds", "conditions", "writes"]);
-      const [context, afterTransactionIds] = [this.#newContext(options), [...(request.afterTransactionIds ?? [])]];
+      const [context, afterTransactionIds] = [this.#pool.newContext(options), [...(request.afterTransactionIds ?? [])]];
       const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
       const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
       const abortedIds = await this.#unknownCommits.settlePredecessors(call.transactionId, context);
@@ -119,24 +121,22 @@ export class Session {
 
   /** Returns the outcome of an ID, first aborting it permanently if it is undecided. */
   async settle(transactionId: string, options: CallOptions = {}): Promise<OutcomeResult> {
-    return this.#queryOutcome("settle", transactionId, this.#newContext(options));
+    return this.#queryOutcome("settle", transactionId, this.#pool.newContext(options));
   }
 
   /** Is `settle` without the abort. An ID that was never used is undecided. */
   async getOutcome(transactionId: string, options: CallOptions = {}): Promise<OutcomeResult> {
-    return this.#queryOutcome("getOutcome", transactionId, this.#newContext(options));
-  }
-
-  #newContext(options: CallOptions): CallContext {
-    // A reply's token wins at an equal timestamp, because it has the current key.
-    return { ...this.#pool.newContext(options), onToken: (token) => (this.#token = mergeTokens("", `${token},${this.#token}`)) };
+    return this.#queryOutcome("getOutcome", transactionId, this.#pool.newContext(options));
   }
 
   /** Returns the version of the commit. */
   async #sendCommit(call: CommitCall, content: Uint8Array, context: CallContext): Promise<string> {
-    const identity = encodeRequest(api.CommitRequestSchema, { transactionId: call.transactionId, sessionToken: this.#token });
     const observers = { onAttempt: () => (call.isAttempted = true), onPossibleEffect: () => (call.mayBeCommitted = true) };
-    return (await this.#pool.sendRequest("commit", [identity, content], { ...context, ...observers })).version;
+    const { version } = await this.#tokens.runRequest((sessionToken, onToken) => {
+      const identity = encodeRequest(api.CommitRequestSchema, { transactionId: call.transactionId, sessionToken });
+      return this.#pool.sendRequest("commit", [identity, content], { ...context, ...observers, onToken });
+    });
+    return version;
   }
 
   /** It never replaces the ID: an earlier copy may have committed an expired one, and a delayed copy may commit one from the future. */
@@ -175,7 +175,7 @@ export class Session {
   }
 
   async #settlePredecessor(transactionId: string, context: CallContext): Promise<"committed" | "aborted"> {
-    const { outcome } = await this.#fetchOutcome("settle", transactionId, this.#token, context);
+    const { outcome } = await this.#tokens.runRequest((token, onToken) => this.#fetchOutcome("settle", transactionId, token, { ...context, onToken }));
     if (outcome !== "committed" && outcome !== "aborted") throw new JubileeError("out_of_range", "its ID has expired");
     return outcome;
   }
@@ -196,7 +196,7 @@ export class Session {
   }
 
   async #queryOutcome(method: "settle" | "getOutcome", transactionId: string, context: CallContext): Promise<OutcomeResult> {
-    const result = await this.#fetchOutcome(method, transactionId, this.#token, context);
+    const result = await this.#tokens.runRequest((token, onToken) => this.#fetchOutcome(method, transactionId, token, { ...context, onToken }));
     if (result.outcome === "committed" || result.outcome === "aborted") this.waiveUnknownCommit(transactionId);
     return result;
   }

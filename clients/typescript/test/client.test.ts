@@ -148,7 +148,9 @@ test("merging tokens keeps the newest", async () => {
   const results = await Promise.all(others.map((other, index) => other.commit({ writes: [jubilee.putValue(`many/${index}`, "")] })));
   session.mergeToken(others.map((other) => other.getToken()).join(","));
   const newestIndex = results.findIndex(({ version }) => results.every((other) => other.version <= version));
-  assert.equal(session.getToken(), others[newestIndex]?.getToken());
+  assert.equal(session.getToken().split(",")[0], others[newestIndex]?.getToken());
+  await session.read({ keys: ["many/0"] });
+  assert.equal(session.getToken().length, 100);
 });
 
 test("a commit copies its buffers, and carries 15 MiB", async () => {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -23,16 +24,39 @@ const (
 	// minEvidenceDelay is the first delay between two checks of a requirement. It doubles up to maxEvidenceDelay.
 	minEvidenceDelay = time.Millisecond
 	maxEvidenceDelay = 64 * time.Millisecond
+	// maxTokenElementCount bounds the comma-separated elements of a result of FormatToken.
+	maxTokenElementCount = 8
 )
 
 var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
 
-// FormatToken returns the token of session. It passes on evidence that has not been verified yet.
+// FormatToken returns the token of session. Each unverified position that its first element lacks gets a further one.
+func (h *Host) FormatToken(session *writer.Session) string {
+	timestamp, requirements := session.GetToken(), session.Evidence.GetRequirements()
+	first := h.formatFirstElement(session, timestamp, requirements)
+	if len(requirements) <= 1 {
+		return first
+	}
+	_, included, err := h.cluster.Tokens.ParseWithEvidence(nil, first)
+	if err != nil { // Its key is retired.
+		return first
+	}
+	elements := []string{first}
+	for _, required := range requirements {
+		isIncluded := slices.ContainsFunc(included, func(e token.SignedEvidence) bool { return e.Shard == required.Shard && e.Position == required.Position })
+		if !isIncluded && required.Term != 0 && required.ClusterID == h.cluster.Tokens.GetClusterID() && len(elements) < maxTokenElementCount {
+			required.Key = included[0].Key
+			elements = append(elements, h.cluster.Tokens.FormatWithEvidence(timestamp, required.SignedEvidence))
+		}
+	}
+	return strings.Join(elements, ",")
+}
+
+// formatFirstElement returns a token with up to two positions. Unverified ones have priority.
 // A deferred position accompanies that of the last shard.
 // Refused evidence keeps the key that signed it, so that a rotation of that key invalidates it.
-func (h *Host) FormatToken(session *writer.Session) string {
+func (h *Host) formatFirstElement(session *writer.Session, timestamp uint64, requirements []writer.Requirement) string {
 	var evidence, deferred token.SignedEvidence
-	timestamp, requirements := session.GetToken(), session.Evidence.GetRequirements()
 	if client, isClient := h.router.(*router.Client); isClient {
 		evidence.Evidence = client.GetEvidence(session.Evidence.GetLastShard())
 	}

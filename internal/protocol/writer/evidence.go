@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +20,7 @@ type Requirement struct {
 // EvidenceSet holds what a Session knows about the continuity of its cluster. It is safe for concurrent use.
 type EvidenceSet struct {
 	mutex sync.Mutex
-	// requirements is immutable, and has at most one element per shard.
+	// requirements is immutable, and has at most one element per shard, term and leader.
 	requirements atomic.Pointer[[]Requirement]
 	// lastShard is 0, or 1 plus the shard of the session's latest reply or verified requirement.
 	lastShard atomic.Uint32
@@ -35,7 +34,7 @@ func (e *EvidenceSet) GetRequirements() []Requirement {
 	return nil
 }
 
-// AddRequirement keeps the later of two positions of one shard.
+// AddRequirement keeps the later of two positions of one leader. Those of different leaders may be of different copies of a shard, so it keeps both.
 func (e *EvidenceSet) AddRequirement(added Requirement) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -43,11 +42,11 @@ func (e *EvidenceSet) AddRequirement(added Requirement) {
 	for _, other := range e.GetRequirements() {
 		switch {
 		case other.ClusterID != added.ClusterID:
-		case other.Shard != added.Shard:
+		case other.Shard != added.Shard || other.Term != added.Term || other.LeaderID != added.LeaderID:
 			next = append(next, other)
 		default:
 			tableVersion := max(added.TableVersion, other.TableVersion)
-			if cmp.Or(cmp.Compare(other.Term, added.Term), cmp.Compare(other.CommitIndex, added.CommitIndex)) > 0 {
+			if other.CommitIndex > added.CommitIndex {
 				added = other
 			}
 			added.TableVersion = tableVersion

@@ -1,0 +1,73 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Client } from "../src/index.js";
+import { type MockResponse, startMockCoordinator } from "./mock.js";
+
+/** Returns a token of format version 2, without a valid MAC. */
+function createToken(timestamp: number): string {
+  const bytes = Buffer.alloc(75, 2);
+  bytes.writeBigUInt64BE(BigInt(timestamp), 1);
+  return bytes.toString("base64url");
+}
+
+const createReply = (sessionToken: string): MockResponse => ({ case: "read", value: { sessionToken } });
+
+/** `sentTokens` has the elements of the token of each read. */
+async function startSession(t: TestContext, answerRead: (tokens: string[]) => MockResponse) {
+  const sentTokens: string[][] = [];
+  const { url } = await startMockCoordinator(t, (call) => {
+    const tokens = call.case === "read" ? call.value.sessionToken.split(",") : [];
+    sentTokens.push(tokens);
+    return answerRead(tokens);
+  });
+  return { session: new Client({ urls: [url], apiToken: "token", timeoutMs: 60_000 }).newSession(), sentTokens };
+}
+
+test("merged tokens are kept until a reply covers them", async (t) => {
+  const { session, sentTokens } = await startSession(t, () => createReply(createToken(9)));
+  session.mergeToken(`${createToken(1)},${createToken(3)}`);
+  assert.equal(session.getToken(), `${createToken(3)},${createToken(1)}`);
+  const read = session.read({ keys: [] });
+  session.mergeToken(createToken(2));
+  await read;
+  await session.read({ keys: [] });
+  assert.deepEqual(sentTokens, [[3, 1].map(createToken), [9, 2].map(createToken)]);
+  assert.equal(session.getToken(), createToken(9));
+});
+
+test("every element of a reply's token is kept, also after an error without a token", async (t) => {
+  const joined = `${createToken(2)},${createToken(1)}`;
+  const { session } = await startSession(t, ([first]) => (first === "" ? createReply(joined) : { case: "error", value: { code: "invalid_argument" } }));
+  await session.read({ keys: [] });
+  await assert.rejects(session.read({ keys: [] }), { code: "invalid_argument" });
+  assert.equal(session.getToken(), joined);
+});
+
+test("an invalid token fails a call only if it has the highest timestamp", async (t) => {
+  const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message: "sessionToken: invalid session token" } };
+  const { session } = await startSession(t, (tokens) => (tokens.every((token) => token === createToken(2)) ? createReply(createToken(2)) : refusal));
+  session.mergeToken(`${createToken(1)},${createToken(2)}`);
+  await session.read({ keys: [] });
+  assert.equal(session.getToken(), createToken(2));
+  session.mergeToken(createToken(3));
+  await assert.rejects(session.read({ keys: [] }), { code: "invalid_argument" });
+});
+
+test("overlapping calls leave a bounded number of tokens", async (t) => {
+  let timestamp = 0;
+  const { session, sentTokens } = await startSession(t, () => createReply(createToken(++timestamp)));
+  await Promise.all(Array.from({ length: 100 }, () => session.read({ keys: [] })));
+  await session.read({ keys: [] });
+  assert.equal(sentTokens[100]?.length, 8);
+  assert.equal(sentTokens[100]?.[0], createToken(100));
+});
+
+test("tokens above the limit of one request are sent with the next", async (t) => {
+  const { session, sentTokens } = await startSession(t, () => createReply(createToken(999)));
+  session.mergeToken(Array.from({ length: 1000 }, (_, index) => createToken(index)).join(","));
+  assert.equal(session.getToken().split(",").length, 8);
+  await session.read({ keys: [] });
+  await session.read({ keys: [] });
+  assert.ok(sentTokens.every((tokens) => tokens.join(",").length <= 64 << 10));
+  assert.equal(new Set(sentTokens.flat()).size, 1000);
+});
