@@ -12,9 +12,9 @@ import (
 	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
-// commitRemoteField sets a field of the first key, with the status key on the third shard, and returns the commitTs.
-func (s *scenario) commitRemoteField(name string) uint64 {
-	commit := s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], name)}})()
+// commitRemoteField sets the field "c" of the first key, with the status key on the third shard, and returns the commitTs.
+func (s *scenario) commitRemoteField() uint64 {
+	commit := s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "c")}})()
 	s.NoError(commit.Err)
 	return commit.Result.CommitTs
 }
@@ -40,7 +40,7 @@ func TestFieldReadHasVersionOfAcknowledgedWrite(t *testing.T) {
 		s.requireCommit(s.addClient(), setField(s.keys[0], "a"))
 		s.holdMessages(isThirdShardResolve)
 		s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "b")}})
-		s.Equal(s.commitRemoteField("c"), s.readFieldVersion())
+		s.Equal(s.commitRemoteField(), s.readFieldVersion())
 	})
 }
 
@@ -49,7 +49,7 @@ func TestFieldReadOfHotKeyHasVersionOfSequentialWrite(t *testing.T) {
 		s.raiseWriteRate()
 		s.holdMessages(isThirdShardResolve)
 		for range 3 {
-			s.Equal(s.commitRemoteField("c"), s.readFieldVersion())
+			s.Equal(s.commitRemoteField(), s.readFieldVersion())
 		}
 	})
 }
@@ -58,7 +58,7 @@ func TestFieldReadWaitsOnceBesideBlockedField(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.requireCommit(s.addClient(), setField(s.keys[0], "a"))
 		s.holdOutcomes()
-		commitTs, startTime := s.commitRemoteField("c"), s.now
+		commitTs, startTime := s.commitRemoteField(), s.now
 		s.readFieldVersion()
 		s.Less(s.now-startTime, 2*s.agentConfig.RetryInterval)
 		startTime = s.now
@@ -73,11 +73,11 @@ func TestFieldReadOfContendedKeySendsNoStatusQuery(t *testing.T) {
 		s.raiseWriteRate()
 		s.holdMessages(isThirdShardResolve)
 		s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "b")}})
-		commitTs, queries := s.commitRemoteField("c"), s.copyMessages(isStatus)
+		commitTs, queries := s.commitRemoteField(), s.copyMessages(isStatus)
 		version := s.readFieldVersion()
 		s.Empty(queries.envelopes)
 		s.runFor(3 * time.Second)
-		s.Equal(s.commitRemoteField("c"), s.readFieldVersion(), "the key is no longer hot")
+		s.Equal(s.commitRemoteField(), s.readFieldVersion(), "the key is no longer hot")
 		knownbug.ExpectFailure(s.t, "field-read-version-trails", func(t require.TestingT) { require.Equal(t, commitTs, version) })
 	})
 }
@@ -86,7 +86,7 @@ func TestFieldConditionSendsNoStatusQueryForOtherField(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.requireCommit(s.addClient(), setField(s.keys[0], "a"))
 		s.holdMessages(isThirdShardResolve)
-		s.commitRemoteField("c")
+		s.commitRemoteField()
 		c, queries := s.addClient(), s.copyMessages(isStatus)
 		conditions := []writer.Condition{{Key: s.keys[0], Kind: record.Condition_FIELD_EXISTS, Name: "a"}}
 		s.NoError(startCall(s, c, func(done func(*writer.Read)) { c.readKeys(selectAll(s.keys[1]), conditions, done) })().Err)
