@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -31,4 +32,24 @@ func TestWritesSinceTheLastProbeCountAsUsed(t *testing.T) {
 	require.NoError(t, c.verifySpace(kv.Operation{Kind: kv.CompareAndSwap, Key: "l", ExpectedVersion: 1}))
 	c.members[0].state.Store(&memberState{usedBytes: 60, quotaBytes: 100, writtenBytes: 20})
 	require.NoError(t, c.verifySpace(creation))
+}
+
+func TestBurstOfManyAgentNodesStaysBelowTheQuota(t *testing.T) {
+	probe := &memberState{usedBytes: 400, quotaBytes: 1000}
+	getUsageAfterBurst := func(nodeCount int) int64 {
+		usedBytes := probe.usedBytes
+		for range nodeCount {
+			c := &cluster{members: []*member{{config: clientv3.Config{Endpoints: []string{"member"}}}}}
+			c.members[0].state.Store(probe)
+			for usedBytes < probe.quotaBytes && c.verifySpace(kv.Operation{Kind: kv.CompareAndSwap, Key: "data"}) == nil {
+				c.writtenBytes.Add(1)
+				usedBytes++
+			}
+		}
+		return usedBytes
+	}
+	require.Less(t, getUsageAfterBurst(3), probe.quotaBytes)
+	knownbug.ExpectFailure(t, "etcd-burst-reaches-quota", func(t require.TestingT) {
+		require.Less(t, getUsageAfterBurst(9), probe.quotaBytes)
+	})
 }

@@ -30,7 +30,10 @@ const (
 	maxFailbackPolls = 1600
 	// minDuplicateRenewals exceeds the renewals of an ended process that can still be in progress.
 	minDuplicateRenewals = 4
-	// A candidate with a slow disk waits slowDiskPolls more for a lease, even a released one, so that the others win.
+	// A holder with a slow disk releases the lease once another candidate has had a fast one for slowDiskReleaseDelay.
+	// That exceeds the time in which the others report a slowdown of a shared disk.
+	slowDiskReleaseDelay = fastDiskDuration + time.Second
+	// A candidate with a slower disk waits slowDiskPolls more for a lease, even a released one, so that the others win.
 	// If none of them takes it, the candidate serves for slowDiskTermDuration before it releases the lease again.
 	slowDiskPolls        = 10
 	slowDiskTermDuration = time.Minute
@@ -79,7 +82,9 @@ type Candidate struct {
 	// duplicateRenewals counts the renewals by another incarnation of this node in the current term.
 	duplicateRenewals int
 	renewedAt         time.Time
-	// slowAcquisitionAt is the time of the last acquisition with a slow disk.
+	// slowerSince is zero unless this node's disk is slow and that of another candidate is fast.
+	slowerSince time.Time
+	// slowAcquisitionAt is the time of the last acquisition in that state.
 	slowAcquisitionAt time.Time
 	// writePolls is the next leaseRecord.WritePolls.
 	writePolls uint8
@@ -154,8 +159,14 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 	if isSilent || isDiskSlow { // With isSilent, this node may be the one that is cut off.
 		c.healthyPolls = 0
 	}
+	isSlower := isDiskSlow && c.config.Peers.hasFastCandidate(c.config.Shard)
+	if !isSlower {
+		c.slowerSince = time.Time{}
+	} else if c.slowerSince.IsZero() {
+		c.slowerSince = time.Now()
+	}
 	switch {
-	case c.isHolder() && isDiskSlow && time.Since(c.slowAcquisitionAt) >= slowDiskTermDuration:
+	case c.isHolder() && isSlower && time.Since(c.slowerSince) >= slowDiskReleaseDelay && time.Since(c.slowAcquisitionAt) >= slowDiskTermDuration:
 		c.config.Logger.Warn("releasing the lease, since syncs of the state file are slow", "shard_id", c.config.Shard, "max_latency", slowSyncLatency)
 		c.releaseLease()
 		c.version, c.heldPolls = 0, 0
@@ -195,7 +206,7 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
 	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)
-	if c.config.Guard.stateFile.isDiskSlow() {
+	if !c.slowerSince.IsZero() {
 		return c.unchangedPolls >= requiredPolls+slowDiskPolls
 	}
 	if c.record.Holder == 0 && !c.record.IsHalted && (c.record.Term > 0 || c.config.Rank == 0) {
@@ -268,9 +279,10 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	if !c.isHolder() { // The store is as slow for the successor.
 		next.WritePolls = max(c.record.WritePolls, c.writePolls)
 	}
-	if !c.isHolder() && guard.stateFile.isDiskSlow() {
+	if !c.isHolder() && !c.slowerSince.IsZero() {
 		c.slowAcquisitionAt = startTime
 	}
+	peerCounts := guard.getPeerCounts(c.config.Shard)
 	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
 	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
 	if err != nil {
@@ -280,6 +292,9 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 		return c.readLease(ctx)
 	}
 	if err := guard.verifyRecord(c.config.Shard, floor, next, false); err != nil {
+		return err
+	}
+	if err := guard.verifyPeerCounts(ctx, c.config.Shard, peerCounts); err != nil {
 		return err
 	}
 	history.held.Store(&HeldTerm{next.HistoryID, next.Term, next.Incarnation, next.EndedTerms[0].WriteCount + 1, next.WriteCount})

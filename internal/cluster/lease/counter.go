@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -17,7 +18,8 @@ const batchCounterCount = 32
 // syncs the count to its StateFile before it uses the results. So a store that has lost the batch has a lower count than the file.
 // Only the user that has set isBusy changes the fields, under shardHistory.mutex.
 type batchCounter struct {
-	key string
+	key   string
+	index int
 	// count is the highest value that the store is known to have had.
 	count uint64
 	// version is that of count, if isLoaded is set.
@@ -29,8 +31,8 @@ func (c *batchCounter) newIncrement() kv.Operation {
 	return kv.Operation{Kind: kv.CompareAndSwap, Key: c.key, ExpectedVersion: c.version, Value: strconv.AppendUint(nil, c.count+1, 10)}
 }
 
-func (g *GuardedStore) getCounterKey(index int) string {
-	return fmt.Sprintf("%sbatches/%d/%d", kv.ControlKeyPrefix, g.stateFile.nodeID, index)
+func getCounterKey(node topology.NodeID, index int) string {
+	return fmt.Sprintf("%sbatches/%d/%d", kv.ControlKeyPrefix, node, index)
 }
 
 // acquireCounter returns an idle counter, or nil. The caller holds history.mutex.
@@ -44,16 +46,21 @@ func (g *GuardedStore) acquireCounter(history *shardHistory, mustBeLoaded bool) 
 	if mustBeLoaded || len(history.counters) == batchCounterCount {
 		return nil
 	}
-	counter := &batchCounter{key: g.getCounterKey(len(history.counters)), isBusy: true}
+	counter := g.newCounter(len(history.counters), 0)
+	counter.isBusy = true
 	history.counters = append(history.counters, counter)
 	return counter
+}
+
+func (g *GuardedStore) newCounter(index int, count uint64) *batchCounter {
+	return &batchCounter{key: getCounterKey(g.stateFile.nodeID, index), index: index, count: count}
 }
 
 func isWrite(operation kv.Operation) bool {
 	return operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete
 }
 
-// submitAndCount is Submit of the underlying store, but delivers the results of writes only once the StateFile counts them.
+// submitAndCount is Submit of the underlying store, but delivers the results of writes only after publishCount.
 func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	if g.stateFile == nil || !slices.ContainsFunc(batch.Operations, isWrite) {
 		g.store.Submit(shard, batch, done)
@@ -69,7 +76,10 @@ func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.
 		history.mutex.Unlock()
 	}
 	g.store.Submit(shard, batch, func(results []kv.Result, err error) {
-		isCounted := counter != nil && g.releaseCounter(shard, counter, results, err)
+		count, isCounted := batchCount{}, false
+		if counter != nil {
+			count, isCounted = g.releaseCounter(shard, counter, results, err)
+		}
 		if err != nil {
 			done(nil, err)
 			return
@@ -78,7 +88,7 @@ func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.
 			results = results[1:]
 		}
 		if isCounted {
-			g.stateFile.syncShard(shard, func(err error) { done(results, markUnavailable(err)) })
+			g.publishCount(count, func(err error) { done(results, err) })
 		} else {
 			g.countBatches(shard, func(err error) { done(results, err) })
 		}
@@ -86,16 +96,17 @@ func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.
 }
 
 // releaseCounter reports whether the increment of counter, the first operation of a batch, has applied.
-func (g *GuardedStore) releaseCounter(shard int, counter *batchCounter, results []kv.Result, err error) bool {
+func (g *GuardedStore) releaseCounter(shard int, counter *batchCounter, results []kv.Result, err error) (batchCount, bool) {
 	history, isApplied := &g.histories[shard], err == nil && !results[0].Mismatch
 	history.mutex.Lock()
 	if counter.isBusy, counter.isLoaded = false, isApplied; isApplied {
 		counter.count, counter.version = counter.count+1, results[0].Version
 		history.observedAtMs = getUnixTimeMs()
 	}
+	count := batchCount{uint32(shard), uint8(counter.index), counter.count}
 	history.mutex.Unlock()
 	g.countBatches(shard)
-	return isApplied
+	return count, isApplied
 }
 
 // countBatches queues the completions of executed batches. If a counter is idle, it increments that for all queued ones.
@@ -120,9 +131,9 @@ func (g *GuardedStore) countBatches(shard int, added ...func(error)) {
 				complete(err)
 			}
 		}
-		switch {
-		case g.releaseCounter(shard, counter, results, err):
-			g.stateFile.syncShard(shard, func(err error) { completeBatches(markUnavailable(err)) })
+		switch count, isCounted := g.releaseCounter(shard, counter, results, err); {
+		case isCounted:
+			g.publishCount(count, completeBatches)
 		case err != nil:
 			completeBatches(err)
 		default: // A delayed or duplicated increment has applied.
@@ -169,19 +180,28 @@ func (g *GuardedStore) loadSavedCounters(ctx context.Context, shard int, savedCo
 	if len(savedCounts) == 0 {
 		return nil
 	}
-	counters, reads := make([]*batchCounter, len(savedCounts)), make([]kv.Operation, len(savedCounts))
+	counters := make([]*batchCounter, len(savedCounts))
 	for index, count := range savedCounts {
-		counters[index] = &batchCounter{key: g.getCounterKey(index), count: count}
-		reads[index] = kv.Operation{Kind: kv.Get, Key: counters[index].key}
+		counters[index] = g.newCounter(index, count)
 	}
-	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) { g.store.Submit(shard, kv.Batch{Operations: reads}, done) })
-	for index := 0; err == nil && index < len(results); index++ {
-		err = g.loadCounter(shard, counters[index], results[index])
-	}
+	err := g.loadCounters(ctx, shard, counters)
 	if history := &g.histories[shard]; err == nil {
 		history.mutex.Lock()
 		history.counters = counters
 		history.mutex.Unlock()
+	}
+	return err
+}
+
+// loadCounters reads counters in one batch, and calls loadCounter for each.
+func (g *GuardedStore) loadCounters(ctx context.Context, shard int, counters []*batchCounter) error {
+	reads := make([]kv.Operation, len(counters))
+	for index, counter := range counters {
+		reads[index] = kv.Operation{Kind: kv.Get, Key: counter.key}
+	}
+	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) { g.store.Submit(shard, kv.Batch{Operations: reads}, done) })
+	for index := 0; err == nil && index < len(results); index++ {
+		err = g.loadCounter(shard, counters[index], results[index])
 	}
 	return err
 }

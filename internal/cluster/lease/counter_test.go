@@ -129,7 +129,7 @@ func TestAgentWithASlowStateFileServesOnlyIfNoOtherDoes(t *testing.T) {
 			requireHolders(t, nodes, 5*time.Second, 2)
 		}
 		requireHolders(t, nodes, 30*time.Second, 1)
-		expectedTerm := nodes[0].candidate.GetStatus().Term + 1
+		expectedTerm := nodes[0].candidate.GetStatus().Term
 		for _, key := range []string{"da", "db", "dc", "dd"} {
 			recordSlowWrites(minSlowWrites, nodes...)
 			time.Sleep(5 * time.Second)

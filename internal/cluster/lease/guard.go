@@ -41,6 +41,8 @@ type shardHistory struct {
 	// uncountedBatches holds the completions of the batches that wait for an idle counter.
 	uncountedBatches []func(error)
 	held             atomic.Pointer[HeldTerm]
+	// peerCounts holds, by key, the counts that other candidates have sent, until verifyPeerCounts.
+	peerCounts map[string]uint64
 }
 
 // HeldTerm describes the last write of a lease by this process. Clients compare those of successive holders.
@@ -76,6 +78,7 @@ type GuardedStore struct {
 	failures  []atomic.Pointer[failureSeries] // By shard.
 	haltCause atomic.Pointer[error]
 	stateFile *StateFile // May be nil.
+	peers     *Peers     // May be nil.
 }
 
 // NewGuardedStore returns a GuardedStore that knows no history yet.

@@ -17,9 +17,17 @@ const silencePolls = 15
 type shardReport struct {
 	Shard    uint32
 	Observed position
-	// IsThirdSilent is set if the sender gets no reports from the candidate that is neither it nor the receiver.
-	IsThirdSilent bool
+	Flags    uint8
 }
+
+const (
+	// thirdSilentFlag is set if the sender gets no reports from the candidate that is neither it nor the receiver.
+	thirdSilentFlag = 1 << iota
+	// fastDiskFlag is StateFile.isDiskFast of the sender.
+	fastDiskFlag
+	// acceptsCountsFlag is missing from the reports of builds that close a connection after a countMessage.
+	acceptsCountsFlag
+)
 
 // peer is another candidate of some of this node's shards.
 type peer struct {
@@ -27,6 +35,11 @@ type peer struct {
 	// thirdCandidates and isThirdSilent are indexed by the shards that both nodes are candidates of.
 	thirdCandidates map[int]topology.NodeID
 	isThirdSilent   map[int]bool
+	// flags is from the last shardReport.
+	flags uint8
+	// pendingCounts holds the completions of the counts without a reply. isLate is set if the last one ended by countReplyTimeout.
+	pendingCounts map[batchCount]func()
+	isLate        bool
 }
 
 // Peers exchanges reports with the other candidates of an agent node's shards. They reveal two copies
@@ -38,7 +51,7 @@ type Peers struct {
 	peers      map[topology.NodeID]*peer
 }
 
-// NewPeers returns the Peers of the node self. sendReport must not block, and may drop the report.
+// NewPeers returns the Peers of the node self. guard must not be in use yet. sendReport must not block, and may drop the report.
 func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topology.NodeID, report []byte)) *Peers {
 	p := &Peers{guard: guard, sendReport: sendReport, peers: map[topology.NodeID]*peer{}}
 	placement := topology.NewPlacement(guard.cluster)
@@ -51,11 +64,12 @@ func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topo
 		}
 		for index, node := range others {
 			if p.peers[node] == nil {
-				p.peers[node] = &peer{thirdCandidates: map[int]topology.NodeID{}, isThirdSilent: map[int]bool{}}
+				p.peers[node] = &peer{thirdCandidates: map[int]topology.NodeID{}, isThirdSilent: map[int]bool{}, pendingCounts: map[batchCount]func(){}}
 			}
 			p.peers[node].thirdCandidates[shard] = others[1-index]
 		}
 	}
+	guard.peers = p
 	return p
 }
 
@@ -75,7 +89,14 @@ func (p *Peers) buildReport(node topology.NodeID) []byte {
 	var reports []shardReport
 	for shard, third := range p.peers[node].thirdCandidates {
 		observed, _ := p.guard.getPositions(shard)
-		reports = append(reports, shardReport{uint32(shard), observed, p.peers[third].isSilent()})
+		report := shardReport{uint32(shard), observed, acceptsCountsFlag}
+		if p.peers[third].isSilent() {
+			report.Flags |= thirdSilentFlag
+		}
+		if p.guard.stateFile.isDiskFast() {
+			report.Flags |= fastDiskFlag
+		}
+		reports = append(reports, report)
 	}
 	encoded, _ := binary.Append(nil, binary.BigEndian, reports) // Every field has a fixed size.
 	return encoded
@@ -85,6 +106,9 @@ func (p *Peers) buildReport(node topology.NodeID) []byte {
 func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 	reports := make([]shardReport, len(encoded)/binary.Size(shardReport{}))
 	sender := p.peers[from]
+	if sender != nil && len(encoded) == binary.Size(countMessage{}) {
+		return p.receiveCountMessage(from, encoded)
+	}
 	if byteCount, err := binary.Decode(encoded, binary.BigEndian, reports); err != nil || byteCount != len(encoded) || sender == nil {
 		return fmt.Errorf("unexpected lease report of %d bytes from node %d", len(encoded), from)
 	}
@@ -96,7 +120,7 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 			return fmt.Errorf("the lease report of node %d names shard %d, of which the two nodes are not both candidates", from, shard)
 		}
 		p.guard.raiseFloor(shard, report.Observed)
-		sender.isThirdSilent[shard] = report.IsThirdSilent
+		sender.isThirdSilent[shard], sender.flags = report.Flags&thirdSilentFlag != 0, report.Flags
 	}
 	sender.silentPolls = 0
 	return nil
@@ -114,4 +138,16 @@ func (p *Peers) getReachability(shard int, holder topology.NodeID) (isSilent, is
 	}
 	third := p.peers[p.peers[holder].thirdCandidates[shard]]
 	return true, third != nil && !third.isSilent() && third.isThirdSilent[shard]
+}
+
+// hasFastCandidate reports whether another candidate of shard is reachable, and has reported a fast disk.
+func (p *Peers) hasFastCandidate(shard int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, other := range p.peers {
+		if _, isShared := other.thirdCandidates[shard]; isShared && !other.isSilent() && other.flags&fastDiskFlag != 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -27,6 +27,8 @@ const (
 	slowSyncLatency  = 250 * time.Millisecond
 	minSlowWrites    = 3
 	slowDiskDuration = 10 * time.Second
+	// fastDiskDuration exceeds the time between two periodic writes to a fast disk.
+	fastDiskDuration = 2 * saveInterval
 )
 
 // errStateFile suspends the service of a node, so that other candidates acquire its leases.
@@ -58,6 +60,8 @@ type StateFile struct {
 	failure atomic.Pointer[error]
 	// slowAt is the last time at which the disk was found to be slow, or nil.
 	slowAt atomic.Pointer[time.Time]
+	// fastAt is the end of the last write, or nil if that was slow.
+	fastAt atomic.Pointer[time.Time]
 
 	// fileMutex serializes the writes. isAppendable means that the file ends with a complete line of this process.
 	fileMutex                             sync.Mutex
@@ -121,6 +125,15 @@ func (f *StateFile) isDiskSlow() bool {
 	return slowAt != nil && time.Since(*slowAt) < slowDiskDuration
 }
 
+// isDiskFast needs a recent fast write, since an idle node takes several seconds to find its disk slow. f may be nil.
+func (f *StateFile) isDiskFast() bool {
+	if f == nil {
+		return true
+	}
+	fastAt := f.fastAt.Load()
+	return fastAt != nil && time.Since(*fastAt) < fastDiskDuration && !f.isDiskSlow() && f.getFailure() == nil
+}
+
 func (f *StateFile) markDiskSlow() {
 	now := time.Now()
 	f.slowAt.Store(&now)
@@ -129,8 +142,13 @@ func (f *StateFile) markDiskSlow() {
 // recordSyncLatency requires fileMutex.
 func (f *StateFile) recordSyncLatency(latency time.Duration) {
 	if latency <= slowSyncLatency {
+		now := time.Now()
+		f.fastAt.Store(&now)
 		f.slowWriteCount = 0
-	} else if f.slowWriteCount++; f.slowWriteCount >= minSlowWrites {
+		return
+	}
+	f.fastAt.Store(nil)
+	if f.slowWriteCount++; f.slowWriteCount >= minSlowWrites {
 		f.markDiskSlow()
 	}
 }
