@@ -167,7 +167,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [slow-connections-hold-budget](bug-slow-connections-hold-budget.md),
 [slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md),
 [wide-read-is-refused](bug-wide-read-is-refused.md),
-[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md).
+[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [etcd-burst-reaches-quota](bug-etcd-burst-reaches-quota.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md).
 
 **Fixed:**
 [abandoned-handover-panic](bug-abandoned-handover-panic.md), [abandoned-history-deleted](bug-abandoned-history-deleted.md),
@@ -286,7 +286,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md), [slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md),
 [slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md), [slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md),
 [slow-store-livelock](bug-slow-store-livelock.md), [slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md),
-[slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md), [slow-upload-stalls-key](bug-slow-upload-stalls-key.md),
+[slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md), [slow-upload-stalls-key](bug-slow-upload-stalls-key.md),
 [snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md), [stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md),
 [stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md), [stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md),
 [stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md), [stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md),

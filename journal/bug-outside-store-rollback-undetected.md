@@ -43,7 +43,7 @@ without its file that acquires more than 16 terms. On real processes the last tw
 - Two primaries whose agents cannot reach each other. Each side equals an execution in which the other has crashed, where it must serve. Both stop when the partition ends.
   Replies state the lease's term and count, so a client or session token that has seen one side [refuses the other](bug-cluster-copy-accepted.md).
   This rests on the promise that one agent suffices. Requiring a majority of the candidates would stop the smaller side, but also the survivor of two crashes on a correct store.
-- A loss shorter than one renewal, if the only agent whose writes it includes has ended too. The others see an execution in which those writes were never sent,
+- A loss shorter than one renewal, if the only agent whose writes it includes has ended too, and had reached no other candidate. The others see an execution in which those writes were never sent,
   and must take over. No file on the lost host can tell them.
 
 ## A further attempt
@@ -51,9 +51,30 @@ without its file that acquires more than 16 terms. On real processes the last tw
 An agent used to reply without the sync of its file if that failed or took 1 s. It now fails the batch and stops renewing its leases until the file works again, so other agents take over.
 The cost is a stop of the shards whose candidates all have failed disks. An agent that has never written its file still serves, since earlier releases needed no writable directory.
 
-Sending the count of batches to the other candidates before each reply is not implemented. It would narrow the third case above, at the cost of a round trip per batch.
+## Counts at the other candidates
+
+While it syncs a batch's count, an agent sends it to the other two candidates, and waits for their replies. A candidate keeps such counts in memory. After its next write of the lease,
+and before it starts the agent, it reads those counters, and halts if one is lower. The read begins after the increment was acknowledged, so a correct store raises no alarm.
+A later loss of those batches includes that write of the lease, so the counts are then discarded.
+
+A reply is awaited for 0.2 s, and not at all after a late one, since one agent must suffice. A flag in the reports keeps these messages from earlier builds.
+
+On real processes, the holder was killed after a removal, and all PostgreSQL rows of the shard but its lease were set back. The successor served the old value before, and now halts.
+Without the loss it serves the new one.
+
+**Cost:** four small messages per batch of writes, concurrent with the sync; 0.2 s once when a candidate stops; one more read in a takeover.
+In three alternating runs of `boards` at 500 transactions/s on PostgreSQL, the median commit took 22, 15 and 17 ms before, and 13, 16 and 36 ms after. The host was too busy to show a difference.
+
+## Not built
+
+- The receivers do not save the counts. A loss shorter than one renewal goes unnoticed if both restart before a takeover, and the writer stays down. Closing that needs a sync on each of them before every reply.
+- A candidate whose reply was late can miss the last counts.
+- An agent that has never written its file still serves. It does send its counts.
+- Marks are ordered by the clocks of two agents, as docs/own-store.md says.
+- PostgreSQL's standbys are checked on an agent's first connection, and not after a failover. A loss through an asynchronous standby of the new primary is detected like any other, but not prevented.
+- No test uses `etcdutl snapshot restore`.
 
 ## Tests
 
-`guard_test.go`, `counter_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
+`guard_test.go`, `counter_test.go`, `peercounts_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
 `TestOnlyOneOfTwoPrimariesServesDuringAPartition` is expected to fail.

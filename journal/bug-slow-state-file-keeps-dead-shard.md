@@ -7,5 +7,5 @@ State: fixed.
   Renewals do not wait for the file, and the next completed sync cleared a timeout before the lease expired.
 - **Fix.** A disk counts as slow for 10 s after a timeout, or three consecutive syncs above 250 ms. Its agent releases its leases, does not fail back, and waits 2 s longer than
   other candidates for a lease. If it still wins, it keeps the lease for a minute. Only the choice of the holder changes: no batch is acknowledged without its sync.
-- **Cost.** If all candidates of a shard are slow, it has no holder for about 3 s each minute, and its requests can still time out.
+- **Cost.** If all candidates of a shard are slow, its requests can still time out. At first they also [released every lease](bug-slow-syncs-release-all-leases.md).
 - **Test.** `TestAgentWithASlowStateFileServesOnlyIfNoOtherDoes`.

@@ -12,7 +12,7 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 | [two-old-voters-serve](bug-two-old-voters-serve.md) | Two voters that reach no node that ran meanwhile | Nothing found |
 | [former-replicas-serve](bug-former-replicas-serve.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
-| [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | 6 |
+| [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | 6, with a sync on the receivers |
 | [two-intact-replicas-wait](bug-two-intact-replicas-wait.md) | Its second and third cases; its first only after a crash | Nothing found; 5 failed |
 | [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md) | An outcome that no reachable process has learned | 7 |
 | [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md) | Two given-up nodes | Nothing found |
@@ -29,8 +29,7 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 4. **Ask the other nodes.** In a larger cluster, every node has a gossiped copy of the shard's resolvedTs. [A prototype](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) detected old disks, but defeated `accept-loss`.
    A version with history IDs was [built and kept](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits). It misses the last seconds.
 5. **Let the running voter confirm a restart.** [A prototype](bug-two-intact-replicas-wait.md) lost an acknowledged write.
-6. **Send the count of batches to the other candidates.** A loss of one agent's last writes goes unnoticed while that agent is down, even if it has its file.
-   It could tell the candidates that it reaches before it replies, at the cost of a round trip. It [no longer replies](bug-outside-store-rollback-undetected.md#a-further-attempt) when the sync of its file stalls or begins to fail.
+6. **Send the count of batches to the other candidates.** [Built and kept](bug-outside-store-rollback-undetected.md#counts-at-the-other-candidates). The receivers [do not save the counts](bug-outside-store-rollback-undetected.md#not-built).
 7. **Keep an outcome until it is not needed.** A shard forgets it after 30 s, so a key whose nodes were down for longer stays blocked. The shard could keep it, within its
    limit on their number, until the other shards' resolvedTs has passed it. A running writer repeats its Resolve only when a request of its own is blocked.
 
