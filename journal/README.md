@@ -148,26 +148,25 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 ### Bugs of release 1217076 and of their fixes
 
 **Open after an attempt:**
-[copy-restored-in-place](bug-copy-restored-in-place.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
+[field-read-version-trails](bug-field-read-version-trails.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
 [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md), [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md),
-[old-disk-and-second-loss](bug-old-disk-and-second-loss.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
-[queued-entries-cause-election](bug-queued-entries-cause-election.md),
-[retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [short-poll-starves-closure](bug-short-poll-starves-closure.md),
-[slow-commit-starves](bug-slow-commit-starves.md), [slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md),
-[slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
-[two-intact-replicas-wait](bug-two-intact-replicas-wait.md), [two-old-voters-serve](bug-two-old-voters-serve.md).
+[merged-token-misses-rollback](bug-merged-token-misses-rollback.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
+[queued-entries-cause-election](bug-queued-entries-cause-election.md), [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md),
+[short-poll-starves-closure](bug-short-poll-starves-closure.md), [slow-commit-starves](bug-slow-commit-starves.md),
+[slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md), [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md),
+[tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md), [two-intact-replicas-wait](bug-two-intact-replicas-wait.md).
 
 **Impossible:**
 [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md), [cluster-copy-accepted](bug-cluster-copy-accepted.md),
 [former-replicas-serve](bug-former-replicas-serve.md), [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md),
-[page-blocked-by-other-field](bug-page-blocked-by-other-field.md).
+[old-disk-and-second-loss](bug-old-disk-and-second-loss.md), [page-blocked-by-other-field](bug-page-blocked-by-other-field.md),
+[two-old-voters-serve](bug-two-old-voters-serve.md).
 
 **Not reached:**
-[many-attempts-stop-collection](bug-many-attempts-stop-collection.md),
-[slow-connections-hold-budget](bug-slow-connections-hold-budget.md),
-[slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md),
-[wide-read-is-refused](bug-wide-read-is-refused.md),
-[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [etcd-burst-reaches-quota](bug-etcd-burst-reaches-quota.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md).
+[etcd-burst-reaches-quota](bug-etcd-burst-reaches-quota.md), [many-attempts-stop-collection](bug-many-attempts-stop-collection.md),
+[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [slow-connections-hold-budget](bug-slow-connections-hold-budget.md),
+[slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md),
+[wide-read-is-refused](bug-wide-read-is-refused.md).
 
 **Fixed:**
 [abandoned-handover-panic](bug-abandoned-handover-panic.md), [abandoned-history-deleted](bug-abandoned-history-deleted.md),
@@ -195,51 +194,52 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [congestion-tests-relaxed](bug-congestion-tests-relaxed.md), [connection-burst-evicted](bug-connection-burst-evicted.md),
 [contended-progress-expired-ids](bug-contended-progress-expired-ids.md), [controller-cut-blocks-rebuild](bug-controller-cut-blocks-rebuild.md),
 [coordinator-keeps-old-token](bug-coordinator-keeps-old-token.md), [coordinator-pause-ends-transfers](bug-coordinator-pause-ends-transfers.md),
-[copy-forward-memory](bug-copy-forward-memory.md), [corrupt-replica-votes](bug-corrupt-replica-votes.md),
-[cut-off-coordinator-id-time](bug-cut-off-coordinator-id-time.md), [cut-shard-counts-as-overload](bug-cut-shard-counts-as-overload.md),
-[cut-stops-collection](bug-cut-stops-collection.md), [damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md),
-[dead-node-rebuild-fills-targets](bug-dead-node-rebuild-fills-targets.md), [dead-node-timer-restarts](bug-dead-node-timer-restarts.md),
-[deferred-position-hides-later-commits](bug-deferred-position-hides-later-commits.md), [deferred-position-throttles-healthy-key](bug-deferred-position-throttles-healthy-key.md),
-[degraded-alert-never-fires](bug-degraded-alert-never-fires.md), [dependent-read-starves](bug-dependent-read-starves.md),
-[detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md), [detour-large-commits-collapse](bug-detour-large-commits-collapse.md),
-[down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md), [drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md),
-[duplicate-deletes-sync-records](bug-duplicate-deletes-sync-records.md), [emptied-directory-blocks-restart](bug-emptied-directory-blocks-restart.md),
-[empty-node-waits-for-table](bug-empty-node-waits-for-table.md), [empty-scans-stall-backup](bug-empty-scans-stall-backup.md),
-[error-causes-missing](bug-error-causes-missing.md), [etcd-auth-hides-restore](bug-etcd-auth-hides-restore.md),
-[etcd-dead-connection](bug-etcd-dead-connection.md), [etcd-empty-member-reads-absent](bug-etcd-empty-member-reads-absent.md),
-[etcd-empty-member-stops-all-shards](bug-etcd-empty-member-stops-all-shards.md), [etcd-garbage-fragments-outage](bug-etcd-garbage-fragments-outage.md),
-[etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md), [etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md),
-[etcd-pre-images-outage](bug-etcd-pre-images-outage.md), [etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md),
-[etcd-term-after-restore](bug-etcd-term-after-restore.md), [expired-id-advances-clocks](bug-expired-id-advances-clocks.md),
-[export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md), [export-not-importable](bug-export-not-importable.md),
-[external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md), [failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md),
-[fast-clock-restarts-healthy-peers](bug-fast-clock-restarts-healthy-peers.md), [field-swap-refused](bug-field-swap-refused.md),
-[first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md), [first-host-skips-standby-check](bug-first-host-skips-standby-check.md),
-[full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md), [full-log-never-reopens](bug-full-log-never-reopens.md),
-[generated-id-not-aborted](bug-generated-id-not-aborted.md), [generated-id-on-down-shard](bug-generated-id-on-down-shard.md),
-[grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md), [grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md),
-[halted-dump-hides-rollback](bug-halted-dump-hides-rollback.md), [health-check-memory](bug-health-check-memory.md),
-[hot-key-reads-starve](bug-hot-key-reads-starve.md), [hot-key-version-limit](bug-hot-key-version-limit.md),
-[hot-list-and-new-card-read-starves](bug-hot-list-and-new-card-read-starves.md), [hot-list-hangs-node](bug-hot-list-hangs-node.md),
-[hung-disk-blocks-rebuild](bug-hung-disk-blocks-rebuild.md), [hung-disk-memory](bug-hung-disk-memory.md),
-[hung-disk-reported-ok](bug-hung-disk-reported-ok.md), [idle-connection-delays-shutdown](bug-idle-connection-delays-shutdown.md),
-[idle-connections-block-handshakes](bug-idle-connections-block-handshakes.md), [import-accepts-invalid-lines](bug-import-accepts-invalid-lines.md),
-[import-blocks-live-sessions](bug-import-blocks-live-sessions.md), [import-overwrite-identical](bug-import-overwrite-identical.md),
-[import-stalls-over-large-items](bug-import-stalls-over-large-items.md), [injected-outcome-order](bug-injected-outcome-order.md),
-[interrupted-node-add-blocks-additions](bug-interrupted-node-add-blocks-additions.md), [interrupted-rotate-finish-refused](bug-interrupted-rotate-finish-refused.md),
-[interrupted-upgrade-loses-sync-records](bug-interrupted-upgrade-loses-sync-records.md), [isolated-agent-keeps-leases](bug-isolated-agent-keeps-leases.md),
-[large-calls-fail-in-brief-outage](bug-large-calls-fail-in-brief-outage.md), [large-hot-read-starves](bug-large-hot-read-starves.md),
-[large-put-does-not-free-blocked-key](bug-large-put-does-not-free-blocked-key.md), [large-read-timeout-livelock](bug-large-read-timeout-livelock.md),
-[large-reads-never-recover](bug-large-reads-never-recover.md), [large-stream-uploads-exclude-small-calls](bug-large-stream-uploads-exclude-small-calls.md),
-[late-names-bind-loopback](bug-late-names-bind-loopback.md), [lease-reads-stale](bug-lease-reads-stale.md),
-[load-budget-deadlock](bug-load-budget-deadlock.md), [lock-lease-unbounded](bug-lock-lease-unbounded.md),
-[locks-held-for-cut-shard](bug-locks-held-for-cut-shard.md), [loss-alarm-misses-other-agent-group](bug-loss-alarm-misses-other-agent-group.md),
-[loss-inflates-timeouts](bug-loss-inflates-timeouts.md), [lost-credentials-runbook-fails](bug-lost-credentials-runbook-fails.md),
-[lost-hosts-return](bug-lost-hosts-return.md), [many-bounds-stall](bug-many-bounds-stall.md),
-[many-clients-collapse](bug-many-clients-collapse.md), [many-clients-queue-too-long](bug-many-clients-queue-too-long.md),
-[many-clients-test-loosened](bug-many-clients-test-loosened.md), [marked-copy-hides-rollback](bug-marked-copy-hides-rollback.md),
-[missing-flag-value-prints-password](bug-missing-flag-value-prints-password.md), [missing-log-after-move](bug-missing-log-after-move.md),
-[missing-log-loses-writes](bug-missing-log-loses-writes.md), [move-cut-link](bug-move-cut-link.md),
+[copy-forward-memory](bug-copy-forward-memory.md), [copy-restored-in-place](bug-copy-restored-in-place.md),
+[corrupt-replica-votes](bug-corrupt-replica-votes.md), [cut-off-coordinator-id-time](bug-cut-off-coordinator-id-time.md),
+[cut-shard-counts-as-overload](bug-cut-shard-counts-as-overload.md), [cut-stops-collection](bug-cut-stops-collection.md),
+[damaged-state-retained-after-reboot](bug-damaged-state-retained-after-reboot.md), [dead-node-rebuild-fills-targets](bug-dead-node-rebuild-fills-targets.md),
+[dead-node-timer-restarts](bug-dead-node-timer-restarts.md), [deferred-position-hides-later-commits](bug-deferred-position-hides-later-commits.md),
+[deferred-position-throttles-healthy-key](bug-deferred-position-throttles-healthy-key.md), [degraded-alert-never-fires](bug-degraded-alert-never-fires.md),
+[dependent-read-starves](bug-dependent-read-starves.md), [detached-volume-rebuilds-in-mount-point](bug-detached-volume-rebuilds-in-mount-point.md),
+[detour-large-commits-collapse](bug-detour-large-commits-collapse.md), [down-shard-blocks-large-calls](bug-down-shard-blocks-large-calls.md),
+[drained-nodes-stop-collection](bug-drained-nodes-stop-collection.md), [duplicate-deletes-sync-records](bug-duplicate-deletes-sync-records.md),
+[emptied-directory-blocks-restart](bug-emptied-directory-blocks-restart.md), [empty-node-waits-for-table](bug-empty-node-waits-for-table.md),
+[empty-scans-stall-backup](bug-empty-scans-stall-backup.md), [error-causes-missing](bug-error-causes-missing.md),
+[etcd-auth-hides-restore](bug-etcd-auth-hides-restore.md), [etcd-dead-connection](bug-etcd-dead-connection.md),
+[etcd-empty-member-reads-absent](bug-etcd-empty-member-reads-absent.md), [etcd-empty-member-stops-all-shards](bug-etcd-empty-member-stops-all-shards.md),
+[etcd-garbage-fragments-outage](bug-etcd-garbage-fragments-outage.md), [etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md),
+[etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md), [etcd-pre-images-outage](bug-etcd-pre-images-outage.md),
+[etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md), [etcd-term-after-restore](bug-etcd-term-after-restore.md),
+[expired-id-advances-clocks](bug-expired-id-advances-clocks.md), [export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md),
+[export-not-importable](bug-export-not-importable.md), [external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md),
+[failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md), [fast-clock-restarts-healthy-peers](bug-fast-clock-restarts-healthy-peers.md),
+[field-swap-refused](bug-field-swap-refused.md), [first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md),
+[first-host-skips-standby-check](bug-first-host-skips-standby-check.md), [full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md),
+[full-log-never-reopens](bug-full-log-never-reopens.md), [generated-id-not-aborted](bug-generated-id-not-aborted.md),
+[generated-id-on-down-shard](bug-generated-id-on-down-shard.md), [grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md),
+[grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md), [halted-dump-hides-rollback](bug-halted-dump-hides-rollback.md),
+[health-check-memory](bug-health-check-memory.md), [hot-key-reads-starve](bug-hot-key-reads-starve.md),
+[hot-key-version-limit](bug-hot-key-version-limit.md), [hot-list-and-new-card-read-starves](bug-hot-list-and-new-card-read-starves.md),
+[hot-list-hangs-node](bug-hot-list-hangs-node.md), [hung-disk-blocks-rebuild](bug-hung-disk-blocks-rebuild.md),
+[hung-disk-memory](bug-hung-disk-memory.md), [hung-disk-reported-ok](bug-hung-disk-reported-ok.md),
+[idle-connection-delays-shutdown](bug-idle-connection-delays-shutdown.md), [idle-connections-block-handshakes](bug-idle-connections-block-handshakes.md),
+[import-accepts-invalid-lines](bug-import-accepts-invalid-lines.md), [import-blocks-live-sessions](bug-import-blocks-live-sessions.md),
+[import-overwrite-identical](bug-import-overwrite-identical.md), [import-stalls-over-large-items](bug-import-stalls-over-large-items.md),
+[injected-outcome-order](bug-injected-outcome-order.md), [interrupted-node-add-blocks-additions](bug-interrupted-node-add-blocks-additions.md),
+[interrupted-rotate-finish-refused](bug-interrupted-rotate-finish-refused.md), [interrupted-upgrade-loses-sync-records](bug-interrupted-upgrade-loses-sync-records.md),
+[isolated-agent-keeps-leases](bug-isolated-agent-keeps-leases.md), [large-calls-fail-in-brief-outage](bug-large-calls-fail-in-brief-outage.md),
+[large-hot-read-starves](bug-large-hot-read-starves.md), [large-put-does-not-free-blocked-key](bug-large-put-does-not-free-blocked-key.md),
+[large-read-timeout-livelock](bug-large-read-timeout-livelock.md), [large-reads-never-recover](bug-large-reads-never-recover.md),
+[large-stream-uploads-exclude-small-calls](bug-large-stream-uploads-exclude-small-calls.md), [late-names-bind-loopback](bug-late-names-bind-loopback.md),
+[lease-reads-stale](bug-lease-reads-stale.md), [load-budget-deadlock](bug-load-budget-deadlock.md),
+[lock-lease-unbounded](bug-lock-lease-unbounded.md), [locks-held-for-cut-shard](bug-locks-held-for-cut-shard.md),
+[loss-alarm-misses-other-agent-group](bug-loss-alarm-misses-other-agent-group.md), [loss-inflates-timeouts](bug-loss-inflates-timeouts.md),
+[lost-credentials-runbook-fails](bug-lost-credentials-runbook-fails.md), [lost-hosts-return](bug-lost-hosts-return.md),
+[many-bounds-stall](bug-many-bounds-stall.md), [many-clients-collapse](bug-many-clients-collapse.md),
+[many-clients-queue-too-long](bug-many-clients-queue-too-long.md), [many-clients-test-loosened](bug-many-clients-test-loosened.md),
+[marked-copy-hides-rollback](bug-marked-copy-hides-rollback.md), [missing-flag-value-prints-password](bug-missing-flag-value-prints-password.md),
+[missing-log-after-move](bug-missing-log-after-move.md), [missing-log-loses-writes](bug-missing-log-loses-writes.md),
+[move-cut-link](bug-move-cut-link.md), [move-waits-for-full-target](bug-move-waits-for-full-target.md),
 [moved-controller](bug-moved-controller.md), [moved-directory-stays-a-copy](bug-moved-directory-stays-a-copy.md),
 [nested-call-starves-closure](bug-nested-call-starves-closure.md), [old-typescript-refuses-shared-cookie](bug-old-typescript-refuses-shared-cookie.md),
 [outcome-classes](bug-outcome-classes.md), [outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md),
@@ -259,13 +259,13 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [postgres-switchover-lost-commit](bug-postgres-switchover-lost-commit.md), [postgres-versions-repeat](bug-postgres-versions-repeat.md),
 [probes-raise-attempt-number](bug-probes-raise-attempt-number.md), [purge-after-backup](bug-purge-after-backup.md),
 [purge-hangs-with-external-agents](bug-purge-hangs-with-external-agents.md), [purge-keeps-damaged-directory](bug-purge-keeps-damaged-directory.md),
-[purge-keeps-deleted-key-names](bug-purge-keeps-deleted-key-names.md), [purge-waits-for-refused-snapshot](bug-purge-waits-for-refused-snapshot.md),
-[put-behind-blocked-field-fills-key](bug-put-behind-blocked-field-fills-key.md), [ready-without-vote](bug-ready-without-vote.md),
-[real-time-order-needs-clocks](bug-real-time-order-needs-clocks.md), [rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md),
-[rebuild-never-finishes](bug-rebuild-never-finishes.md), [rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md),
-[recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md), [replace-and-remove-stuck](bug-replace-and-remove-stuck.md),
-[replace-chain-stuck](bug-replace-chain-stuck.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
-[replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
+[purge-keeps-deleted-key-names](bug-purge-keeps-deleted-key-names.md), [purge-misses-late-data](bug-purge-misses-late-data.md),
+[purge-waits-for-refused-snapshot](bug-purge-waits-for-refused-snapshot.md), [put-behind-blocked-field-fills-key](bug-put-behind-blocked-field-fills-key.md),
+[ready-without-vote](bug-ready-without-vote.md), [real-time-order-needs-clocks](bug-real-time-order-needs-clocks.md),
+[rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md), [rebuild-never-finishes](bug-rebuild-never-finishes.md),
+[rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md), [recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md),
+[replace-and-remove-stuck](bug-replace-and-remove-stuck.md), [replace-chain-stuck](bug-replace-chain-stuck.md),
+[replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
 [replication-latency-never-relearned](bug-replication-latency-never-relearned.md), [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md),
 [restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md), [restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md),
 [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),
@@ -286,26 +286,27 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md), [slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md),
 [slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md), [slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md),
 [slow-store-livelock](bug-slow-store-livelock.md), [slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md),
-[slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md), [slow-upload-stalls-key](bug-slow-upload-stalls-key.md),
-[snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md), [stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md),
-[stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md), [stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md),
-[stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md), [stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md),
-[status-hides-accept-loss](bug-status-hides-accept-loss.md), [status-hides-closed-cluster](bug-status-hides-closed-cluster.md),
-[store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md), [survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md),
-[sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md), [synchronized-reads-throttle-healthy-key](bug-synchronized-reads-throttle-healthy-key.md),
-[test-changes-unreviewed](bug-test-changes-unreviewed.md), [token-drops-deferred-position](bug-token-drops-deferred-position.md),
-[token-switch-refuses-calls](bug-token-switch-refuses-calls.md), [token-switch-refuses-streams](bug-token-switch-refuses-streams.md),
-[transport-test-flaky](bug-transport-test-flaky.md), [truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md),
-[truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md), [truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md),
-[two-moved-nodes](bug-two-moved-nodes.md), [typescript-commit-twice-after-suspend](bug-typescript-commit-twice-after-suspend.md),
-[typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md), [typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md),
-[typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md), [typescript-empty-field-list](bug-typescript-empty-field-list.md),
-[typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md), [typescript-future-id-replaced](bug-typescript-future-id-replaced.md),
-[typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md), [typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md),
-[typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md), [typescript-receive-window](bug-typescript-receive-window.md),
-[typescript-settle-storm](bug-typescript-settle-storm.md), [typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md),
-[typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md), [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md),
-[unbounded-merge-inputs](bug-unbounded-merge-inputs.md), [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md),
+[slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md),
+[slow-upload-stalls-key](bug-slow-upload-stalls-key.md), [snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md),
+[stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md), [stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md),
+[stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md), [stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md),
+[stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md), [status-hides-accept-loss](bug-status-hides-accept-loss.md),
+[status-hides-closed-cluster](bug-status-hides-closed-cluster.md), [store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md),
+[survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md), [sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md),
+[synchronized-reads-throttle-healthy-key](bug-synchronized-reads-throttle-healthy-key.md), [test-changes-unreviewed](bug-test-changes-unreviewed.md),
+[token-drops-deferred-position](bug-token-drops-deferred-position.md), [token-switch-refuses-calls](bug-token-switch-refuses-calls.md),
+[token-switch-refuses-streams](bug-token-switch-refuses-streams.md), [transport-test-flaky](bug-transport-test-flaky.md),
+[truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md), [truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md),
+[truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md), [two-moved-nodes](bug-two-moved-nodes.md),
+[typescript-commit-twice-after-suspend](bug-typescript-commit-twice-after-suspend.md), [typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md),
+[typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md), [typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md),
+[typescript-empty-field-list](bug-typescript-empty-field-list.md), [typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md),
+[typescript-future-id-replaced](bug-typescript-future-id-replaced.md), [typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md),
+[typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md), [typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md),
+[typescript-receive-window](bug-typescript-receive-window.md), [typescript-settle-storm](bug-typescript-settle-storm.md),
+[typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md), [typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md),
+[typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
+[undo-counts-partial-log](bug-undo-counts-partial-log.md), [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md),
 [undo-fails-after-first-start](bug-undo-fails-after-first-start.md), [undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md),
 [undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md), [undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md),
 [undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md), [undo-step-two-never-ends](bug-undo-step-two-never-ends.md),

@@ -58,6 +58,8 @@ type ShardStatus struct {
 	LastTerm, LastIndex uint64
 	// IsIncomplete means that the replica has lost its data, and has not been rebuilt yet.
 	IsIncomplete bool
+	// IsLogPartial means that the log does not count toward a quorum of its own history, which may be superseded.
+	IsLogPartial bool
 	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.
 	// The shard waits until one of them has its data again, or for Node.ForceConfiguration.
 	IsQuorumIncomplete bool

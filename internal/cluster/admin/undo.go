@@ -94,7 +94,7 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 			plan.survivors = append(plan.survivors, replica.node)
 		}
 		plan.generation, plan.hasData = replica.Generation, plan.hasData || replica.LastIndex > 0
-		if replica.LastIndex > 0 {
+		if replica.LastIndex > 0 && !replica.IsLogPartial {
 			originalCount++
 		}
 	}

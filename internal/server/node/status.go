@@ -74,8 +74,8 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
-			LacksKnownCommit: shard.LacksKnownCommit,
-			Generation:       configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
+			LacksKnownCommit: shard.LacksKnownCommit, IsLogPartial: shard.IsLogPartial,
+			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
 			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
 		}
 		for _, progress := range shard.Progress {

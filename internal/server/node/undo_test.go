@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/storage"
 )
 
 func (c *testCluster) restartInDirectory(directory string, ids ...topology.NodeID) {
@@ -142,4 +145,54 @@ func TestUndoDoesNotCountEmptyNodeAsOriginal(t *testing.T) {
 	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, []topology.NodeID{1, 2})
 	require.ErrorIs(t, err, admin.ErrRefused)
 	require.Empty(t, undoneShards)
+}
+
+// Node 2 detects its old disk before the mistake, and restarts once more before the undo.
+func TestUndoDoesNotCountPartialLogAsOriginal(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2, 3}
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[2:]))
+	c.stopNode(2)
+	copyDirectory, originalDirectory := filepath.Join(t.TempDir(), "copy"), filepath.Join(t.TempDir(), "original")
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(c.getDataDirectory(2))))
+	c.startNode(2, false)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
+	c.stopNode(1)
+	c.commitValue("card", "saved")
+	c.stopNode(2)
+	c.stopNode(3)
+	replaceDirectory := func(source, target string) {
+		require.NoError(t, os.RemoveAll(target))
+		require.NoError(t, os.Rename(source, target))
+	}
+	replaceDirectory(copyDirectory, c.getDataDirectory(2))
+	c.startNode(2, false)
+	shard := record.GetKeyShard("card", testShardCount)
+	transporttest.WaitUntil(t, "node 2 reports its old disk", func() bool {
+		store := c.nodes[2].store.Load()
+		return store != nil && slices.ContainsFunc(store.GetStatus().Shards, func(status storage.ShardStatus) bool {
+			return status.Shard == shard && status.IsIncomplete && status.LastIndex > 0
+		})
+	})
+	c.stopNode(2)
+
+	replaceDirectory(c.directory, originalDirectory)
+	for _, id := range ids {
+		c.startNode(id, false)
+	}
+	_, err := c.admin.Bootstrap(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[2:]))
+	for _, id := range ids {
+		c.stopNode(id)
+	}
+	replaceDirectory(originalDirectory, c.directory)
+	c.startNode(1, false)
+	c.startNode(2, false)
+	for range 2 {
+		undoneShards, err := c.admin.UndoHistories(c.ctx, []int{shard}, ids[:2])
+		require.ErrorIs(t, err, admin.ErrTooFewOriginals)
+		require.Empty(t, undoneShards)
+		c.restartInDirectory(c.directory, 2)
+	}
 }

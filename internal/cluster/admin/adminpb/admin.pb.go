@@ -1303,8 +1303,10 @@ type ReplicaStatus struct {
 	LastIndex uint64 `protobuf:"varint,29,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// It knows no leader, and cannot lead, because its log lacks a commit that its node has heard of.
 	LacksKnownCommit bool `protobuf:"varint,30,opt,name=lacks_known_commit,json=lacksKnownCommit,proto3" json:"lacks_known_commit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its log does not count toward a quorum of its own history, which may be superseded.
+	IsLogPartial  bool `protobuf:"varint,31,opt,name=is_log_partial,json=isLogPartial,proto3" json:"is_log_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1473,6 +1475,13 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 func (x *ReplicaStatus) GetLacksKnownCommit() bool {
 	if x != nil {
 		return x.LacksKnownCommit
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsLogPartial() bool {
+	if x != nil {
+		return x.IsLogPartial
 	}
 	return false
 }
@@ -1843,7 +1852,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xb7\x05\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xdd\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1869,7 +1878,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18\x1c \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
-	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\"\xdf\x06\n" +
+	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12$\n" +
+	"\x0eis_log_partial\x18\x1f \x01(\bR\fisLogPartial\"\xdf\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

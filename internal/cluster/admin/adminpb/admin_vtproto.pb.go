@@ -1307,6 +1307,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLogPartial {
+		i--
+		if m.IsLogPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.LacksKnownCommit {
 		i--
 		if m.LacksKnownCommit {
@@ -2334,6 +2346,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
 	}
 	if m.LacksKnownCommit {
+		n += 3
+	}
+	if m.IsLogPartial {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6153,6 +6168,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksKnownCommit = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
