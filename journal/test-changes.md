@@ -72,4 +72,23 @@ Each verdict is by a model that did not write the change. Changes that only add 
 | `TestUndoNeedsNoErasureOfTheSurvivor` waits until each original has a log (4 of 16 runs hung, then 0 of 48) | Follows [the changed rule](bug-undo-with-empty-node-loses-earlier-writes.md), and also asserts the undone shards |
 
 `TestSnapshotOvertakesTheWritesOnALinkWithLatency` failed 6 of about 400 runs with the race detector. Its link had one timer per frame, and so reordered the chunks at random.
-The link now keeps their order, with the same delay, losses and limit. Nobody else has checked that change. A receiver discards a chunk that arrives early, so reordering does slow a rebuild.
+The link now keeps their order, with the same delay, losses and limit. Another model found it as strict for latency and loss. A receiver discards a chunk that arrives early, so reordering does slow a rebuild.
+
+## Changes from b2cd5e7 to 8030814
+
+A model that wrote none of them read every changed or removed test line in this range. No line of `.ci` changed. These changes had no verdict above:
+
+| Change | Verdict |
+|---|---|
+| `TestConflictsNeedNoTimeout` runs 500 rounds instead of 100 | Stricter: the limit applies to the maximum latency. |
+| `O7.ceiling` names a new test as its detector | As strict: the mutation is equivalent, and the former test remains. |
+| `TestStepsOutOfOrderChangeNothing` repeats each step, and calls `MarkReported` | Follows the changed rule: it requires the same refusals after a reported step, and the same result from an unreported one. |
+| `outcome.test.ts` expects an unknown outcome after a clock step of one hour | Stricter: no sent ID may be replaced, and two later commits must succeed in all four cases. |
+| `TestRestoreOfACopyFromTheSameIncarnationIsDetected` is skipped if `birth-time` is empty | Justified on a file system without birth times. A regression that always leaves the file empty would also skip it. |
+| A merged TypeScript token starts with the newest one, and is a single token after a read | Follows token format 2 |
+| The oracle checks a page with `IgnoresVersion` by its names | Follows the changed rule. It applies only to ranges in closures that write. |
+| `TestDistantReadOfTwoHotKeysEnds` became `TestConcurrentDistantReadsEndInFourRounds`; the mutations of V5 and G9 | Follow the replaced mechanisms. The new test bounds the rounds and the writers' latency. |
+| `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` no longer checks for service before the resumption | Needed to keep the pause below `minLongPause`. Its later assertions are unchanged. |
+| Scripted scenarios turn off G12; `TestPageIsReadableBesideBlockedField` has a short commit window | As strict: each keeps its race. The profile `forwarding` runs G12. |
+| `TestOneSyncRecordRevealsACommitThatAllDisksLack` has no later write; slow uploads must commit; the canceled wait for a standby also checks a read | Stricter |
+| `copyStore` copies all keys; stalled uploads share a helper; tests of many seeds are not parallel; signatures | Same assertions |
