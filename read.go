@@ -24,12 +24,12 @@ func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, er
 	return ReadResult{Items: convertStates(request.Keys, result.States), RoundCount: result.RoundCount}, nil
 }
 
-func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPartialVersions bool) (result writer.ReadResult, err error) {
+func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPageVersions bool) (result writer.ReadResult, err error) {
 	if _, span := s.startSpan(ctx, "Read"); span != nil {
 		defer func() { endReadSpan(span, len(request.Keys), result.RoundCount, err) }()
 	}
 	host := s.client.getHost()
-	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys, ignoresPartialVersions), convertConditions(request.Conditions))
+	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys, ignoresPageVersions), convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
 	}
@@ -67,18 +67,17 @@ func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange,
 	}
 }
 
-func convertKeyReads(reads []KeyRead, ignoresPartialVersions bool) []*message.KeyRead {
+func convertKeyReads(reads []KeyRead, ignoresPageVersions bool) []*message.KeyRead {
 	selections, pointers := make([]message.KeyRead, len(reads)), make([]*message.KeyRead, len(reads))
 	for index, read := range reads {
 		selection := &selections[index]
 		pointers[index], selection.Key = selection, read.Key
 		if len(read.Fields) > 0 {
 			selection.Selection, selection.Names = message.KeyRead_NAMES, slices.Clone(read.Fields)
-			selection.IgnoresVersion = ignoresPartialVersions
 		}
 		if page := read.FieldRange; page != nil {
 			selection.Selection, selection.StartAfter = message.KeyRead_RANGE, page.StartAfter
-			selection.IgnoresVersion = ignoresPartialVersions
+			selection.IgnoresVersion = ignoresPageVersions
 			selection.Limit = uint32(min(max(cmp.Or(page.Limit, defaultPageSize), 0), record.MaxItemEntries))
 		}
 	}

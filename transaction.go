@@ -199,7 +199,7 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	if s.state == nil {
 		return nil, ErrTransactionFinished
 	}
-	read, err := s.state.NewRead(convertKeyReads(reads, !s.isReadOnly || !needsExistence), needsExistence)
+	read, err := s.state.NewRead(convertKeyReads(reads, !s.isReadOnly), needsExistence)
 	if err == nil {
 		_, span := s.session.startSpan(ctx, "GetItems")
 		s.renewBarrier()

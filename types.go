@@ -42,7 +42,7 @@ func ParseVersion(text string) (Version, error) {
 	return Version(value), nil
 }
 
-// Token is the portable form of a session's causal history: opaque, authenticated, of bounded
+// Token is the portable form of a session's causal history: opaque, authenticated, of constant
 // size, and safe in a header or cookie. Tokens joined by commas are a Token too, with the history
 // of all. The empty Token has no history.
 type Token string
@@ -87,7 +87,7 @@ type Item struct {
 	Key    string
 	Exists bool
 	// Version changes with every write of the item. After a read of named Fields it can trail
-	// writes to other names on a hot or blocked key. Inside RunTransaction it is 0 unless the whole item was read.
+	// concurrent writes to other names. Inside RunTransaction it is 0 unless the whole item was read.
 	Version  Version
 	Value    []byte
 	Fields   map[string][]byte

@@ -150,22 +150,24 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 **Open after an attempt:**
 [field-read-version-trails](bug-field-read-version-trails.md), [hot-update-under-faults](bug-hot-update-under-faults.md),
 [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md), [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md),
-[merged-token-misses-rollback](bug-merged-token-misses-rollback.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
-[queued-entries-cause-election](bug-queued-entries-cause-election.md), [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md),
-[short-poll-starves-closure](bug-short-poll-starves-closure.md), [slow-commit-starves](bug-slow-commit-starves.md),
-[slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md), [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md),
-[tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md), [two-intact-replicas-wait](bug-two-intact-replicas-wait.md).
+[merged-token-misses-rollback](bug-merged-token-misses-rollback.md), [old-disk-and-second-loss](bug-old-disk-and-second-loss.md),
+[outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md), [queued-entries-cause-election](bug-queued-entries-cause-election.md),
+[retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [short-poll-starves-closure](bug-short-poll-starves-closure.md),
+[slow-commit-starves](bug-slow-commit-starves.md), [slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md),
+[slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
+[two-intact-replicas-wait](bug-two-intact-replicas-wait.md), [two-old-voters-serve](bug-two-old-voters-serve.md).
 
 **Impossible:**
 [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md), [cluster-copy-accepted](bug-cluster-copy-accepted.md),
 [former-replicas-serve](bug-former-replicas-serve.md), [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md),
-[old-disk-and-second-loss](bug-old-disk-and-second-loss.md), [page-blocked-by-other-field](bug-page-blocked-by-other-field.md),
-[two-old-voters-serve](bug-two-old-voters-serve.md).
+[page-blocked-by-other-field](bug-page-blocked-by-other-field.md).
 
 **Not reached:**
 [etcd-burst-reaches-quota](bug-etcd-burst-reaches-quota.md), [many-attempts-stop-collection](bug-many-attempts-stop-collection.md),
-[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [slow-connections-hold-budget](bug-slow-connections-hold-budget.md),
-[slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md),
+[parked-backlog-times-out-on-idle-cluster](bug-parked-backlog-times-out-on-idle-cluster.md), [purge-keeps-scan-cursor](bug-purge-keeps-scan-cursor.md),
+[restarted-candidate-serves-lost-write](bug-restarted-candidate-serves-lost-write.md), [rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md),
+[slow-connections-hold-budget](bug-slow-connections-hold-budget.md), [slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md),
+[stale-space-shortage-blocks-rebuild](bug-stale-space-shortage-blocks-rebuild.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md),
 [wide-read-is-refused](bug-wide-read-is-refused.md).
 
 **Fixed:**

@@ -1,6 +1,6 @@
 # One old disk and a second lost one lost writes silently
 
-State: impossible.
+State: open after an attempt. A review found [fixes left to try](impossibility-review.md).
 
 What remains needs an image of the disk, and that neither a surviving sync record nor [a reachable node](#second-attempt-gossip-the-commits) knows the commit.
 

@@ -22,11 +22,11 @@ release 1217076 committed an addition under an ID that was 20 s ahead, and expor
 
 The target gets the same bytes at the same times. So either the import ends after every such ID's time, or the target refuses the live application's ID.
 
-| Partial fix | Why it was not built |
+| Partial fix | Why it is not used |
 |---|---|
 | Wait until the file is 11 minutes old | Every new file waits. |
 | Do so only if each line has the bytes that `export` writes | So has `{"key":"a","value":"b"}`. A filtered export need not. |
-| Do so only if the keys are also grouped by shard, as in an export | Untried. It would spare handwritten files, but misses small, sorted and reformatted exports. |
+| Do so only if the keys are also grouped by shard, as in an export | A prototype stopped the retry, but took the file of `TestImportSkipsExistingItemsThatExceedOneReply` for an export. Also requiring a final newline is untried. It misses small, sorted and reformatted exports. |
 | Refuse IDs that are ahead of the cluster time, for 11 minutes | It misses the retry above, and refuses live applications with fast clocks. |
 | Expire 11 minutes of IDs if the target is empty | The applications that start after a migration get their own IDs refused. |
 

@@ -1,6 +1,6 @@
 # Two voters with old disks and old sync records serve old data
 
-State: impossible.
+State: open after an attempt. A review found [fixes left to try](impossibility-review.md).
 
 Only the case at the end remains. The two voters [stop once they reach a node that has heard of a lost commit](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits), as `TestLateKnownCommitStopsTwoOldVoters` shows.
 

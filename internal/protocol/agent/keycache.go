@@ -74,8 +74,6 @@ type keyState struct {
 	// refreshedTs is the largest timestamp of a completed readRefresh. Every version that is undecided
 	// now, or is added later, commits above it (R4).
 	refreshedTs hlc.Timestamp
-	// Until contendedUntil, a read of named fields refreshes no version of other names (R1).
-	contendedUntil time.Duration
 	// These back the slices above while a key has one request at a time.
 	inlineVersions [3]*version
 	inlineMask     [1]item.Mask

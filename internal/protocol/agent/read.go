@@ -255,9 +255,6 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 			shared = &k.readRefresh
 		}
 		r.awaitVersions(k, footprint, isSkipped, shared)
-		if !isReadAt && !footprint.IsWhole() && !r.body.Keys[index].IgnoresVersion {
-			r.awaitOtherNames(k)
-		}
 	}
 }
 

@@ -19,8 +19,6 @@ type refresh struct {
 	coversKey bool
 	// isForOrdering reports that the requests need no outcome, only a clock at or above each commitTs (C2).
 	isForOrdering bool
-	// isOptional reports that the requests proceed without an outcome that is unavailable (R1).
-	isOptional bool
 	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
 	// have committed before the requests arrived.
 	newestCommitTs hlc.Timestamp
@@ -92,9 +90,6 @@ func (r *keyRequest) waitForRefresh() bool {
 		f := r.refreshes[0]
 		if f.isForOrdering {
 			r.agent.skipUnreachableVersions(f)
-		}
-		if f.isOptional {
-			f.skipBlockedVersions()
 		}
 		if v := f.findAwaited(); v != nil {
 			r.setBlocker(f.key, v.attempt)
