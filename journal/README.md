@@ -168,6 +168,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [restarted-candidate-serves-lost-write](bug-restarted-candidate-serves-lost-write.md), [rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md),
 [slow-connections-hold-budget](bug-slow-connections-hold-budget.md), [slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md),
 [stale-space-shortage-blocks-rebuild](bug-stale-space-shortage-blocks-rebuild.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md),
+[typescript-retired-token-hides-rollback](bug-typescript-retired-token-hides-rollback.md), [typescript-token-invalid-in-cookie](bug-typescript-token-invalid-in-cookie.md),
 [wide-read-is-refused](bug-wide-read-is-refused.md).
 
 **Fixed:**

@@ -10,6 +10,7 @@ The fields were right, and no update was lost.
 **Attempt.** In 22598a5, a Read that returns the version refreshed all undecided versions of the key, except on a contended key or with a late status query.
 On real processes 1,734 of 2,000 reads were stale before, and 0 of 4,000 after. It was reverted, because seed 2083 of the profile `real-time` then reported a stale read of a selection
 without names, with `ignores_version`. Whether the change or the oracle was wrong is unknown. The test of mutation `R1.wholeUndecided` also stopped detecting it.
+The change missed a read's second round too: 17 of 15,305 reads of two keys had an old version.
 
 Beside a blocked field [no node knows the version](bug-page-blocked-by-other-field.md), and the fields must be served (G12).
 Version 0 cannot stand for "unknown", because a condition on it requires the key to be absent.

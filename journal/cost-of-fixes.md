@@ -20,5 +20,7 @@ jubilee bench --keys 200000 --read-back-fraction 0.1 --warmup 3s --duration 10s 
 By the medians, that highest rate is 11% lower, and the ranges do not overlap. At c0b6a7e the peak (`--closed-loop 2048`) was 5% lower. The rate per core at a fixed load is 4% lower.
 A restarted node caught up in 0.8 s at fd7d9af, against 0.5 to 0.8 s.
 
+At d660450 and `--rate 55000`, the rates per core were 2,384, 2,350 and 2,358, against 2,450, 2,532 and 2,491. The commit p99 was 59, 65 and 80 ms, against 87, 46 and 43.
+
 A large cluster was not measured. It probably pays more, since [real-time order without clocks](bug-real-time-order-needs-clocks.md) needs 58% more read requests in the model of 2,000 shards.
 Each bug's entry has its costs in availability.
