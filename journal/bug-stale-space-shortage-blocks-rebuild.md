@@ -1,9 +1,11 @@
-# An old refusal for lack of space blocks a rebuild
+# An old refusal for lack of space blocked a rebuild
 
-State: not reached.
+State: fixed.
 
-- **Found by** a model testing [the redirection of moves](bug-move-waits-for-full-target.md), which causes it.
-- **Trigger.** A node refuses a shard for lack of space. The shard shrinks, and that node becomes its only target.
-- **Symptom.** The shard has two replicas for up to an hour, or until that node restarts. Both of two runs were still waiting after 72 s.
-- **Cause.** `chooseTarget` excludes the node, so no new snapshot corrects its report. It could be the last resort. The redirection stays, because a move to a full node waited without end.
-- **Test.** `TestOnlyTargetGetsAnotherSnapshotAfterARefusal` is expected to fail.
+- **Found by** a model testing [the redirection of moves](bug-move-waits-for-full-target.md), which caused it.
+- **Symptom.** A node refused a shard for lack of space. The shard shrank, and that node became its only target. The rebuild or drain then waited for up to an hour.
+- **Cause.** The planner excluded the node, so no new snapshot corrected its report.
+- **Fix.** Such a node is the last resort. A move does not go from one of them to another, which would change the table in every step.
+  On real processes, with a target of 400 MiB and a shard that had shrunk from 320 MiB, a drain was still waiting after 70 s before, and took 1 s after (one run each).
+- **Limit.** If several nodes have refused the shard, one gets new offers, and the next gets one when its refusal is an hour old.
+- **Tests.** `TestOnlyTargetGetsAnotherSnapshotAfterARefusal`, `TestMoveDoesNotAlternateBetweenTargetsWithoutDiskSpace`.

@@ -342,9 +342,9 @@ func (p *planner) redirectMoves() {
 		}
 		source, target := p.nodesByID[shard.Move.Source], p.nodesByID[shard.Move.Target]
 		position := slices.IndexFunc(p.replicas[index][:], func(node *nodeState) bool { return !node.isRetained() && !node.IsInService && p.hasFailed(node) })
-		isUrgent, needsOtherTarget := position >= 0, source.lacksSpaceFor(index)
+		isUrgent, needsOtherTarget, isTargetValid := position >= 0, source.lacksSpaceFor(index), false
 		if !isUrgent {
-			isTargetValid := !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService)
+			isTargetValid = !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService)
 			if isTargetValid && !target.lacksSpaceFor(index) {
 				continue
 			}
@@ -355,7 +355,10 @@ func (p *planner) redirectMoves() {
 		if needsOtherTarget || slices.Contains(shard.Replicas, source.Id) || !source.IsInService || source.IsDead {
 			move.target = p.chooseReplacement(index, position)
 		}
-		if move.target != nil && move.target.IsInService && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {
+		if move.target == nil || isTargetValid && move.target.lacksSpaceFor(index) {
+			continue
+		}
+		if move.target.IsInService && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {
 			p.applyMove(move)
 		}
 	}

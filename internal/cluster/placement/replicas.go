@@ -43,14 +43,22 @@ func (p *planner) evacuateReplica(shard, position int) (isThrottled bool) {
 
 // chooseReplacement returns the target for a replica that must leave its node, or nil. Only that node's successor may be
 // out of service. The successors of other nodes come last, but are not excluded: their reservations may depend on this move.
+// A node that has refused the shard is the last resort, because the shard may have shrunk, and only a new offer corrects its report.
 func (p *planner) chooseReplacement(shard, position int) *nodeState {
 	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && !successor.lacksSpaceFor(shard) && !slices.Contains(p.replicas[shard][:], successor) {
 		return successor
 	}
-	if target := p.chooseTarget(shard, position, (*nodeState).canReceive); target != nil {
-		return target
+	for _, hasRefused := range []bool{false, true} {
+		if target := p.chooseTarget(shard, position, func(node *nodeState) bool { return node.canReceive() && node.lacksSpaceFor(shard) == hasRefused }); target != nil {
+			return target
+		}
+		if target := p.chooseTarget(shard, position, func(node *nodeState) bool {
+			return node.isReserved && node.IsInService && node.lacksSpaceFor(shard) == hasRefused
+		}); target != nil {
+			return target
+		}
 	}
-	return p.chooseTarget(shard, position, func(node *nodeState) bool { return node.isReserved && node.IsInService })
+	return nil
 }
 
 // chooseTarget returns the best eligible node for the replica at position of shard, or nil. It ignores the
@@ -58,7 +66,7 @@ func (p *planner) chooseReplacement(shard, position int) *nodeState {
 func (p *planner) chooseTarget(shard, position int, isEligible func(*nodeState) bool) (best *nodeState) {
 	var bestCost [6]int
 	for _, target := range p.nodes {
-		if !isEligible(target) || target.lacksSpaceFor(shard) || slices.Contains(p.replicas[shard][:], target) {
+		if !isEligible(target) || slices.Contains(p.replicas[shard][:], target) {
 			continue
 		}
 		move := candidateMove{shard, position, target}

@@ -1,12 +1,12 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // Only a new snapshot corrects a node's report that a shard does not fit.
@@ -34,6 +34,35 @@ func TestOnlyTargetGetsAnotherSnapshotAfterARefusal(t *testing.T) {
 		return false
 	}
 	require.True(t, startsMove())
-	hasMove := startsMove(0)
-	knownbug.ExpectFailure(t, "stale-space-shortage-blocks-rebuild", func(t require.TestingT) { require.True(t, hasMove) })
+	require.True(t, startsMove(0))
+}
+
+func TestMoveDoesNotAlternateBetweenTargetsWithoutDiskSpace(t *testing.T) {
+	m := newModel(t, 1, 3, 1, 1)
+	m.setInService(1, false)
+	candidateIDs := []topology.NodeID{m.addNode("0", 0), m.addNode("0", 0)}
+	runSteps := func() (targetIDs []topology.NodeID) {
+		for range 200 {
+			for id, health := range m.health {
+				if health.Duration += stepDuration; slices.Contains(candidateIDs, id) {
+					health.OversizedShards = []uint32{0}
+				}
+				m.health[id] = health
+			}
+			if plan := ComputePlan(m.current.GetTable(), Observation{Health: m.health}); plan.Next != nil {
+				var err error
+				m.current, err = topology.NewPlacementFromTable(plan.Next)
+				require.NoError(t, err)
+			}
+			if move := m.current.GetTable().Shards[0].Move; move != nil {
+				targetIDs = append(targetIDs, move.Target)
+			}
+		}
+		return slices.Compact(targetIDs)
+	}
+	firstIDs := runSteps()
+	require.Len(t, firstIDs, 1)
+	m.setInService(firstIDs[0], false)
+	secondIDs := runSteps()
+	require.ElementsMatch(t, candidateIDs, secondIDs, "the other node must take over from a failed target")
 }
