@@ -7,10 +7,12 @@ State: open after an attempt.
 - **Cause.** Such a file equals a dump of another store, and expired no ID.
 - **Fix.** Every export precedes its import, so the import of such a file takes its own start as `id_horizon`. That covers every ID whose time has passed by then.
 - **Cost.** Every import now expires the target's older undecided IDs, not only the import of an export. A caller's new ID from a clock that is 1 minute slow is refused for 1 minute.
-- **Open.** An exported ID that is still in the future at the import: its clock was fast by more than the time from its commit to the import, which must be under 10 minutes.
+- **Second fix.** An export consists of pages of ascending keys of one shard, and ends with a newline. If the first 512 keys show that order with 32 bits of evidence, the import
+  waits until the file is 10 min 34 s old, which bounds the IDs in it. Other files do not wait. The cost is that wait, for a move from an earlier release by export.
+- **Open,** for an export that does not show the order because it is small, sorted or of one shard. An exported ID that is still in the future at the import: its clock was fast by more than the time from its commit to the import, which must be under 10 minutes.
   Its retry equals a new commit after the import of another store's dump with the same lines, which must succeed. Only a wait of 11 minutes before every import would
   separate them. That was rejected, because a move from another store has its writes stopped meanwhile.
-- **Tests.** `TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain`. `TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain` is expected to fail.
+- **Tests.** `TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain`, `TestImportOfRecognizedExportWithoutIDHorizonWaitsForFutureIDs`. `TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain` is expected to fail.
 
 ## Why every complete fix delays someone
 
@@ -26,7 +28,7 @@ The target gets the same bytes at the same times. So either the import ends afte
 |---|---|
 | Wait until the file is 11 minutes old | Every new file waits. |
 | Do so only if each line has the bytes that `export` writes | So has `{"key":"a","value":"b"}`. A filtered export need not. |
-| Do so only if the keys are also grouped by shard, as in an export | A prototype stopped the retry, but took the file of `TestImportSkipsExistingItemsThatExceedOneReply` for an export. Also requiring a final newline is untried. It misses small, sorted and reformatted exports. |
+| Do so if the keys are grouped by shard, even without a final newline | It took the file of `TestImportSkipsExistingItemsThatExceedOneReply`, whose keys are chosen from one shard, for an export. |
 | Refuse IDs that are ahead of the cluster time, for 11 minutes | It misses the retry above, and refuses live applications with fast clocks. |
 | Expire 11 minutes of IDs if the target is empty | The applications that start after a migration get their own IDs refused. |
 

@@ -53,10 +53,16 @@ func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
 }
 
 // expireIDs raises the importHorizon of every shard to idHorizonMs, or to the present if that is 0. The shards wait until that time (S10).
-func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, options Options) error {
+// A recent exportTime, by the local clock, replaces idHorizonMs with a bound on the IDs of such an export.
+func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, exportTime time.Time, options Options) error {
 	highest, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS})
 	if err != nil {
 		return err
+	}
+	if remaining := unlistedIDLookahead - max(time.Since(exportTime), 0); remaining >= time.Millisecond {
+		idHorizonMs = highest.ClusterTimeMs + remaining.Milliseconds()
+		options.Logger.Warn("the file has the key order of an export but no id_horizon, so it may hold transactions whose IDs are still in the future; "+
+			`to shorten the wait, add "id_horizon" with an RFC 3339 time above every ID of the source to one line, and import again`, "delay", remaining.Round(time.Second))
 	}
 	idHorizonMs = cmp.Or(idHorizonMs, highest.ClusterTimeMs+1) // The file may be an export of an earlier release, or lack its first line.
 	delay := max(time.UnixMilli(idHorizonMs).Sub(time.UnixMilli(highest.ClusterTimeMs)), 0)

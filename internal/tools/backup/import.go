@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -30,6 +32,8 @@ type importFile struct {
 	*os.File
 	digest      []byte
 	idHorizonMs int64
+	// exportTime is the modification time of a file that has the order of an export but no id_horizon, and otherwise zero.
+	exportTime time.Time
 }
 
 // Import validates the whole file at path, which may be compressed with gzip, and then commits its items through
@@ -50,7 +54,7 @@ func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path strin
 	}
 	l := newLoader(client, "import", input.digest, policy, options)
 	l.initialFields = map[string][]byte{idsExpiredField: nil}
-	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, options) }
+	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, input.exportTime, options) }
 	return l.runLoad(ctx, validation, expireIDs, func() error {
 		if _, hasExpired := l.startPositions[idsExpiredField]; options.Resume && !hasExpired {
 			if err := expireIDs(); err != nil {
@@ -83,13 +87,22 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	}
 	meter := startMeter("validate", Options{Logger: options.Logger})
 	meter.totalSteps.Store(info.Size())
+	var firstKeys []string
+	endsWithNewline := false // As every export does.
 	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
 		meter.countItems(group.itemCount, int(group.byteCount))
 		f.idHorizonMs = max(f.idHorizonMs, group.idHorizonMs)
+		firstKeys = append(firstKeys, group.firstKeys[:min(len(group.firstKeys), sampledKeyCount-len(firstKeys))]...)
+		if len(group.text) > 0 {
+			endsWithNewline = bytes.HasSuffix(group.text, []byte{'\n'})
+		}
 		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
 		meter.completedSteps.Store(offset)
 		return nil
 	})
+	if err == nil && f.idHorizonMs == 0 && endsWithNewline && hasShardOrder(firstKeys) {
+		f.exportTime = info.ModTime()
+	}
 	return meter.finishRun(), err
 }
 

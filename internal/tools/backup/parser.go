@@ -40,7 +40,9 @@ type lineGroup struct {
 	byteCount int64
 	// idHorizonMs is the highest id_horizon, or 0.
 	idHorizonMs int64
-	err         error
+	// firstKeys has at most sampledKeyCount keys.
+	firstKeys []string
+	err       error
 }
 
 // parseItems parses the lines of input in parallel, and passes their groups to visit in order. It returns
@@ -145,6 +147,9 @@ func (g *lineGroup) parseLines(partitioning partitioning) {
 		}
 		g.itemCount, g.byteCount = g.itemCount+1, g.byteCount+int64(byteCount)
 		g.idHorizonMs = max(g.idHorizonMs, item.IDHorizon.UnixMilli())
+		if len(g.firstKeys) < sampledKeyCount {
+			g.firstKeys = append(g.firstKeys, write.Key)
+		}
 		if len(g.shares) > 0 {
 			index := partitioning.getPartition(write.Key)
 			g.shares[index] = append(g.shares[index], &loadItem{Write: write, position: lineNumber, byteCount: byteCount})
