@@ -42,8 +42,8 @@ func ParseVersion(text string) (Version, error) {
 	return Version(value), nil
 }
 
-// Token is the portable form of a session's causal history: opaque, authenticated, of constant
-// size, and safe in a header or cookie. Tokens joined by commas are a Token too, with the history
+// Token is the portable form of a session's causal history: opaque, authenticated, of at most 807
+// characters, and safe in a header, cookie or URL. Tokens joined by commas are a Token too, with the history
 // of all. The empty Token has no history.
 type Token string
 

@@ -10,8 +10,7 @@ Found by a model testing the clients on old copies of all disks. A token from be
 
 - In Go, a position replaces only one of the same term and leader.
 - In TypeScript, a reply's token replaces only the tokens that its request sent. Of the replies to overlapping calls, 8 are kept.
-  If a merged token is invalid, the request is repeated with only the newest, as before: a retired key must not stop the session.
-- An exported token has up to 8 comma-separated elements. The board example stores it whole, and the command line stores each element.
+- An exported token has up to 8 elements. The board example stores it whole, and the command line stores each element.
 
 **Open part.** A token that is exported with more than 8 unverified positions omits the others, although its session keeps them. No token of bounded size holds them all,
 and one that is marked as incomplete would be refused by a healthy cluster. A TypeScript call sends at most 512 merged tokens, and later calls the rest.

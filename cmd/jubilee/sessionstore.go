@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/token"
 )
 
 const tokenFilePrefix, unknownCommitFilePrefix = "token.", "unknown."
@@ -34,8 +35,8 @@ func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) e
 	}
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
-		if token, isToken := strings.CutPrefix(entry.Name(), tokenFilePrefix); isToken {
-			_ = session.MergeToken(jubilee.Token(token)) // A token of a retired key is invalid and is replaced.
+		if element, isToken := strings.CutPrefix(entry.Name(), tokenFilePrefix); isToken {
+			_ = session.MergeToken(jubilee.Token(element)) // A token of a retired key is invalid and is replaced.
 		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(entry.Name(), unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
 			continue
 		}
@@ -50,7 +51,7 @@ func (s *sessionStore) saveSession(session *jubilee.Session) error {
 	for _, id := range session.GetUnknownCommits() {
 		names = append(names, unknownCommitFilePrefix+id.String())
 	}
-	for element := range strings.SplitSeq(string(session.GetToken()), ",") { // A whole token can exceed the length of a file name.
+	for element := range strings.SplitSeq(string(session.GetToken()), token.ElementSeparator) { // A whole token can exceed the length of a file name.
 		names = append(names, tokenFilePrefix+element)
 	}
 	for _, name := range names {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -64,15 +65,14 @@ func (scope *requestScope) setCookie(name, value string) {
 	http.SetCookie(scope.writer, cookie)
 }
 
-// getToken returns the tokens of all cookies. There is one, except after overlapping requests.
-func (scope *requestScope) getToken() jubilee.Token {
-	var tokens []string
+// loadTokens merges the tokens of all cookies. There is one, except after overlapping requests. An invalid one does not discard the others.
+func (scope *requestScope) loadTokens() (err error) {
 	for _, cookie := range scope.request.Cookies() {
 		if strings.HasPrefix(cookie.Name, tokenCookiePrefix) {
-			tokens = append(tokens, cookie.Value)
+			err = cmp.Or(err, scope.session.MergeToken(jubilee.Token(cookie.Value)))
 		}
 	}
-	return jubilee.Token(strings.Join(tokens, ","))
+	return err
 }
 
 // saveToken replaces the token cookies of the request by one with a new name. With a fixed name, the

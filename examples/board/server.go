@@ -83,7 +83,7 @@ func serveAction(scope *requestScope, run action) {
 		scope.user = user
 	}
 	scope.loadUnknownCommits()
-	result, err := response{}, scope.session.MergeToken(scope.getToken())
+	result, err := response{}, scope.loadTokens()
 	if scope.request.ParseForm() != nil {
 		err = fmt.Errorf("%w: the form is malformed or exceeds %d bytes", errInvalidInput, maxFormBytes)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -116,8 +117,14 @@ func TestTokenCookiesAreVerifiedAndMerged(t *testing.T) {
 	ana.getPage(http.StatusOK, path)
 	require.Len(t, ana.cookies, 2)
 
+	expectedValues := slices.Collect(maps.Values(ana.cookies))
 	ana.cookies[tokenCookiePrefix+"other"] = "forged"
 	ana.getPage(http.StatusBadRequest, path)
+	const timestampPrefixLength = 12
+	for _, value := range ana.cookies {
+		prefix := value[:min(len(value), timestampPrefixLength)]
+		require.True(t, slices.ContainsFunc(expectedValues, func(expected string) bool { return strings.HasPrefix(expected, prefix) }), "the valid cookie must keep its history")
+	}
 	ana.getPage(http.StatusOK, path)
 }
 

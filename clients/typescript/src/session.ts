@@ -54,14 +54,14 @@ export class Session {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
   readonly #unknownCommits = new UnknownCommits((transactionId, context) => this.#settlePredecessor(transactionId, context));
-  readonly #tokens = new TokenSet();
+  readonly #tokens = new TokenSet((sessionToken, context) => this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken })], context));
 
   constructor(pool: CoordinatorPool, idSource: TransactionIdSource) {
     this.#pool = pool;
     this.#idSource = idSource;
   }
 
-  /** Returns the session's history, safe in a cookie. A failed call can extend it too. It omits unknown commits. */
+  /** Returns the session's history: at most 807 characters, safe in a cookie, URL or header. A failed call can extend it too. It omits unknown commits. */
   getToken(): string {
     return this.#tokens.exportToken();
   }
@@ -88,9 +88,8 @@ export class Session {
       conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead),
       reserveForTransactionId: request.reserveForTransactionId ?? "",
     });
-    const context = this.#pool.newContext(options);
-    const { items } = await this.#tokens.runRequest((sessionToken, onToken) =>
-      this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], { ...context, onToken }));
+    const { items } = await this.#tokens.runRequest(this.#pool.newContext(options), (sessionToken, context) =>
+      this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
     return items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };
   }
 
@@ -132,9 +131,9 @@ export class Session {
   /** Returns the version of the commit. */
   async #sendCommit(call: CommitCall, content: Uint8Array, context: CallContext): Promise<string> {
     const observers = { onAttempt: () => (call.isAttempted = true), onPossibleEffect: () => (call.mayBeCommitted = true) };
-    const { version } = await this.#tokens.runRequest((sessionToken, onToken) => {
+    const { version } = await this.#tokens.runRequest(context, (sessionToken, requestContext) => {
       const identity = encodeRequest(api.CommitRequestSchema, { transactionId: call.transactionId, sessionToken });
-      return this.#pool.sendRequest("commit", [identity, content], { ...context, ...observers, onToken });
+      return this.#pool.sendRequest("commit", [identity, content], { ...requestContext, ...observers });
     });
     return version;
   }
@@ -158,7 +157,9 @@ export class Session {
 
   /** It sends no session token, which may be the reason for the failure. */
   async #abortOwnId(call: CommitCall, context: CallContext): Promise<OutcomeResult> {
-    const result = await this.#fetchOutcome("settle", call.transactionId, "", context);
+    let replyToken = "";
+    const result = await this.#fetchOutcome("settle", call.transactionId, "", { ...context, onToken: (token) => (replyToken = token) });
+    if (result.outcome === "committed") this.#tokens.mergeTokens(replyToken);
     call.isAborted = result.outcome === "aborted";
     return result;
   }
@@ -175,7 +176,7 @@ export class Session {
   }
 
   async #settlePredecessor(transactionId: string, context: CallContext): Promise<"committed" | "aborted"> {
-    const { outcome } = await this.#tokens.runRequest((token, onToken) => this.#fetchOutcome("settle", transactionId, token, { ...context, onToken }));
+    const { outcome } = await this.#tokens.runRequest(context, (token, requestContext) => this.#fetchOutcome("settle", transactionId, token, requestContext));
     if (outcome !== "committed" && outcome !== "aborted") throw new JubileeError("out_of_range", "its ID has expired");
     return outcome;
   }
@@ -196,7 +197,7 @@ export class Session {
   }
 
   async #queryOutcome(method: "settle" | "getOutcome", transactionId: string, context: CallContext): Promise<OutcomeResult> {
-    const result = await this.#tokens.runRequest((token, onToken) => this.#fetchOutcome(method, transactionId, token, { ...context, onToken }));
+    const result = await this.#tokens.runRequest(context, (token, requestContext) => this.#fetchOutcome(method, transactionId, token, requestContext));
     if (result.outcome === "committed" || result.outcome === "aborted") this.waiveUnknownCommit(transactionId);
     return result;
   }

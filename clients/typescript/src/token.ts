@@ -1,4 +1,5 @@
 import { JubileeError } from "./errors.js";
+import type { CallContext } from "./pool.js";
 
 /** The URL-safe base64 of the format version 1 or 2, a big-endian 64-bit timestamp, 48 more bytes in version 2, and an 18-byte MAC. */
 const tokenPattern = /^A(?:[Q-Za-f][\w-]{34}|[g-v][\w-]{98})$/;
@@ -20,7 +21,7 @@ interface TokenEntry {
 }
 
 function parseTokens(tokens: string, reply?: TokenEntry["reply"]): TokenEntry[] {
-  return tokens.split(",").map((element) => element.trim()).filter((text) => text !== "").map((text) => {
+  return tokens.split(/[,.]/).map((element) => element.trim()).filter((text) => text !== "").map((text) => {
     if (!tokenPattern.test(text)) {
       throw new JubileeError("invalid_argument", `session token of ${text.length} characters is malformed or not of format version 1 or 2`);
     }
@@ -28,7 +29,9 @@ function parseTokens(tokens: string, reply?: TokenEntry["reply"]): TokenEntry[] 
   });
 }
 
-const joinTokens = (entries: readonly TokenEntry[]): string => entries.map(({ text }) => text).join(",");
+const joinTokens = (entries: readonly TokenEntry[], separator = ","): string => entries.map(({ text }) => text).join(separator);
+
+const isInvalidTokenError = (error: unknown): boolean => error instanceof JubileeError && error.code === "invalid_argument" && error.message.includes("invalid session token");
 
 /** The tokens of a session. Only a coordinator can verify a token's evidence of a rollback, so each stays until a call that sent it gets a token. */
 export class TokenSet {
@@ -36,8 +39,12 @@ export class TokenSet {
   #entries: TokenEntry[] = [];
   #mergeCount = 0;
 
+  /** `verifyToken` sends a request that has no effect. */
+  constructor(private readonly verifyToken: (sessionToken: string, context: CallContext) => Promise<unknown>) {}
+
+  /** Unlike a comma, its separator needs no escaping in a cookie or URL. */
   exportToken(): string {
-    return joinTokens(this.#entries.slice(0, maxExportedCount));
+    return joinTokens(this.#entries.slice(0, maxExportedCount), ".");
   }
 
   /** Adds the comma-separated `tokens`. */
@@ -46,17 +53,33 @@ export class TokenSet {
     this.#mergeCount++;
   }
 
-  /** If a token is forged or has a retired key, it repeats `sendRequest` with only the one that has the highest timestamp. */
-  async runRequest<Result>(sendRequest: (sessionToken: string, onToken: (token: string) => void) => Promise<Result>): Promise<Result> {
+  /** If tokens are forged or have a retired key, it repeats `sendRequest` without them. The one with the highest timestamp is never omitted. */
+  async runRequest<Result>(context: CallContext, sendRequest: (sessionToken: string, context: CallContext) => Promise<Result>): Promise<Result> {
     const [sent, mergeCount] = [this.#entries.slice(0, maxSentCount), this.#mergeCount];
-    const onToken = (token: string) => this.#replaceEntries(sent, parseTokens(token, { mergeCount }));
+    let received: TokenEntry[] = [];
+    const onToken = (token: string) => {
+      received = parseTokens(token, { mergeCount });
+      // A token of the maximum size may omit evidence, which a failed call has not verified.
+      this.#replaceEntries(received.length < maxExportedCount ? sent : [], received);
+    };
+    const sendEntries = (entries: readonly TokenEntry[]) => sendRequest(joinTokens(entries), { ...context, onToken });
+    let result: Result;
     try {
-      return await sendRequest(joinTokens(sent), onToken);
+      result = await sendEntries(sent);
     } catch (error) {
-      const isInvalidToken = error instanceof JubileeError && error.code === "invalid_argument" && error.message.includes("invalid session token");
-      if (!isInvalidToken || sent.length <= 1) throw error;
-      return sendRequest(joinTokens(sent.slice(0, 1)), onToken);
+      if (!isInvalidTokenError(error) || sent.length <= 1) throw error;
+      result = await sendEntries([...sent.slice(0, 1), ...(await this.#filterValidEntries(sent.slice(1), context))]);
     }
+    if (received.length >= maxExportedCount) this.#replaceEntries(sent, received);
+    return result;
+  }
+
+  async #filterValidEntries(entries: readonly TokenEntry[], context: CallContext): Promise<TokenEntry[]> {
+    const isValid = await Promise.all(entries.map(({ text }) => this.verifyToken(text, context).then(() => true, (error: unknown) => {
+      if (!isInvalidTokenError(error)) throw error;
+      return false;
+    })));
+    return entries.filter((_, index) => isValid[index]);
   }
 
   #replaceEntries(sent: readonly TokenEntry[], received: readonly TokenEntry[]): void {

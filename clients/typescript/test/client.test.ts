@@ -148,9 +148,23 @@ test("merging tokens keeps the newest", async () => {
   const results = await Promise.all(others.map((other, index) => other.commit({ writes: [jubilee.putValue(`many/${index}`, "")] })));
   session.mergeToken(others.map((other) => other.getToken()).join(","));
   const newestIndex = results.findIndex(({ version }) => results.every((other) => other.version <= version));
-  assert.equal(session.getToken().split(",")[0], others[newestIndex]?.getToken());
+  assert.equal(session.getToken().split(".")[0], others[newestIndex]?.getToken());
   await session.read({ keys: ["many/0"] });
   assert.equal(session.getToken().length, 100);
+});
+
+test("an exported token of several elements continues a session, also beside an invalid one", async () => {
+  const session = client.newSession();
+  await Promise.all([0, 1, 2].map((index) => session.commit({ writes: [jubilee.putValue(`overlapping/${index}`, "")] })));
+  const token = session.getToken();
+  assert.equal(encodeURIComponent(token), token);
+  const reply = await fetch(`${cluster.urls[0]}/jubilee.v1.TransactionService/Read`, {
+    method: "POST", body: "{}", headers: { "Authorization": `Bearer ${cluster.apiToken}`, "Content-Type": "application/json", "Jubilee-Session-Token": token },
+  });
+  assert.equal(reply.status, 200, await reply.text());
+  const resumed = client.newSession(`${token},Ag${"A".repeat(98)}`);
+  assert.ok((await resumed.read({ keys: ["overlapping/0"] }))[0].exists);
+  assert.equal(resumed.getToken().length, 100);
 });
 
 test("a commit copies its buffers, and carries 15 MiB", async () => {

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Client } from "../src/index.js";
+import { Outcome } from "../src/generated/jubilee/v1/transaction_pb.js";
+import { Client, putValue } from "../src/index.js";
 import { type MockResponse, startMockCoordinator } from "./mock.js";
 
 /** Returns a token of format version 2, without a valid MAC. */
@@ -26,7 +27,7 @@ async function startSession(t: TestContext, answerRead: (tokens: string[]) => Mo
 test("merged tokens are kept until a reply covers them", async (t) => {
   const { session, sentTokens } = await startSession(t, () => createReply(createToken(9)));
   session.mergeToken(`${createToken(1)},${createToken(3)}`);
-  assert.equal(session.getToken(), `${createToken(3)},${createToken(1)}`);
+  assert.equal(session.getToken(), `${createToken(3)}.${createToken(1)}`);
   const read = session.read({ keys: [] });
   session.mergeToken(createToken(2));
   await read;
@@ -36,7 +37,7 @@ test("merged tokens are kept until a reply covers them", async (t) => {
 });
 
 test("every element of a reply's token is kept, also after an error without a token", async (t) => {
-  const joined = `${createToken(2)},${createToken(1)}`;
+  const joined = `${createToken(2)}.${createToken(1)}`;
   const { session } = await startSession(t, ([first]) => (first === "" ? createReply(joined) : { case: "error", value: { code: "invalid_argument" } }));
   await session.read({ keys: [] });
   await assert.rejects(session.read({ keys: [] }), { code: "invalid_argument" });
@@ -53,10 +54,42 @@ test("an invalid token fails a call only if it has the highest timestamp", async
   await assert.rejects(session.read({ keys: [] }), { code: "invalid_argument" });
 });
 
+test("an invalid token does not displace the valid ones", async (t) => {
+  const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message: "sessionToken: invalid session token" } };
+  const { session, sentTokens } = await startSession(t, (tokens) => (tokens.includes(createToken(2)) ? refusal : createReply(createToken(9))));
+  session.mergeToken([1, 2, 3, 4].map(createToken).join(","));
+  await session.read({ keys: ["key"] });
+  assert.deepEqual(sentTokens.at(-1), [4, 1, 3].map(createToken));
+  assert.equal(session.getToken(), createToken(9));
+});
+
+test("a failed call keeps the tokens that its reply may omit", async (t) => {
+  const truncatedToken = Array.from({ length: 8 }, (_, index) => createToken(100 - index)).join(".");
+  const failure: MockResponse = { case: "error", value: { code: "invalid_argument", sessionToken: truncatedToken } };
+  const { session, sentTokens } = await startSession(t, () => (sentTokens.length <= 3 ? failure : createReply(truncatedToken)));
+  const merged = Array.from({ length: 20 }, (_, index) => createToken(index));
+  session.mergeToken(merged.join(","));
+  for (let count = 0; count < 3; count++) await assert.rejects(session.read({ keys: [] }), { code: "invalid_argument" });
+  await session.read({ keys: [] });
+  assert.deepEqual(new Set(sentTokens[3]), new Set([...merged, ...truncatedToken.split(".")]));
+  await session.read({ keys: [] });
+  assert.deepEqual(sentTokens[4], truncatedToken.split("."));
+});
+
+test("a commit that its settlement finds committed extends the token", async (t) => {
+  const { url } = await startMockCoordinator(t, (call) => call.case === "settle"
+    ? { case: "settle", value: { outcome: Outcome.COMMITTED, version: "0000000000000007", sessionToken: createToken(7) } }
+    : { case: "error", value: { code: "invalid_argument" } });
+  const session = new Client({ urls: [url], apiToken: "token", timeoutMs: 60_000 }).newSession();
+  await session.commit({ writes: [putValue("key", "")] });
+  assert.equal(session.getToken(), createToken(7));
+});
+
 test("overlapping calls leave a bounded number of tokens", async (t) => {
   let timestamp = 0;
   const { session, sentTokens } = await startSession(t, () => createReply(createToken(++timestamp)));
   await Promise.all(Array.from({ length: 100 }, () => session.read({ keys: [] })));
+  assert.match(session.getToken(), /^[\w.-]{807}$/, "a cookie, URL or header must hold it without escaping");
   await session.read({ keys: [] });
   assert.equal(sentTokens[100]?.length, 8);
   assert.equal(sentTokens[100]?.[0], createToken(100));
@@ -65,7 +98,7 @@ test("overlapping calls leave a bounded number of tokens", async (t) => {
 test("tokens above the limit of one request are sent with the next", async (t) => {
   const { session, sentTokens } = await startSession(t, () => createReply(createToken(999)));
   session.mergeToken(Array.from({ length: 1000 }, (_, index) => createToken(index)).join(","));
-  assert.equal(session.getToken().split(",").length, 8);
+  assert.equal(session.getToken().split(".").length, 8);
   await session.read({ keys: [] });
   await session.read({ keys: [] });
   assert.ok(sentTokens.every((tokens) => tokens.join(",").length <= 64 << 10));

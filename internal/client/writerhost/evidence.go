@@ -24,7 +24,7 @@ const (
 	// minEvidenceDelay is the first delay between two checks of a requirement. It doubles up to maxEvidenceDelay.
 	minEvidenceDelay = time.Millisecond
 	maxEvidenceDelay = 64 * time.Millisecond
-	// maxTokenElementCount bounds the comma-separated elements of a result of FormatToken.
+	// maxTokenElementCount bounds the elements of a result of FormatToken.
 	maxTokenElementCount = 8
 )
 
@@ -49,7 +49,7 @@ func (h *Host) FormatToken(session *writer.Session) string {
 			elements = append(elements, h.cluster.Tokens.FormatWithEvidence(timestamp, required.SignedEvidence))
 		}
 	}
-	return strings.Join(elements, ",")
+	return strings.Join(elements, token.ElementSeparator)
 }
 
 // formatFirstElement returns a token with up to two positions. Unverified ones have priority.

@@ -18,7 +18,7 @@ func exportRequirements(t *testing.T, unverified []continuity.Evidence) (exporte
 		session.Evidence.AddRequirement(writer.Requirement{SignedEvidence: token.SignedEvidence{Evidence: evidence}, ClusterID: "cluster"})
 	}
 	text := host.FormatToken(session)
-	require.LessOrEqual(t, len(text), 807)
+	require.Regexp(t, `^[\w.-]{100,807}$`, text, "a cookie, URL or header must hold it without escaping")
 	_, elements, err := host.cluster.Tokens.ParseWithEvidence(nil, text)
 	require.NoError(t, err)
 	for _, element := range elements {

@@ -36,6 +36,8 @@ const (
 	EvidenceTextBytes = maxTokenBytes / 3 * 4
 	// MaxJoinedBytes bounds the work of one Parse.
 	MaxJoinedBytes = 64 << 10
+	// ElementSeparator joins the elements of one exported token. Unlike a comma, it needs no escaping in a cookie or URL.
+	ElementSeparator = "."
 )
 
 // ErrInvalid matches every error of Parse.
@@ -129,8 +131,8 @@ func (s *signer) appendMAC(payload []byte) []byte {
 	return mac.Sum(payload)[:len(payload)+macBytes]
 }
 
-// Parse merges the comma-separated tokens in text: it returns their highest timestamp. It skips
-// empty elements and the spaces around commas. Its errors do not contain text.
+// Parse merges the tokens in text, which commas or ElementSeparator join: it returns their highest timestamp. It skips
+// empty elements and the spaces around them. Its errors do not contain text.
 func (c *Codec) Parse(text string) (hlc.Timestamp, error) {
 	merged, _, err := c.ParseWithEvidence(nil, text)
 	return merged, err
@@ -141,7 +143,7 @@ func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merge
 	if len(text) > MaxJoinedBytes {
 		return 0, nil, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
-	for element := range strings.SplitSeq(text, ",") {
+	for element := range strings.SplitSeq(strings.ReplaceAll(text, ElementSeparator, ","), ",") {
 		if element = strings.Trim(element, " "); element == "" {
 			continue
 		}

@@ -39,6 +39,16 @@ func TestTokensOfBothFormatsMerge(t *testing.T) {
 	require.Equal(t, evidence, actual[0].Evidence)
 }
 
+func TestElementsOfOneTokenMerge(t *testing.T) {
+	first, second := codec.FormatWithEvidence(7, SignedEvidence{Evidence: evidence}), codec.FormatWithEvidence(9, SignedEvidence{})
+	timestamp, actual, err := codec.ParseWithEvidence(nil, first+ElementSeparator+second+", "+first)
+	require.NoError(t, err)
+	require.EqualValues(t, 9, timestamp)
+	require.Len(t, actual, 3)
+	_, err = codec.Parse(first + ElementSeparator + NewCodec([]byte("other"), "cluster").Format(1))
+	require.ErrorIs(t, err, ErrInvalid)
+}
+
 func TestEvidencePairHasTheSameTokenSize(t *testing.T) {
 	const historyID = 1 << 51 // A Unix time in microseconds.
 	first := continuity.Evidence{TableVersion: 10000, Shard: 255, IsDeferred: true, Position: continuity.Position{
