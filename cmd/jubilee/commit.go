@@ -75,7 +75,7 @@ func (c *putCommand) Run(ctx context.Context, env *environment) (err error) {
 	case c.Value != nil:
 		value = []byte(*c.Value)
 	default:
-		if value, err = readInput(ctx, env, c.ValueFile, record.MaxValueBytes); err != nil {
+		if value, err = c.readInput(ctx, env, c.ValueFile, record.MaxValueBytes); err != nil {
 			return err
 		}
 	}
@@ -111,7 +111,7 @@ type commitCommand struct {
 }
 
 func (c *commitCommand) Run(ctx context.Context, env *environment) error {
-	content, err := readInput(ctx, env, c.File, coordinator.MaxBodyBytes)
+	content, err := c.readInput(ctx, env, c.File, coordinator.MaxBodyBytes)
 	if err != nil {
 		return err
 	}

@@ -18,16 +18,29 @@ type sessionFlags struct {
 	configFlag
 	SessionToken []string      `placeholder:"TOKEN" help:"Session token of a result of another user or host, to order this call after it. Repeatable."`
 	Timeout      time.Duration `default:"10s" help:"Deadline of the call, retries included."`
+
+	store sessionStore
 }
 
 type sessionOperation func(ctx context.Context, session *jubilee.Session) error
+
+// recordUnknownCommits precedes every wait of a command. Meanwhile another command may abort an unknown commit of
+// the session and remove its file, and this command must then fail too.
+func (f *sessionFlags) recordUnknownCommits() (clusterID string, err error) {
+	config, err := f.loadConfig()
+	if err != nil {
+		return "", err
+	}
+	_ = f.store.listFiles(config.ClusterID) // loadSession reports the error.
+	return config.ClusterID, nil
+}
 
 // runInSession runs operation, and gives a library error its exit code and API error code.
 func (f *sessionFlags) runInSession(ctx context.Context, env *environment, operation sessionOperation) error {
 	if err := checkFlagMinimum("timeout", &f.Timeout, time.Millisecond); err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	config, err := f.loadConfig()
+	clusterID, err := f.recordUnknownCommits()
 	if err != nil {
 		return err
 	}
@@ -42,11 +55,10 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	var store sessionStore
-	storeErr := store.loadSession(config.ClusterID, session)
+	storeErr := f.store.loadSession(clusterID, session)
 	err = operation(ctx, session)
 	if storeErr == nil {
-		storeErr = store.saveSession(session)
+		storeErr = f.store.saveSession(session)
 	}
 	if storeErr != nil {
 		env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", storeErr)
@@ -71,7 +83,8 @@ func classifyLibraryError(err error) error {
 }
 
 // readInput returns the content of the file at path, or of standard input if path is "-".
-func readInput(ctx context.Context, env *environment, path string, maxBytes int64) ([]byte, error) {
+func (f *sessionFlags) readInput(ctx context.Context, env *environment, path string, maxBytes int64) ([]byte, error) {
+	_, _ = f.recordUnknownCommits() // runInSession reports the error, after those of the input.
 	source, name := env.Stdin, "standard input"
 	if path != "-" {
 		file, err := os.Open(path)

@@ -2,11 +2,16 @@ package main
 
 import (
 	"bytes"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 func TestCommandsRememberAnUnknownCommit(t *testing.T) {
@@ -29,6 +34,44 @@ func TestCommandsRememberAnUnknownCommit(t *testing.T) {
 	failure := decodeObject(t, up.runClient(t, exitFailure, "", "put", "card", "confidential", "--json").stderr)
 	require.Equal(t, "failed_precondition", failure["code"])
 	require.Contains(t, failure["message"], removalID)
+	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "absent")
+	up.runClient(t, exitSuccess, "", "put", "other", "value")
+}
+
+func TestCommandThatWaitsForInputRemembersAnUnknownCommit(t *testing.T) {
+	t.Parallel()
+	directory, binaryPath := t.TempDir(), testbinary.GetPath(t)
+	up := startUp(t, directory, "--shards=3", "--coordinators=0")
+	for _, node := range up.StorageNodes {
+		killUpNode(t, node)
+	}
+	removalID := newUUIDv7()
+	runBinary(t, exitOutcomeUnknown, "", "delete", "acl", "--field=carl", "--config", up.Config, "--timeout=200ms", "--transaction-id", removalID)
+	killProcessGroup(t, up.process)
+	up = startUp(t, directory)
+
+	var finishCommands []func()
+	for _, arguments := range [][]string{{"put", "card", "--value-file=-"}, {"commit", "--generate-id"}} {
+		var stderr bytes.Buffer
+		process := exec.Command(binaryPath, append(arguments, "--config", up.Config)...)
+		process.Env, process.Stderr = append(process.Environ(), "XDG_CACHE_HOME="+binaryPath+"-cache"), &stderr
+		stdin, err := process.StdinPipe()
+		require.NoError(t, err)
+		startProcessGroup(t, process)
+		// The input exceeds the capacity of a pipe, so the command is reading it when Write returns.
+		_, err = io.WriteString(stdin, `{"writes":[{"key":"card","put":{"value":""}}]}`+strings.Repeat(" ", 128<<10))
+		require.NoError(t, err)
+		finishCommands = append(finishCommands, func() {
+			require.NoError(t, stdin.Close())
+			require.Error(t, process.Wait(), arguments)
+			require.Equal(t, exitFailure, process.ProcessState.ExitCode(), &stderr)
+			require.Contains(t, stderr.String(), removalID)
+		})
+	}
+	require.Contains(t, up.runClient(t, exitFailure, "", "put", "other", "value").stderr, removalID)
+	for _, finishCommand := range finishCommands {
+		finishCommand()
+	}
 	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "absent")
 	up.runClient(t, exitSuccess, "", "put", "other", "value")
 }

@@ -19,12 +19,14 @@ const tokenFilePrefix, unknownCommitFilePrefix = "token.", "unknown."
 // unknown commit is the name of an empty file, so no command needs a lock that a suspended one could hold.
 type sessionStore struct {
 	directory string
+	// listedNames are the files that listFiles has found, even if another command has removed them since.
+	listedNames []string
 	// loadedNames are the files that loadSession has merged. saveSession removes no others.
 	loadedNames []string
 }
 
-// loadSession merges the stored tokens and unknown commits into session.
-func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) error {
+// listFiles adds the present files to listedNames.
+func (s *sessionStore) listFiles(clusterID string) error {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return err
@@ -35,12 +37,23 @@ func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) e
 	}
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
-		if element, isToken := strings.CutPrefix(entry.Name(), tokenFilePrefix); isToken {
+		if !slices.Contains(s.listedNames, entry.Name()) {
+			s.listedNames = append(s.listedNames, entry.Name())
+		}
+	}
+	return err
+}
+
+// loadSession merges the tokens and unknown commits that are stored, or were at an earlier listFiles, into session.
+func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) error {
+	err := s.listFiles(clusterID)
+	for _, name := range s.listedNames {
+		if element, isToken := strings.CutPrefix(name, tokenFilePrefix); isToken {
 			_ = session.MergeToken(jubilee.Token(element)) // A token of a retired key is invalid and is replaced.
-		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(entry.Name(), unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
+		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(name, unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
 			continue
 		}
-		s.loadedNames = append(s.loadedNames, entry.Name())
+		s.loadedNames = append(s.loadedNames, name)
 	}
 	return err
 }
