@@ -1,14 +1,12 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"jubilee.example/jubilee/internal/storage/dirsync"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
@@ -43,16 +41,7 @@ func (d *dataDirectory) isCopy() bool {
 
 // renewBirthTime replaces the file, so that an earlier copy which overwrites it in place is detected too.
 func (d *dataDirectory) renewBirthTime() error {
-	path := d.getPath(birthTimeName)
-	file, err := d.fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write([]byte(getBirthTime(file)))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, d.fs.Remove(path+".tmp"))
-	}
-	return errors.Join(d.fs.Rename(path+".tmp", path), dirsync.SyncDirectory(d.fs, d.path))
+	return replaceFile(d.fs, d.getPath(birthTimeName), func(file vfs.File) []byte { return []byte(getBirthTime(file)) })
 }
 
 // advanceBirthTime invalidates the copies of a running node. A failure loses only their detection.

@@ -51,7 +51,9 @@ func (r *replica) exchangeKnownCommits() {
 	latest, earlierCommits := inc.config.KnownCommits.TakeEarlierCommits(shard)
 	isMissing := func(commit witness.Commit) bool { return r.log.lacksEntry(commit) || r.log.hasOtherData(commit) }
 	// An uncommitted entry may be from a leader that has resumed from a snapshot of its memory, and proves nothing.
-	if latest.Generation == r.configuration.Generation && latest.Index <= r.getCommitIndex() && slices.ContainsFunc(earlierCommits, isMissing) && !isMissing(latest) {
+	// A commit of an earlier generation can be beyond latest, if its leader had yet to apply the next configuration.
+	isLost := func(commit witness.Commit) bool { return commit.Index <= r.getCommitIndex() && isMissing(commit) }
+	if latest.Generation == r.configuration.Generation && latest.Index <= r.getCommitIndex() && slices.ContainsFunc(earlierCommits, isLost) && !isMissing(latest) {
 		latest.IsForked = true
 		inc.config.KnownCommits.AddCommit(shard, latest)
 	}
@@ -74,8 +76,10 @@ func (r *replica) publishCommit() {
 		return
 	}
 	checksum, _ := r.log.getChecksum(position{Index: served.CommitIndex, Term: served.Term})
-	inc.config.KnownCommits.AddCommit(int(r.shard), witness.Commit{
+	commit := witness.Commit{
 		HistoryID: served.HistoryID, Generation: served.Generation, Term: served.Term, Index: served.CommitIndex,
 		StartIndex: served.StartIndex, PreviousTerm: served.PreviousTerm, LeaderID: uint32(served.Incarnation), Checksum: checksum,
-	})
+	}
+	copy(commit.Voters[:], r.configuration.Voters)
+	inc.config.KnownCommits.AddCommit(int(r.shard), commit)
 }

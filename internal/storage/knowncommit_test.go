@@ -3,7 +3,9 @@ package storage
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
@@ -71,31 +73,100 @@ func TestKnownCommitExposesAMemorySnapshot(t *testing.T) {
 
 // The old voters first reach no other node, and overtake the index of the lost commit.
 func TestLateKnownCommitStopsTwoOldVoters(t *testing.T) {
+	for _, promotingGroup := range []string{"none", "lost", "old"} {
+		t.Run("later configuration: "+promotingGroup, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				table := witness.NewTable(1)
+				c := startClusterWithOldValue(t, enableDemotion, func(config *Config) { config.KnownCommits = table })
+				c.demoteNodeC()
+				c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+				a, b := c.machines[nodeA], c.machines[nodeB]
+				diskA, diskB, memoryA, memoryB := c.copyDisk(nodeA), c.copyDisk(nodeB), a.memory, b.memory
+				a.detachMemory()
+				b.detachMemory()
+				if c.startNodes(nodeA, nodeB); promotingGroup == "lost" {
+					c.promoteAndDemoteNodeC()
+				}
+				c.writeAndPublishValue("new")
+				c.crashNodes(faultfs.DropUnsynced, c.ids...)
+				c.network.forgetLeaders()
+
+				lostCommit := table.GetLatestCommit(0)
+				table, a.memory, b.memory = witness.NewTable(1), memoryA, memoryB
+				c.startNode(nodeA, diskA)
+				c.startNode(nodeB, diskB)
+				for table.GetLatestCommit(0).Index <= lostCommit.Index {
+					c.writeAndPublishValue(fmt.Sprint("fork ", table.GetLatestCommit(0).Index))
+				}
+				if promotingGroup == "old" {
+					c.promoteAndDemoteNodeC()
+				}
+				require.Equal(t, promotingGroup == "none", table.GetLatestCommit(0).Generation == lostCommit.Generation)
+				table.AddCommit(0, lostCommit)
+				require.Empty(t, c.listServedValues())
+				c.forceConfiguration(nodeA, nodeB)
+				c.writeValue("accepted", nodeA, nodeB)
+			})
+		})
+	}
+}
+
+func (c *cluster) promoteAndDemoteNodeC() {
+	c.startNodes(nodeC)
+	c.reconnectNode(nodeC)
+	advanceClock(c.t, 20*electionTimeout)
+	c.demoteNodeC()
+}
+
+// Only the log shows the loss, since the shard has had two leaders beyond the index of the lost commit.
+func TestLogIsComparedWithACommitOfAnEarlierConfiguration(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		table := witness.NewTable(1)
-		c := startClusterWithOldValue(t, enableDemotion, func(config *Config) { config.KnownCommits = table })
+		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
+		earlier := table.GetLatestCommit(0)
 		c.demoteNodeC()
-		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
-		a, b := c.machines[nodeA], c.machines[nodeB]
-		diskA, diskB, memoryA, memoryB := c.copyDisk(nodeA), c.copyDisk(nodeB), a.memory, b.memory
-		a.detachMemory()
-		b.detachMemory()
-		c.startNodes(nodeA, nodeB)
-		c.writeAndPublishValue("new")
-		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
-		c.network.forgetLeaders()
-
-		lostCommit := table.GetLatestCommit(0)
-		table, a.memory, b.memory = witness.NewTable(1), memoryA, memoryB
-		c.startNode(nodeA, diskA)
-		c.startNode(nodeB, diskB)
-		for table.GetLatestCommit(0).Index <= lostCommit.Index {
-			c.writeAndPublishValue(fmt.Sprint("fork ", table.GetLatestCommit(0).Index))
+		for range 2 {
+			c.restartNode(nodeA, nodeB)
+			c.writeAndPublishValue("new")
 		}
-		table.AddCommit(0, lostCommit)
+		table.AddCommit(0, earlier)
+		require.Equal(t, []string{"new"}, c.listServedValues())
+		earlier.Term++
+		table.AddCommit(0, earlier)
 		require.Empty(t, c.listServedValues())
-		c.forceConfiguration(nodeA, nodeB)
-		c.writeValue("accepted", nodeA, nodeB)
+	})
+}
+
+// A new leader can publish a commit before it has applied the configuration that its predecessor has committed.
+func TestLaterCommitOfAnEarlierConfigurationIsNoFork(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		table := witness.NewTable(1)
+		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
+		successor := table.GetLatestCommit(0)
+		c.demoteNodeC()
+		latest := table.GetLatestCommit(0)
+		successor.Term, successor.PreviousTerm, successor.StartIndex, successor.Index = latest.Term+1, latest.Term, latest.Index+1, latest.Index+1
+		table.AddCommit(0, successor)
+		require.Equal(t, []string{"old"}, c.listServedValues())
+	})
+}
+
+func TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startStaleGroupWithoutATombstone(t, nodeA, nodeB)
+		require.Equal(t, []string{"old"}, c.listServedValues())
+		staleCommit := c.waitForLeader(testNodeIDs...).process.Load().node.config.KnownCommits.GetLatestCommit(0)
+		require.NotZero(t, staleCommit.Index)
+		c.network.forgetLeaders()
+		c.crashNodes(faultfs.DropUnsynced, testNodeIDs...)
+		c.startNode(nodeA, newDisk())
+		c.startNodes(nodeD, nodeE)
+		c.writeValue("current", nodeD, nodeE)
+		advanceClock(t, electionTimeout)
+		for _, id := range c.replicas[0] {
+			c.getNode(id).config.KnownCommits.AddCommit(0, staleCommit)
+		}
+		require.Equal(t, []string{"current"}, c.listServedValues())
 	})
 }
 
@@ -136,6 +207,36 @@ func TestSimulationWithKnownCommits(t *testing.T) {
 	}
 }
 
+// TestSimulationOfRollbacksWithKnownCommits adds a rollback that only a known commit exposes.
+func TestSimulationOfRollbacksWithKnownCommits(t *testing.T) {
+	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/3; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runSimulationWithConfig(t, seed, shareCommits(witness.NewTable(1)), func(s *simulation) {
+				s.injectRollbacks(s.rebootWithImageAndLoseSecondDisk, s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot, s.resumeWithStoppedClock)
+			})
+		})
+	}
+}
+
+// rebootWithImageAndLoseSecondDisk leaves no disk and no sync record with the last writes.
+func (s *simulation) rebootWithImageAndLoseSecondDisk(voters []*simulatedNode) {
+	s.partitionNodes(voters[:1], voters[1:])
+	s.runForDuration(maxSimulatedDelay)
+	s.copyDisks()
+	s.waitForWrite(progressTimeout)
+	s.runForDuration(2*heartbeatTicks*simulatedTick + s.drawDuration(time.Second))
+	s.crashNodes(voters...)
+	for _, node := range voters {
+		node.memory = nil
+	}
+	s.replaceDisk(voters[1], len(voters[1].images)-1)
+	s.replaceDisk(voters[2], -1)
+	s.removeFaults()
+	s.requireNoLeader()
+	s.acceptLoss(true)
+	s.waitUntilConverged()
+}
+
 // Only the disk of node C has the commit, which it has heard of through gossip.
 func TestKnownCommitOutlastsARestartOfAllNodes(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
@@ -148,5 +249,49 @@ func TestKnownCommitOutlastsARestartOfAllNodes(t *testing.T) {
 		c.startNode(nodeA, newDisk())
 		c.startNodes(nodeB, nodeC)
 		require.Empty(t, c.listServedValues())
+	})
+}
+
+func TestKnownCommitIsSavedWithinTwoElectionTimeoutsAndAtShutdown(t *testing.T) {
+	for name, stopNode := range map[string]func(*cluster){
+		"shutdown": func(c *cluster) { c.closeNode(nodeC) },
+		"power failure": func(c *cluster) {
+			advanceClock(c.t, 2*electionTimeout+testTick)
+			c.crashNode(nodeC)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOldValue(t)
+				c.restartNode(nodeC)
+				expected := c.addLeaderCommitToNodeC()
+				stopNode(c)
+				c.startNodes(nodeC)
+				require.Equal(t, expected, c.getNode(nodeC).config.KnownCommits.GetLatestCommit(0))
+			})
+		})
+	}
+}
+
+func (c *cluster) addLeaderCommitToNodeC() witness.Commit {
+	commit := c.getNode(nodeA).config.KnownCommits.GetLatestCommit(0)
+	require.NotZero(c.t, commit.Index)
+	c.getNode(nodeC).config.KnownCommits.AddCommit(0, commit)
+	return commit
+}
+
+func TestInterruptedSaveKeepsTheKnownCommits(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		expected := c.addLeaderCommitToNodeC()
+		advanceClock(t, 20*electionTimeout)
+		resume := c.stallOperations(nodeC, errorfs.OpFileWrite, knownCommitsName)
+		defer resume()
+		advanceClock(t, 20*electionTimeout)
+		directory, table := c.getNode(nodeC).directory, witness.NewTable(1)
+		encoded, err := readFile(directory.fs, directory.getPath(stateName, knownCommitsName))
+		require.NoError(t, err)
+		table.AddEncodedCommits(encoded)
+		require.Equal(t, expected, table.GetLatestCommit(0))
 	})
 }

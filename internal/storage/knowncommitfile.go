@@ -1,9 +1,17 @@
 package storage
 
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
 const (
 	// knownCommitsName is the file in stateName that keeps Config.KnownCommits across a restart of all nodes.
-	knownCommitsName      = "known-commits"
-	knownCommitsSaveTicks = 10 * electionTicks
+	knownCommitsName = "known-commits"
+	// knownCommitsSaveTicks equals a round of the gossip.
+	knownCommitsSaveTicks = 2 * electionTicks
 )
 
 // loadKnownCommits ignores a missing or damaged file, which loses only the detection.
@@ -13,10 +21,14 @@ func (inc *incarnation) loadKnownCommits() {
 	inc.config.KnownCommits.AddEncodedCommits(encoded)
 }
 
+// saveKnownCommitsPeriodically also saves them when the node is being closed. A failure keeps the previous file.
 func (inc *incarnation) saveKnownCommitsPeriodically() error {
 	directory := inc.node.directory
-	for inc.config.Network != nil && inc.awaitDelay(knownCommitsSaveTicks*inc.config.TickInterval) {
-		_ = writeFile(directory.fs, directory.getPath(stateName, knownCommitsName), inc.config.KnownCommits.EncodeCommits())
+	for isRunning := inc.config.Network != nil; isRunning; {
+		isRunning = inc.awaitDelay(knownCommitsSaveTicks * inc.config.TickInterval)
+		if isRunning || errors.Is(context.Cause(inc.lifetime), context.Canceled) {
+			_ = replaceFile(directory.fs, directory.getPath(stateName, knownCommitsName), func(vfs.File) []byte { return inc.config.KnownCommits.EncodeCommits() })
+		}
 	}
 	return nil
 }

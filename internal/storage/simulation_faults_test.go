@@ -265,16 +265,20 @@ func (s *simulation) acceptLossIfBlocked(mayLoseWrites bool) {
 	s.removeFaults()
 	s.runForDuration(3 * time.Second)
 	if slices.ContainsFunc(s.nodes, func(node *simulatedNode) bool { return node.getStatus().IsQuorumIncomplete }) {
-		survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool { return node.getReplica() == nil })
-		slices.SortStableFunc(survivors, func(a, b *simulatedNode) int {
-			return comparePositions(b.getReplica().log.last, a.getReplica().log.last)
-		})
-		if mayLoseWrites {
-			s.forgetWrites()
-		}
-		s.forceConfiguration(survivors[0], survivors[1])
+		s.acceptLoss(mayLoseWrites)
 	}
 	s.waitUntilConverged()
+}
+
+func (s *simulation) acceptLoss(mayLoseWrites bool) {
+	survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool { return node.getReplica() == nil })
+	slices.SortStableFunc(survivors, func(a, b *simulatedNode) int {
+		return comparePositions(b.getReplica().log.last, a.getReplica().log.last)
+	})
+	if mayLoseWrites {
+		s.forgetWrites()
+	}
+	s.forceConfiguration(survivors[0], survivors[1])
 }
 
 // forgetWrites lets the oracles accept that acknowledged writes are lost.

@@ -14,14 +14,18 @@ func TestSimulationOfRollbacks(t *testing.T) {
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			runSimulation(t, seed, func(s *simulation) {
-				for _, injectFault := range []func([]*simulatedNode){s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot, s.resumeWithStoppedClock} {
-					nodes := slices.Clone(s.nodes)
-					s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-					s.reassignShard(nodes)
-					injectFault(s.selectConvergedVoters(nodes))
-				}
+				s.injectRollbacks(s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot, s.resumeWithStoppedClock)
 			})
 		})
+	}
+}
+
+func (s *simulation) injectRollbacks(faults ...func(voters []*simulatedNode)) {
+	for _, injectFault := range faults {
+		nodes := slices.Clone(s.nodes)
+		s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+		s.reassignShard(nodes)
+		injectFault(s.selectConvergedVoters(nodes))
 	}
 }
 

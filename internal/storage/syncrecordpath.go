@@ -43,6 +43,19 @@ func writeFile(fileSystem vfs.FS, path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close(), dirsync.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
 }
 
+// replaceFile is an atomic writeFile. buildContent gets the new file.
+func replaceFile(fileSystem vfs.FS, path string, buildContent func(vfs.File) []byte) error {
+	file, err := fileSystem.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(buildContent(file))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, fileSystem.Remove(path+".tmp"))
+	}
+	return errors.Join(fileSystem.Rename(path+".tmp", path), dirsync.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
 func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {

@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"slices"
+
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
 	"jubilee.example/jubilee/internal/storage/witness"
 )
@@ -50,6 +52,7 @@ func encodeCommit(shard int, c witness.Commit) *gossippb.Commit {
 	return &gossippb.Commit{
 		Shard: uint32(shard), HistoryId: c.HistoryID, GenerationOffset: c.Generation - c.HistoryID, TermOffset: c.Term - c.HistoryID, Index: c.Index,
 		StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderId: c.LeaderID, Checksum: c.Checksum, IsForked: c.IsForked,
+		Voters: slices.DeleteFunc(c.Voters[:], func(id uint64) bool { return id == 0 }),
 	}
 }
 
@@ -57,8 +60,10 @@ func decodeCommit(c *gossippb.Commit) witness.Commit {
 	if c.GetIndex() == 0 {
 		return witness.Commit{}
 	}
-	return witness.Commit{
+	decoded := witness.Commit{
 		HistoryID: c.HistoryId, Generation: c.HistoryId + c.GenerationOffset, Term: c.HistoryId + c.TermOffset, Index: c.Index,
 		StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderID: c.LeaderId, Checksum: c.Checksum, IsForked: c.IsForked,
 	}
+	copy(decoded.Voters[:], c.Voters)
+	return decoded
 }

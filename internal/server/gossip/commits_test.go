@@ -46,6 +46,24 @@ func TestEveryExchangeHasTheCommitsOfTheSendersShards(t *testing.T) {
 	require.Less(t, other.buildExchange(nil).SizeVT(), 35*shardCount)
 }
 
+func TestLostCommitOfAnEarlierConfigurationReachesAReplica(t *testing.T) {
+	network := newSimulatedNetwork(t, 400, 1)
+	earlier := lostCommit
+	earlier.Voters = [3]uint64{398, 399, 400}
+	require.LessOrEqual(t, encodeCommit(0, earlier).SizeVT(), encodeCommit(0, lostCommit).SizeVT()+8)
+	overtakingCommit := earlier
+	overtakingCommit.Generation, overtakingCommit.Term, overtakingCommit.Voters[2] = earlier.Generation+1, earlier.Term+1, 0
+	for _, gossiper := range slices.Delete(slices.Clone(network.gossipers), 171, 172) {
+		gossiper.knownCommits.AddCommit(0, overtakingCommit)
+	}
+	network.gossipers[171].knownCommits.AddCommit(0, earlier)
+	for range 8 {
+		network.runRound()
+	}
+	overtakingCommit.IsForked = true
+	require.Equal(t, overtakingCommit, network.gossipers[0].knownCommits.GetLatestCommit(0))
+}
+
 func TestCommitOfAnUnknownShardIsRefused(t *testing.T) {
 	encoded, err := (&gossippb.Exchange{Commits: []*gossippb.Commit{encodeCommit(3, lostCommit)}}).MarshalVT()
 	require.NoError(t, err)

@@ -17,13 +17,20 @@ func (t *Table) EncodeCommits() []byte {
 }
 
 // AddEncodedCommits has no effect unless encoded is an intact result of EncodeCommits for the same number of shards.
+// It also accepts the earlier format, whose commits end before Voters.
 func (t *Table) AddEncodedCommits(encoded []byte) {
-	commits := make([]Commit, len(t.shards))
-	byteCount, err := binary.Decode(encoded, binary.BigEndian, commits)
-	if err != nil || len(encoded) != byteCount+8 || binary.BigEndian.Uint64(encoded[byteCount:]) != xxhash.Sum64(encoded[:byteCount]) {
+	byteCount, commitBytes := len(encoded)-8, binary.Size(Commit{})
+	if byteCount != len(t.shards)*commitBytes {
+		commitBytes -= binary.Size(Commit{}.Voters)
+	}
+	if byteCount != len(t.shards)*commitBytes || binary.BigEndian.Uint64(encoded[byteCount:]) != xxhash.Sum64(encoded[:byteCount]) {
 		return
 	}
-	for shard, commit := range commits {
+	for shard := range t.shards {
+		var commit Commit
+		padded := make([]byte, binary.Size(commit))
+		copy(padded, encoded[shard*commitBytes:][:commitBytes])
+		_, _ = binary.Decode(padded, binary.BigEndian, &commit) // The size is that of commit.
 		t.AddCommit(shard, commit)
 	}
 }

@@ -8,8 +8,12 @@ import (
 	"sync"
 )
 
-// maxEarlierCommits bounds the commits of one shard that wait for Table.TakeEarlierCommits.
-const maxEarlierCommits = 32
+const (
+	// maxEarlierCommits bounds the commits of one shard that wait for Table.TakeEarlierCommits.
+	maxEarlierCommits = 32
+	// maxGenerationDistance separates the histories that a release without history IDs has started.
+	maxGenerationDistance = 1 << 19
+)
 
 // Commit is an entry that the leader of its term has applied. The zero value states nothing.
 type Commit struct {
@@ -22,8 +26,10 @@ type Commit struct {
 	LeaderID uint32
 	// Checksum is that of the entry's data, or 0 if it is unknown.
 	Checksum uint32
-	// IsForked means that no log can have all commits of Generation.
+	// IsForked means that no log can have both this commit and all that it must include. See mustInclude.
 	IsForked bool
+	// Voters are those of Generation, followed by zeros. Of a joint configuration, they are the incoming ones.
+	Voters [3]uint64
 }
 
 // CompareCommits orders commits by history, generation, term and index.
@@ -31,12 +37,34 @@ func CompareCommits(a, b Commit) int {
 	return cmp.Or(cmp.Compare(a.HistoryID, b.HistoryID), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
-// contradicts reports whether the log that has c provably lacks earlier.
-func (c Commit) contradicts(earlier Commit) bool {
-	if c.Term == earlier.Term {
-		return c.LeaderID != earlier.LeaderID
+// mustInclude reports whether earlier is of the same history, and every quorum of its voters has a voter of c.
+// Former replicas with old disks can have made any other commit by themselves, and must not stop the current ones.
+func (c Commit) mustInclude(earlier Commit) bool {
+	if earlier.Index == 0 || earlier.HistoryID != c.HistoryID || c.Generation-earlier.Generation > maxGenerationDistance {
+		return false
 	}
-	return c.StartIndex <= earlier.Index || (c.PreviousTerm != 0 && c.PreviousTerm < earlier.Term)
+	var voterCount, formerCount int
+	for _, id := range earlier.Voters {
+		if id == 0 {
+			break
+		}
+		if voterCount++; !slices.Contains(c.Voters[:], id) {
+			formerCount++
+		}
+	}
+	return earlier.Generation == c.Generation || (voterCount > 0 && formerCount <= voterCount/2)
+}
+
+// contradicts reports whether provably no log has both commits.
+func (c Commit) contradicts(other Commit) bool {
+	switch {
+	case c.Term < other.Term:
+		return other.contradicts(c)
+	case c.Term == other.Term:
+		return c.LeaderID != other.LeaderID
+	default:
+		return c.StartIndex <= other.Index || (c.PreviousTerm != 0 && c.PreviousTerm < other.Term)
+	}
 }
 
 // Table is safe for concurrent use.
@@ -45,7 +73,7 @@ type Table struct{ shards []shardCommits }
 type shardCommits struct {
 	mutex  sync.Mutex
 	latest Commit
-	// earlier holds other commits of the generation of latest. It stays empty until hasReplica is set.
+	// earlier holds other commits that latest must include. It stays empty until hasReplica is set.
 	earlier    []Commit
 	hasReplica bool
 }
@@ -61,20 +89,17 @@ func (t *Table) GetLatestCommit(shard int) Commit {
 	return s.latest
 }
 
-// AddCommit keeps the later of commit and the known one. It compares only those of one generation, so that former
-// replicas with old disks cannot stop the current ones.
+// AddCommit keeps the later of commit and the known one, and marks it if the other one proves a fork.
 func (t *Table) AddCommit(shard int, commit Commit) {
 	s := &t.shards[shard]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isSameGeneration := commit.HistoryID == s.latest.HistoryID && commit.Generation == s.latest.Generation
 	earlier := commit
 	if CompareCommits(commit, s.latest) > 0 {
-		if earlier, s.latest = s.latest, commit; !isSameGeneration {
-			s.earlier = nil
-		}
+		earlier, s.latest = s.latest, commit
+		s.earlier = slices.DeleteFunc(s.earlier, func(other Commit) bool { return !commit.mustInclude(other) })
 	}
-	if !isSameGeneration || earlier.Index == 0 || earlier == s.latest {
+	if earlier == s.latest || !s.latest.mustInclude(earlier) {
 		return
 	}
 	s.latest.IsForked = s.latest.IsForked || earlier.IsForked || s.latest.contradicts(earlier)

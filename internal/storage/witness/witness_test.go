@@ -31,8 +31,62 @@ func TestOnlyContradictoryCommitsOfOneGenerationAreAFork(t *testing.T) {
 	}
 }
 
+func TestCommitsOfTwoGenerationsAreAForkOnlyIfEveryEarlierQuorumHasALaterVoter(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierVoters, laterVoters [3]uint64
+		generationDistance         uint64
+		isForked                   bool
+	}{
+		"demotion":            {[3]uint64{1, 2, 3}, [3]uint64{1, 2}, 1, true},
+		"promotion":           {[3]uint64{1, 2}, [3]uint64{1, 2, 3}, 1, true},
+		"one moved":           {[3]uint64{1, 2, 3}, [3]uint64{1, 2, 4}, 4, true},
+		"one of two remains":  {[3]uint64{1, 2}, [3]uint64{1, 4, 5}, 8, true},
+		"two moved":           {[3]uint64{1, 2, 3}, [3]uint64{1, 4, 5}, 8, false},
+		"both moved":          {[3]uint64{1, 2}, [3]uint64{3, 4}, 8, false},
+		"unknown voters":      {[3]uint64{}, [3]uint64{1, 2}, 1, false},
+		"history without IDs": {[3]uint64{1, 2, 3}, [3]uint64{1, 2}, 1 << 20, false},
+	} {
+		for _, term := range []uint64{knownCommit.Term - 1, knownCommit.Term, knownCommit.Term + 1} {
+			earlier, later := knownCommit, knownCommit
+			earlier.Voters, later.Voters = test.earlierVoters, test.laterVoters
+			later.Generation, later.Term, later.LeaderID = later.Generation+test.generationDistance, term, later.LeaderID+1
+			table := NewTable(2)
+			for shard, commits := range [][]Commit{{earlier, later}, {later, earlier}} {
+				table.AddCommit(shard, commits[0])
+				table.AddCommit(shard, commits[1])
+				require.Equal(t, test.isForked, table.GetLatestCommit(shard).IsForked, "%s, term %d", name, term)
+			}
+		}
+	}
+}
+
+func TestForkOutlastsAConfigurationButNotAHistory(t *testing.T) {
+	table, commit := NewTable(1), knownCommit
+	commit.Voters, commit.IsForked = [3]uint64{1, 2, 3}, true
+	table.AddCommit(0, commit)
+	commit.Generation, commit.IsForked = commit.Generation+1, false
+	table.AddCommit(0, commit)
+	require.True(t, table.GetLatestCommit(0).IsForked)
+	commit.HistoryID, commit.Generation = 9, 9
+	table.AddCommit(0, commit)
+	require.False(t, table.GetLatestCommit(0).IsForked)
+}
+
 func TestOnlyAnIntactFileIsLoaded(t *testing.T) {
-	encoded, err := os.ReadFile("testdata/known-commits")
+	table, encoded := loadFixture(t, "known-commits")
+	require.Equal(t, knownCommit, table.GetLatestCommit(1))
+	require.Len(t, encoded, 2*57+8)
+
+	expected := knownCommit
+	expected.Voters = [3]uint64{3, 400}
+	table, encoded = loadFixture(t, "known-commits-with-voters")
+	require.Equal(t, expected, table.GetLatestCommit(1))
+	require.Equal(t, encoded, table.EncodeCommits())
+}
+
+// loadFixture first checks that no truncated or modified copy has an effect.
+func loadFixture(t *testing.T, name string) (*Table, []byte) {
+	encoded, err := os.ReadFile("testdata/" + name)
 	require.NoError(t, err)
 	table := NewTable(2)
 	for index := range encoded {
@@ -43,6 +97,5 @@ func TestOnlyAnIntactFileIsLoaded(t *testing.T) {
 	}
 	require.Equal(t, NewTable(2).EncodeCommits(), table.EncodeCommits())
 	table.AddEncodedCommits(encoded)
-	require.Equal(t, knownCommit, table.GetLatestCommit(1))
-	require.Equal(t, encoded, table.EncodeCommits())
+	return table, encoded
 }

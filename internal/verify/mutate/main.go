@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -61,9 +62,14 @@ func checkMutations(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	original, err := buildTests(ctx, filepath.Join(directory, "original"), nil)
-	if err != nil {
-		return err
+	originals := map[string]string{}
+	for _, m := range selected {
+		if originals[m.testPackage] != "" {
+			continue
+		}
+		if originals[m.testPackage], err = buildTests(ctx, filepath.Join(directory, "original-"+m.testPackage), m.testPackage, nil); err != nil {
+			return err
+		}
 	}
 	var survivorCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
@@ -71,7 +77,7 @@ func checkMutations(ctx context.Context) error {
 	for index, m := range selected {
 		group.Go(func() error {
 			start := time.Now()
-			evidence, err := checkMutation(ctx, m, original, filepath.Join(directory, strconv.Itoa(index)))
+			evidence, err := checkMutation(ctx, m, originals[m.testPackage], filepath.Join(directory, strconv.Itoa(index)))
 			if err != nil {
 				return fmt.Errorf("mutation %q: %w", m.name, err)
 			}
@@ -101,7 +107,7 @@ var (
 // checkMutation returns a description of a failure that only the mutated build has, or "".
 func checkMutation(ctx context.Context, m mutation, original, directory string) (string, error) {
 	defer os.RemoveAll(directory)
-	mutated, err := buildTests(ctx, directory, m.edits)
+	mutated, err := buildTests(ctx, directory, m.testPackage, m.edits)
 	if err != nil {
 		return "", err
 	}
@@ -136,14 +142,14 @@ func getSearchArguments(profile, seed string, count uint64) []string {
 	}
 }
 
-// buildTests compiles the simulation's tests with edits applied, and returns the executable's path.
-func buildTests(ctx context.Context, directory string, edits []edit) (string, error) {
+// buildTests compiles the tests of a mutation.testPackage with edits applied, and returns the executable's path.
+func buildTests(ctx context.Context, directory, testPackage string, edits []edit) (string, error) {
 	overlayPath, err := writeOverlay(".", directory, edits)
 	if err != nil {
 		return "", err
 	}
 	executable := filepath.Join(directory, "simulation.test")
-	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, "./internal/verify/simulation")
+	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, "./internal/"+cmp.Or(testPackage, "verify/simulation"))
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the tests: %w\n%s", err, output)
 	}

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-// mutation breaks one clause of docs/protocol.md.
+// mutation breaks one clause of docs/protocol.md or docs/recovery.md.
 type mutation struct {
 	// name is the rule, a dot and the clause.
 	name string
@@ -10,11 +10,13 @@ type mutation struct {
 	detector string
 	// redundancy, if set, says why no result changes. The mutation then has no detector.
 	redundancy string
-	edits      []edit
+	// testPackage, if set, is the directory in internal whose test is the detector, instead of the simulation's.
+	testPackage string
+	edits       []edit
 }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations)
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations)
 }
 
 // newMutation returns a mutation with one edit.

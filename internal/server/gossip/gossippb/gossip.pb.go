@@ -129,7 +129,9 @@ type Commit struct {
 	Checksum         uint32 `protobuf:"fixed32,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	IsForked         bool   `protobuf:"varint,10,opt,name=is_forked,json=isForked,proto3" json:"is_forked,omitempty"`
 	// In a request: the sender has a replica, with whose log it compares earlier commits too.
-	HasReplica    bool `protobuf:"varint,11,opt,name=has_replica,json=hasReplica,proto3" json:"has_replica,omitempty"`
+	HasReplica bool `protobuf:"varint,11,opt,name=has_replica,json=hasReplica,proto3" json:"has_replica,omitempty"`
+	// Empty if the sender of the commit did not state them.
+	Voters        []uint64 `protobuf:"varint,12,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Commit) GetHasReplica() bool {
 	return false
 }
 
+func (x *Commit) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // Copy is one whole copy of a shard's resolvedTs and unresolved versions, without the unresolved versions' keys.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +331,7 @@ const file_jubilee_gossip_v1_gossip_proto_rawDesc = "" +
 	"\fis_time_only\x18\x04 \x01(\bR\n" +
 	"isTimeOnly\x12#\n" +
 	"\x0emin_id_time_ms\x18\x05 \x01(\x03R\vminIdTimeMs\x123\n" +
-	"\acommits\x18\x06 \x03(\v2\x19.jubilee.gossip.v1.CommitR\acommits\"\xde\x02\n" +
+	"\acommits\x18\x06 \x03(\v2\x19.jubilee.gossip.v1.CommitR\acommits\"\xf6\x02\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -339,7 +348,8 @@ const file_jubilee_gossip_v1_gossip_proto_rawDesc = "" +
 	"\tis_forked\x18\n" +
 	" \x01(\bR\bisForked\x12\x1f\n" +
 	"\vhas_replica\x18\v \x01(\bR\n" +
-	"hasReplica\"\x97\x01\n" +
+	"hasReplica\x12\x16\n" +
+	"\x06voters\x18\f \x03(\x04R\x06voters\"\x97\x01\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -1,0 +1,26 @@
+package main
+
+// recoveryMutations break the rules of "Commits that other nodes know" in docs/recovery.md.
+var recoveryMutations = []mutation{
+	newStorageMutation("knownCommit.publish", "TestSimulationOfRollbacksWithKnownCommits", "storage/knowncommit.go",
+		"r.publishCommit()", ""),
+	newStorageMutation("knownCommit.stepDown", "TestLateKnownCommitStopsTwoOldVoters", "storage/knowncommit.go",
+		"r.stepDown()", ""),
+	newStorageMutation("knownCommit.history", "TestSimulationOfRollbacksWithKnownCommits", "storage/witness/witness.go",
+		"earlier.HistoryID != c.HistoryID || c.Generation-earlier.Generation > maxGenerationDistance", "false"),
+	newStorageMutation("knownCommit.generations", "TestLateKnownCommitStopsTwoOldVoters", "storage/knowncommit.go",
+		"copy(commit.Voters[:], r.configuration.Voters)", ""),
+	newStorageMutation("knownCommit.formerVoters", "TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes", "storage/witness/witness.go",
+		"formerCount <= voterCount/2", "formerCount <= voterCount"),
+	newStorageMutation("knownCommit.log", "TestLogIsComparedWithACommitOfAnEarlierConfiguration", "storage/knowncommit.go",
+		"latest.IsForked = true", ""),
+	newStorageMutation("knownCommit.laterIndex", "TestLaterCommitOfAnEarlierConfigurationIsNoFork", "storage/knowncommit.go",
+		"commit.Index <= r.getCommitIndex() && isMissing(commit)", "isMissing(commit)"),
+	newStorageMutation("knownCommit.file", "TestKnownCommitOutlastsARestartOfAllNodes", "storage/incarnation.go",
+		"inc.loadKnownCommits()", ""),
+}
+
+// newStorageMutation is newMutation for a detector among the tests of internal/storage.
+func newStorageMutation(name, detector, file, original, replacement string) mutation {
+	return mutation{name: name, detector: detector, testPackage: "storage"}.addEdit(file, original, replacement)
+}
