@@ -77,7 +77,11 @@ func TestLateKnownCommitStopsTwoOldVoters(t *testing.T) {
 		t.Run("later configuration: "+promotingGroup, func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {
 				table := witness.NewTable(1)
-				c := startClusterWithOldValue(t, enableDemotion, func(config *Config) { config.KnownCommits = table })
+				c := startClusterWithOldValue(t, enableDemotion, func(config *Config) {
+					if config.NodeID != nodeC { // Its file would report the lost commit early.
+						config.KnownCommits = table
+					}
+				})
 				c.demoteNodeC()
 				c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
 				a, b := c.machines[nodeA], c.machines[nodeB]
@@ -118,20 +122,18 @@ func (c *cluster) promoteAndDemoteNodeC() {
 	c.demoteNodeC()
 }
 
-// Only the log shows the loss, since the shard has had two leaders beyond the index of the lost commit.
 func TestLogIsComparedWithACommitOfAnEarlierConfiguration(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		table := witness.NewTable(1)
 		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
 		earlier := table.GetLatestCommit(0)
 		c.demoteNodeC()
-		for range 2 {
-			c.restartNode(nodeA, nodeB)
-			c.writeAndPublishValue("new")
-		}
+		c.crashNode(nodeC) // It would take the earlier commits from the shared table.
+		c.restartNode(nodeA, nodeB)
+		c.writeAndPublishValue("new")
 		table.AddCommit(0, earlier)
 		require.Equal(t, []string{"new"}, c.listServedValues())
-		earlier.Term++
+		earlier.Checksum++
 		table.AddCommit(0, earlier)
 		require.Empty(t, c.listServedValues())
 	})
@@ -144,6 +146,7 @@ func TestLaterCommitOfAnEarlierConfigurationIsNoFork(t *testing.T) {
 		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
 		successor := table.GetLatestCommit(0)
 		c.demoteNodeC()
+		c.crashNode(nodeC)
 		latest := table.GetLatestCommit(0)
 		successor.Term, successor.PreviousTerm, successor.StartIndex, successor.Index = latest.Term+1, latest.Term, latest.Index+1, latest.Index+1
 		table.AddCommit(0, successor)
