@@ -33,7 +33,7 @@ var (
 	seedCount    = flag.Uint64("seeds", 30_000, "number of seeds to search for each mutation")
 	firstSeed    = flag.Uint64("seed", 1, "first seed")
 	workerCount  = flag.Int("workers", runtime.GOMAXPROCS(0), "number of mutations to check in parallel")
-	detectorFlag = flag.String("detector", "", "use this profile or test for every mutation, the redundant ones included")
+	detectorFlag = flag.String("detector", "", "use this profile or test for every mutation of the simulation, the redundant ones included")
 )
 
 func main() {
@@ -62,13 +62,13 @@ func checkMutations(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	originals := map[string]string{}
+	originals := map[string]string{} // By testPackage.
 	for _, m := range selected {
-		if originals[m.testPackage] != "" {
-			continue
-		}
-		if originals[m.testPackage], err = buildTests(ctx, filepath.Join(directory, "original-"+m.testPackage), m.testPackage, nil); err != nil {
-			return err
+		if originals[m.testPackage] == "" {
+			path := filepath.Join(directory, "original"+strconv.Itoa(len(originals)))
+			if originals[m.testPackage], err = buildTests(ctx, path, m.testPackage, nil); err != nil {
+				return err
+			}
 		}
 	}
 	var survivorCount atomic.Int64
@@ -112,7 +112,7 @@ func checkMutation(ctx context.Context, m mutation, original, directory string) 
 		return "", err
 	}
 	detector := m.detector
-	if *detectorFlag != "" {
+	if *detectorFlag != "" && m.testPackage == "" {
 		detector = *detectorFlag
 	}
 	arguments := []string{"-test.run", "^" + detector + "$", "-test.timeout", "5m"}
@@ -142,14 +142,14 @@ func getSearchArguments(profile, seed string, count uint64) []string {
 	}
 }
 
-// buildTests compiles the tests of a mutation.testPackage with edits applied, and returns the executable's path.
+// buildTests compiles the tests of testPackage, or of the simulation, with edits applied, and returns the executable's path.
 func buildTests(ctx context.Context, directory, testPackage string, edits []edit) (string, error) {
 	overlayPath, err := writeOverlay(".", directory, edits)
 	if err != nil {
 		return "", err
 	}
-	executable := filepath.Join(directory, "simulation.test")
-	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, "./internal/"+cmp.Or(testPackage, "verify/simulation"))
+	executable := filepath.Join(directory, "package.test")
+	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, cmp.Or(testPackage, "./internal/verify/simulation"))
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the tests: %w\n%s", err, output)
 	}

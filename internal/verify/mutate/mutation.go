@@ -8,11 +8,11 @@ type mutation struct {
 	name string
 	// detector is the simulation profile that finds the fault soonest, or the name of a scripted test.
 	detector string
+	// testPackage has the detector. It is empty for the simulation.
+	testPackage string
 	// redundancy, if set, says why no result changes. The mutation then has no detector.
 	redundancy string
-	// testPackage, if set, is the directory in internal whose test is the detector, instead of the simulation's.
-	testPackage string
-	edits       []edit
+	edits      []edit
 }
 
 func listMutations() []mutation {

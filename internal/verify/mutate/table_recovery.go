@@ -22,5 +22,5 @@ var recoveryMutations = []mutation{
 
 // newStorageMutation is newMutation for a detector among the tests of internal/storage.
 func newStorageMutation(name, detector, file, original, replacement string) mutation {
-	return mutation{name: name, detector: detector, testPackage: "storage"}.addEdit(file, original, replacement)
+	return mutation{name: name, detector: detector, testPackage: "./internal/storage"}.addEdit(file, original, replacement)
 }
