@@ -32,13 +32,19 @@ func (l *replicaLog) hasOtherData(commit witness.Commit) bool {
 	return isKnown && commit.Checksum != 0 && checksum != commit.Checksum
 }
 
+// getKnownCommit keeps no copy, since an election can precede the first tick.
+func (r *replica) getKnownCommit() witness.Commit {
+	return r.incarnation.config.KnownCommits.GetLatestCommit(int(r.shard))
+}
+
 func (r *replica) lacksKnownCommit() bool {
-	return r.isBoundBy(r.knownCommit) && (r.knownCommit.IsForked || r.log.lacksEntry(r.knownCommit))
+	known := r.getKnownCommit()
+	return r.isBoundBy(known) && (known.IsForked || r.log.lacksEntry(known))
 }
 
 // endsBeforeKnownCommit is lacksKnownCommit for a candidate whose log ends at last.
 func (r *replica) endsBeforeKnownCommit(last position) bool {
-	known := r.knownCommit
+	known := r.getKnownCommit()
 	return r.isBoundBy(known) && (known.IsForked || last.Index < known.Index || last.Term < known.Term)
 }
 
@@ -57,7 +63,7 @@ func (r *replica) exchangeKnownCommits() {
 		latest.IsForked = true
 		inc.config.KnownCommits.AddCommit(shard, latest)
 	}
-	if r.knownCommit = latest; r.leadership != nil && r.lacksKnownCommit() {
+	if r.leadership != nil && r.lacksKnownCommit() {
 		r.stepDown()
 	}
 	if r.missingCommitTickCount++; r.raft == nil || r.leader != 0 || !r.lacksKnownCommit() {

@@ -211,8 +211,13 @@ func TestSimulationWithKnownCommits(t *testing.T) {
 }
 
 // TestSimulationOfRollbacksWithKnownCommits adds a rollback that only a known commit exposes.
+// With seed 45, two voters can hold an election before their first tick.
 func TestSimulationOfRollbacksWithKnownCommits(t *testing.T) {
-	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/3; seed++ {
+	seeds := []uint64{45}
+	for offset := range *simulationSeedCount / 3 {
+		seeds = append(seeds, *firstSimulationSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			runSimulationWithConfig(t, seed, shareCommits(witness.NewTable(1)), func(s *simulation) {
 				s.injectRollbacks(s.rebootWithImageAndLoseSecondDisk, s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot, s.resumeWithStoppedClock)

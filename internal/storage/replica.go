@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
-	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 // Flow control of one Raft group.
@@ -80,9 +79,7 @@ type replica struct {
 	commitIndex uint64
 	// announcedCommit is storagepb.StateReport.AnnouncedCommit.
 	announcedCommit position
-	// knownCommit is the latest one in Config.KnownCommits at the last tick.
-	knownCommit witness.Commit
-	// missingCommitTickCount counts the consecutive ticks with no leader and without that commit.
+	// missingCommitTickCount counts the consecutive ticks with no leader and without the known commit.
 	missingCommitTickCount uint64
 	// ledTerm is storagepb.StateReport.LedTerm.
 	ledTerm uint64
