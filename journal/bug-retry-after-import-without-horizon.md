@@ -9,6 +9,7 @@ State: open after an attempt.
 - **Cost.** Every import now expires the target's older undecided IDs, not only the import of an export. A caller's new ID from a clock that is 1 minute slow is refused for 1 minute.
 - **Second fix.** An export consists of pages of ascending keys of one shard, and ends with a newline. If the first 512 keys show that order with 32 bits of evidence, the import
   waits until the file is 10 min 34 s old, which bounds the IDs in it. Other files do not wait. The cost is that wait, for a move from an earlier release by export.
+  With an export of 201 items by 1217076 and an ID 20 s ahead, the retry applied again before, and was refused after; the import took 635 s instead of 1 s (one run each).
 - **Open,** for an export that does not show the order because it is small, sorted or of one shard. An exported ID that is still in the future at the import: its clock was fast by more than the time from its commit to the import, which must be under 10 minutes.
   Its retry equals a new commit after the import of another store's dump with the same lines, which must succeed. Only a wait of 11 minutes before every import would
   separate them. That was rejected, because a move from another store has its writes stopped meanwhile.
