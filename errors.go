@@ -67,7 +67,8 @@ type (
 	// ShardError has the Shard that gave no result and, if another shard was waiting for it, the
 	// BlockedKey.
 	ShardError = writer.ShardError
-	// OutcomeUnknownError has the ID to retry or settle, and the Cause.
+	// OutcomeUnknownError has the ID to retry or settle, and the Cause. Only Cause, not the error itself,
+	// matches the causes that state that nothing was written, such as [ErrOverloaded].
 	OutcomeUnknownError = writer.OutcomeUnknownError
 	// UnsettledCommitError has the ID of the earlier commit, and the Cause.
 	UnsettledCommitError = writer.UnsettledCommitError

@@ -65,6 +65,24 @@ func TestRefusedRetryOfAnUnknownCommitKeepsItsCause(t *testing.T) {
 	require.ErrorIs(t, err, jubilee.ErrClosed)
 }
 
+func TestOnlyTheCauseOfAnUnknownOutcomeMatchesOverload(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	client, err := cluster.NewClient(jubilee.Options{MaxInFlight: 1})
+	require.NoError(t, err)
+	session, id := client.NewSession(), generateID(t, cluster)
+	require.NoError(t, session.AddUnknownCommit(id))
+	_, err = session.RunReadOnly(t.Context(), func(ctx context.Context, _ *jubilee.Snapshot) error {
+		_, err := session.Commit(ctx, newIncrement(id, "removal"))
+		return err
+	})
+	require.NotErrorIs(t, err, jubilee.ErrOverloaded, "an earlier call may have committed the ID")
+	require.NotErrorIs(t, err, jubilee.ErrNotCommitted)
+	var unknown *jubilee.OutcomeUnknownError
+	require.ErrorAs(t, err, &unknown)
+	require.ErrorIs(t, unknown.Cause, jubilee.ErrOverloaded)
+}
+
 func TestClosureReadsTheCommitsOfItsSession(t *testing.T) {
 	t.Parallel()
 	session := startCluster(t).Client.NewSession()

@@ -165,3 +165,27 @@ func TestOneErrorReportsAllAbortedPredecessors(t *testing.T) {
 	require.False(t, readItem(t, session, "card").Exists)
 	commitWrites(t, session, jubilee.PutValue("other", nil))
 }
+
+func TestCallInProgressListsTheAbortsOfAllReports(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for _, abortsOwnID := range []bool{false, true} {
+		session, options := cluster.Client.NewSession(), jubilee.TransactionOptions{ID: generateID(t, cluster)}
+		var removalIDs []jubilee.TransactionID
+		_, err := session.RunTransaction(t.Context(), options, func(ctx context.Context, tx *jubilee.Transaction) error {
+			for range 2 { // Concurrent calls report one abort each.
+				removalIDs = append(removalIDs, commitWithUnknownOutcome(t, cluster, session))
+				_, err := session.Commit(ctx, newIncrement(uuid.Nil, "other"))
+				require.ErrorIs(t, err, jubilee.ErrPredecessorAborted)
+			}
+			if abortsOwnID {
+				require.NoError(t, session.AddUnknownCommit(options.ID))
+				_, err := session.Settle(ctx, options.ID)
+				require.NoError(t, err)
+			}
+			return tx.AddWrites(jubilee.PutValue("card", nil))
+		})
+		requirePredecessorAborted(t, err, removalIDs...)
+		require.False(t, readItem(t, session, "card").Exists)
+	}
+}

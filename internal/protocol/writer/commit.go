@@ -81,8 +81,8 @@ type Commit struct {
 	isSettlement bool
 	// unknownIDs are the session's unknown commits that phaseSettling settles.
 	unknownIDs []record.ID
-	// knownAbortedIDs is the session's lastAbortedIDs at the start of the call.
-	knownAbortedIDs *[]record.ID
+	// firstAbortReport is the session's nextAbortReport at the start of the call.
+	firstAbortReport *abortReport
 	// abortedIDs are the aborted predecessors that phaseSettling has found. reportedIDs are those that failure names.
 	abortedIDs, reportedIDs []record.ID
 	// failure is the error to report, unless the ID turns out to be committed.
@@ -121,7 +121,7 @@ func NewCommit(shardCount int, session *Session, request CommitRequest) (*Commit
 		identity: identity{id: request.ID, isGenerated: request.ID == record.ID{}},
 		afterIDs: slices.Clone(request.AfterIDs),
 
-		knownAbortedIDs: session.lastAbortedIDs.Load(),
+		firstAbortReport: session.getNextAbortReport(),
 	}
 	err := validateIDs(request.ID, request.AfterIDs)
 	if err == nil && len(request.Writes)+len(request.Conditions)+len(request.AfterIDs) == 0 {
@@ -154,8 +154,8 @@ func (c *Commit) startOperation() {
 		return
 	}
 	c.unknownIDs, c.abortedIDs = c.session.getPredecessors(c.id)
-	if reportedIDs := c.session.lastAbortedIDs.Load(); reportedIDs != c.knownAbortedIDs && !slices.Contains(*reportedIDs, c.id) {
-		c.handleAbortedPredecessors(*reportedIDs)
+	if reportedIDs := c.session.getReportedAborts(c.firstAbortReport, c.id); len(reportedIDs) > 0 {
+		c.handleAbortedPredecessors(reportedIDs)
 		return
 	}
 	for index, id := range slices.Concat(c.unknownIDs, c.afterIDs) {

@@ -112,7 +112,11 @@ func (e *OutcomeUnknownError) Error() string {
 	return fmt.Sprintf("outcome of transaction %s is unknown: %v", e.ID, e.Cause)
 }
 
-func (e *OutcomeUnknownError) Unwrap() []error { return []error{ErrOutcomeUnknown, e.Cause} }
+// Unwrap hides the classes of Cause that state that nothing was written.
+func (e *OutcomeUnknownError) Unwrap() []error {
+	return []error{ErrOutcomeUnknown, hideClasses(e.Cause,
+		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrConditionFailed, ErrAborted, ErrIDReused, ErrPredecessorAborted)}
+}
 
 // UnsettledCommitError names the session's earlier commit that could not be settled (T2).
 type UnsettledCommitError struct {
@@ -193,8 +197,7 @@ func markNotCommitted(cause error) error {
 	return fmt.Errorf("%w: %w", ErrNotCommitted, hideClasses(cause, ErrOutcomeUnknown))
 }
 
-// newUnknownError hides the classes of cause that state that nothing was written.
+// newUnknownError hides ErrNotCommitted also in Cause: a closure's error may have it from another transaction.
 func newUnknownError(id record.ID, cause error) error {
-	return &OutcomeUnknownError{ID: id.UUID(), Cause: hideClasses(cause,
-		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrConditionFailed, ErrAborted, ErrIDReused, ErrPredecessorAborted)}
+	return &OutcomeUnknownError{ID: id.UUID(), Cause: hideClasses(cause, ErrNotCommitted)}
 }

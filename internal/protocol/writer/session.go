@@ -19,10 +19,17 @@ type Session struct {
 	unknownIDs []record.ID
 	// isAborted has the elements of unknownIDs that are settled as aborted, which no result has reported yet.
 	isAborted map[record.ID]bool
-	// lastAbortedIDs are the latest unknown commits that a call has reported as aborted, or nil. A commit
-	// fails if the pointer changes between the start of its call and its first attempt.
-	lastAbortedIDs atomic.Pointer[[]record.ID]
-	commits        commitLog
+	// nextAbortReport is the empty last element of the list of reports, or nil before the first getNextAbortReport.
+	// A commit fails if the list grows between the start of its call and its first attempt.
+	nextAbortReport *abortReport
+	commits         commitLog
+}
+
+// abortReport has the unknown commits that one result has reported as aborted. Session.mutex guards it.
+// Only the calls in progress refer to past reports, so the list needs no truncation.
+type abortReport struct {
+	ids  []record.ID
+	next *abortReport
 }
 
 // GetToken returns the session token.
@@ -92,7 +99,7 @@ func (s *Session) getPredecessors(ownID record.ID) (unsettledIDs, abortedIDs []r
 }
 
 // reportAbort removes ids from the unknown commits, because the result of a call states that they are aborted.
-// lastAbortedIDs changes under the mutex, so a commit that misses an ID in getPredecessors sees that change.
+// A commit that misses an ID in getPredecessors then gets it from getReportedAborts.
 func (s *Session) reportAbort(ids ...record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -103,7 +110,32 @@ func (s *Session) reportAbort(ids ...record.ID) {
 			delete(s.isAborted, id)
 		}
 	}
-	if removedIDs != nil {
-		s.lastAbortedIDs.Store(new(removedIDs))
+	if report := s.nextAbortReport; removedIDs != nil && report != nil {
+		s.nextAbortReport = &abortReport{}
+		report.ids, report.next = removedIDs, s.nextAbortReport
 	}
+}
+
+// getNextAbortReport returns the element that the next reportAbort fills.
+func (s *Session) getNextAbortReport() *abortReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.nextAbortReport == nil {
+		s.nextAbortReport = &abortReport{}
+	}
+	return s.nextAbortReport
+}
+
+// getReportedAborts returns the IDs other than ownID in first and all later reports.
+func (s *Session) getReportedAborts(first *abortReport, ownID record.ID) (ids []record.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for report := first; report != nil; report = report.next {
+		for _, id := range report.ids {
+			if id != ownID {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }

@@ -30,8 +30,8 @@ type Transaction struct {
 	session    *Session
 	afterIDs   []record.ID
 	isReadOnly bool
-	// knownAbortedIDs is the session's lastAbortedIDs at the start of the call.
-	knownAbortedIDs *[]record.ID
+	// firstAbortReport is the session's nextAbortReport at the start of the call.
+	firstAbortReport *abortReport
 
 	// observedKeys has the keys that the session has written or read since the first read of this run.
 	observedKeys observedKeySet
@@ -77,7 +77,7 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 		isReadOnly:   options.IsReadOnly,
 		runStartedAt: Never,
 
-		knownAbortedIDs: session.lastAbortedIDs.Load(),
+		firstAbortReport: session.getNextAbortReport(),
 	}, nil
 }
 
@@ -211,7 +211,7 @@ func (t *Transaction) NewCommit() *Commit {
 // first, it settles a caller-supplied ID, and succeeds if that turns out to be committed: the
 // closure may have failed because it saw its own earlier commit.
 func (t *Transaction) NewRollback(cause error) *Commit {
-	c := &Commit{task: t.newTask(), identity: t.identity, transaction: t, afterIDs: t.afterIDs, knownAbortedIDs: t.knownAbortedIDs, failure: t.err}
+	c := &Commit{task: t.newTask(), identity: t.identity, transaction: t, afterIDs: t.afterIDs, firstAbortReport: t.firstAbortReport, failure: t.err}
 	if t.err == nil && cause != nil {
 		c.failure, c.shouldAbortID = cause, true
 	} else if errors.Is(cause, t.err) {
