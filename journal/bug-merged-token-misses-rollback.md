@@ -1,6 +1,6 @@
 # Merging session tokens discards the evidence of a rollback
 
-State: open after an attempt.
+State: impossible.
 
 Found by a model testing the clients on old copies of all disks. A token from before the rollback was refused, but merged with a later token it read the old access list.
 
@@ -8,14 +8,19 @@ Found by a model testing the clients on old copies of all disks. A token from be
 
 **Fixed part.** A session keeps evidence until a call has verified it.
 
-- In Go, a position replaces only one of the same term and leader.
-- In TypeScript, a reply's token replaces only the tokens that its request sent. Of the replies to overlapping calls, 8 are kept.
+- In Go, a position replaces only one of the same term and leader. A leader's ID is random for each start, and every check that the higher index passes, the lower one passes too.
+  The result is deferred only if both were. Otherwise a merge would skip a check that one of the tokens requires.
+- In TypeScript, a reply's token replaces only the tokens that its request sent. After a failure it replaces none if it has 8 elements, since it may omit some. Of the replies to overlapping calls, 8 are kept.
 - An exported token has up to 8 elements. The board example stores it whole, and the command line stores each element.
+- The position of the session's last shard gets its own element if an unverified one displaces it, or if both exceed the size of one element.
 
-**Open part.** A token that is exported with more than 8 unverified positions omits the others, although its session keeps them. No token of bounded size holds them all,
-and one that is marked as incomplete would be refused by a healthy cluster. A TypeScript call sends at most 512 merged tokens, and later calls the rest.
+**Remaining part.** A token that is exported with more than 8 unverified positions can omit the others, although its session keeps them. A TypeScript call sends at most 512 merged tokens, and later calls the rest.
+
+No token that fits a cookie can hold them all. Let a session merge one token for each of 8,192 shards, each with any of 2³² leader IDs. For any two such sessions, some copy of the cluster continues the positions of only one,
+so their tokens must differ. That takes 32 KiB. An export cannot verify the positions first: it is synchronous in TypeScript, and their shards may be down.
+A token that is marked as incomplete would be refused by a healthy cluster. A higher limit only moves the threshold.
 
 **Cost.** Until its positions are verified, a token has up to 807 characters. Overlapping calls of a TypeScript session send up to 8 tokens each. The time was not measured.
 
-**Tests.** `TestTokenKeepsUnverifiedPositions` and `clients/typescript/test/token.test.ts`. `TestTokenKeepsNineUnverifiedPositions` is expected to fail.
-The TypeScript test "merging tokens keeps the newest" required the bug. It now requires the newest token first, and a single one after a call.
+**Tests.** `TestTokenKeepsUnverifiedPositions`, `TestMergeWithADeferredPositionDefersNoOtherCheck`, `TestTokenKeepsItsOwnPositionBesideAnUnverifiedOne` and `clients/typescript/test/token.test.ts`.
+`TestTokenKeepsNineUnverifiedPositions` is expected to fail. The TypeScript test "merging tokens keeps the newest" required the bug. It now requires the newest token first, and a single one after a call.

@@ -30,41 +30,50 @@ const (
 
 var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
 
-// FormatToken returns the token of session. Each unverified position that its first element lacks gets a further one.
+// FormatToken returns the token of session. Each unverified position that its first element lacks gets a further one, as does that of the last shard.
+// Unverified evidence does not outlast a rotation of the key that signed it.
 func (h *Host) FormatToken(session *writer.Session) string {
-	timestamp, requirements := session.GetToken(), session.Evidence.GetRequirements()
-	first := h.formatFirstElement(session, timestamp, requirements)
-	if len(requirements) <= 1 {
-		return first
+	codec, timestamp := h.cluster.Tokens, session.GetToken()
+	last := token.SignedEvidence{Key: codec.GetCurrentKey()}
+	requirements := slices.DeleteFunc(slices.Clone(session.Evidence.GetRequirements()), func(r writer.Requirement) bool { return r.ClusterID != codec.GetClusterID() })
+	if client, isClient := h.router.(*router.Client); isClient {
+		last.Evidence = client.GetEvidence(session.Evidence.GetLastShard())
 	}
-	_, included, err := h.cluster.Tokens.ParseWithEvidence(nil, first)
+	if len(requirements) == 0 {
+		return codec.FormatWithEvidence(timestamp, last)
+	}
+	isRefused := slices.ContainsFunc(requirements, func(r writer.Requirement) bool { return r.IsRefused })
+	isExpiring := func(r writer.Requirement) bool { return !isRefused && r.Key.DiffersFrom(last.Key) }
+	first := h.formatFirstElement(timestamp, last, slices.DeleteFunc(slices.Clone(requirements), isExpiring))
+	_, included, err := codec.ParseWithEvidence(nil, first)
 	if err != nil { // Its key is retired.
 		return first
+	}
+	if !isRefused { // Otherwise last is a position of the older cluster.
+		requirements = append(requirements, writer.Requirement{SignedEvidence: last})
 	}
 	elements := []string{first}
 	for _, required := range requirements {
 		isIncluded := slices.ContainsFunc(included, func(e token.SignedEvidence) bool { return e.Shard == required.Shard && e.Position == required.Position })
-		if !isIncluded && required.Term != 0 && required.ClusterID == h.cluster.Tokens.GetClusterID() && len(elements) < maxTokenElementCount {
+		switch {
+		case len(elements) == maxTokenElementCount:
+		case isExpiring(required):
+			elements = append(elements, codec.FormatWithExpiringEvidence(timestamp, required.SignedEvidence))
+		case !isIncluded && required.Term != 0:
 			required.Key = included[0].Key
-			elements = append(elements, h.cluster.Tokens.FormatWithEvidence(timestamp, required.SignedEvidence))
+			elements = append(elements, codec.FormatWithEvidence(timestamp, required.SignedEvidence))
 		}
 	}
 	return strings.Join(elements, token.ElementSeparator)
 }
 
-// formatFirstElement returns a token with up to two positions. Unverified ones have priority.
-// A deferred position accompanies that of the last shard.
+// formatFirstElement returns a token with up to two positions. Unverified ones have priority over evidence, that of the last shard.
+// A deferred position accompanies it.
 // Refused evidence keeps the key that signed it, so that a rotation of that key invalidates it.
-func (h *Host) formatFirstElement(session *writer.Session, timestamp uint64, requirements []writer.Requirement) string {
-	var evidence, deferred token.SignedEvidence
-	if client, isClient := h.router.(*router.Client); isClient {
-		evidence.Evidence = client.GetEvidence(session.Evidence.GetLastShard())
-	}
+func (h *Host) formatFirstElement(timestamp uint64, evidence token.SignedEvidence, requirements []writer.Requirement) string {
+	var deferred token.SignedEvidence
 	isRefused := false
 	for _, required := range requirements {
-		if required.ClusterID != h.cluster.Tokens.GetClusterID() {
-			continue
-		}
 		evidence.TableVersion = max(evidence.TableVersion, required.TableVersion)
 		if required.IsRefused {
 			evidence.Key, isRefused = required.Key, true
@@ -154,8 +163,7 @@ func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) e
 		case err != nil:
 			return recordRefusal(session, required, err)
 		case !isVerified: // An unreachable shard must not stop the calls on others.
-			required.IsDeferred = true
-			session.Evidence.AddRequirement(required)
+			session.Evidence.DeferRequirement(required)
 		default:
 			if required.Term != 0 {
 				session.Evidence.SetLastShard(required.Shard)

@@ -40,6 +40,56 @@ func TestTokenKeepsUnverifiedPositions(t *testing.T) {
 	}
 }
 
+func TestMergeWithADeferredPositionDefersNoOtherCheck(t *testing.T) {
+	for _, deferredIndex := range []uint64{4, 5, 6} {
+		position := continuity.Evidence{Shard: 1, Position: continuity.Position{Term: 2, LeaderID: 1, CommitIndex: 5}}
+		deferred, expected := position, position
+		deferred.IsDeferred, deferred.CommitIndex, expected.CommitIndex = true, deferredIndex, max(5, deferredIndex)
+		require.Equal(t, []continuity.Evidence{expected}, exportRequirements(t, []continuity.Evidence{position, deferred}))
+		require.Equal(t, []continuity.Evidence{expected}, exportRequirements(t, []continuity.Evidence{deferred, position}))
+	}
+}
+
+func TestUnverifiedPositionExpiresWithItsKey(t *testing.T) {
+	oldSecret, newSecret := []byte("old"), []byte("new")
+	for _, expected := range []continuity.Evidence{
+		{TableVersion: 9},
+		{TableVersion: 9, Shard: 1, Position: continuity.Position{Term: 2, LeaderID: 1, CommitIndex: 5}},
+		{Shard: 8191, IsDeferred: true, Position: continuity.Position{HistoryID: 1 << 51, Generation: 1<<51 + 3, Term: 1<<51 + 1e6, CommitIndex: 1 << 40}},
+	} {
+		codec := token.NewCodec(oldSecret, "cluster")
+		host, text := &Host{cluster: Cluster{Tokens: codec}}, codec.FormatWithEvidence(7, token.SignedEvidence{Evidence: expected})
+		// resumeAndExport replaces text, and returns the evidence that it had.
+		resumeAndExport := func(isRefused bool) (actual []continuity.Evidence) {
+			timestamp, elements, err := codec.ParseWithEvidence(nil, text)
+			require.NoError(t, err)
+			require.EqualValues(t, 7, timestamp)
+			session := &writer.Session{}
+			session.RaiseToken(timestamp)
+			for _, element := range elements {
+				if element.Evidence != (continuity.Evidence{}) {
+					actual = append(actual, element.Evidence)
+					session.Evidence.AddRequirement(writer.Requirement{SignedEvidence: element, ClusterID: "cluster", IsRefused: isRefused})
+				}
+			}
+			text = host.FormatToken(session)
+			return actual
+		}
+		codec.SetSecrets([][]byte{newSecret, oldSecret})
+		for range 3 {
+			require.Equal(t, []continuity.Evidence{expected}, resumeAndExport(false))
+		}
+		unverifiedText := text
+		resumeAndExport(true)
+
+		codec.SetSecrets([][]byte{newSecret})
+		_, err := codec.Parse(text)
+		require.ErrorIs(t, err, token.ErrInvalid, "a refused position keeps its key")
+		text = unverifiedText
+		require.Empty(t, resumeAndExport(false))
+	}
+}
+
 func TestTokenKeepsNineUnverifiedPositions(t *testing.T) {
 	var unverified []continuity.Evidence
 	for shard := range uint32(9) {

@@ -53,9 +53,13 @@ type Codec struct {
 }
 
 // signer holds the HMAC states of one secret.
-type signer struct{ macs sync.Pool }
+type signer struct {
+	macs sync.Pool
+	// id is equal in all signers of one secret.
+	id uint32
+}
 
-// SignedEvidence is the evidence of one token, and the key that authenticates it.
+// SignedEvidence is the evidence of one token, and the key whose retirement ends it.
 type SignedEvidence struct {
 	continuity.Evidence
 	// Key is zero for the current key of the Codec.
@@ -64,6 +68,11 @@ type SignedEvidence struct {
 
 // Key is an opaque reference to one secret of a Codec.
 type Key struct{ signer *signer }
+
+// DiffersFrom reports whether k and other refer to different secrets. It is false if one is zero.
+func (k Key) DiffersFrom(other Key) bool {
+	return k.signer != nil && other.signer != nil && k.signer.id != other.signer.id
+}
 
 // NewCodec returns the Codec of the cluster with the given secret and ID.
 func NewCodec(secret []byte, clusterID string) *Codec {
@@ -81,10 +90,14 @@ func (c *Codec) newSigners(secrets [][]byte) []*signer {
 		derivation := hmac.New(sha256.New, secret)
 		derivation.Write([]byte("jubilee session token " + c.clusterID))
 		key := derivation.Sum(nil)
-		signers[index] = &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+		keyDigest := sha256.Sum256(key)
+		signers[index] = &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, id: binary.BigEndian.Uint32(keyDigest[:])}
 	}
 	return signers
 }
+
+// GetCurrentKey returns the key that Format uses now.
+func (c *Codec) GetCurrentKey() Key { return Key{(*c.signers.Load())[0]} }
 
 // GetClusterID returns the ID that NewCodec received.
 func (c *Codec) GetClusterID() string { return c.clusterID }
@@ -156,7 +169,7 @@ func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merge
 			return 0, nil, err
 		}
 		if merged = max(merged, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
-			evidence = appendDecodedEvidence(evidence, payload[headerBytes:], key)
+			evidence = c.appendDecodedEvidence(evidence, payload[headerBytes:], key)
 		}
 	}
 	return merged, evidence, nil
@@ -182,12 +195,25 @@ func decodeElement(text string) ([]byte, error) {
 func (c *Codec) verifyMAC(decoded []byte) (payload []byte, key Key, _ error) {
 	payload = decoded[:len(decoded)-macBytes]
 	receivedMAC := [macBytes]byte(decoded[len(payload):]) // A copy, since appendMAC overwrites the original.
-	hasSigned := func(s *signer) bool {
-		key.signer = s
+	key, isFound := c.findKey(func(s *signer) bool {
 		return hmac.Equal(s.appendMAC(payload)[len(payload):], receivedMAC[:]) && binary.BigEndian.Uint64(payload[1:]) <= hlc.MaxValid
-	}
-	if slices.ContainsFunc(*c.signers.Load(), hasSigned) || c.ReadLatestSecrets != nil && slices.ContainsFunc(c.newSigners(c.ReadLatestSecrets()), hasSigned) {
+	})
+	if isFound {
 		return payload, key, nil
 	}
 	return nil, Key{}, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
+}
+
+// findKey searches the secrets of SetSecrets, and then those of ReadLatestSecrets.
+func (c *Codec) findKey(isMatch func(*signer) bool) (_ Key, isFound bool) {
+	signers := *c.signers.Load()
+	index := slices.IndexFunc(signers, isMatch)
+	if index < 0 && c.ReadLatestSecrets != nil {
+		signers = c.newSigners(c.ReadLatestSecrets())
+		index = slices.IndexFunc(signers, isMatch)
+	}
+	if index < 0 {
+		return Key{}, false
+	}
+	return Key{signers[index]}, true
 }

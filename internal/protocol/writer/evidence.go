@@ -45,14 +45,25 @@ func (e *EvidenceSet) AddRequirement(added Requirement) {
 		case other.Shard != added.Shard || other.Term != added.Term || other.LeaderID != added.LeaderID:
 			next = append(next, other)
 		default:
-			tableVersion := max(added.TableVersion, other.TableVersion)
+			tableVersion, isDeferred := max(added.TableVersion, other.TableVersion), added.IsDeferred && other.IsDeferred
 			if other.CommitIndex > added.CommitIndex {
 				added = other
 			}
-			added.TableVersion = tableVersion
+			added.TableVersion, added.IsDeferred = tableVersion, isDeferred
 		}
 	}
 	e.requirements.Store(new(append(next, added)))
+}
+
+// DeferRequirement sets IsDeferred in unanswered. It has no effect if a later requirement has replaced that.
+func (e *EvidenceSet) DeferRequirement(unanswered Requirement) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if index := slices.Index(e.GetRequirements(), unanswered); index >= 0 {
+		next := slices.Clone(e.GetRequirements())
+		next[index].IsDeferred = true
+		e.requirements.Store(&next)
+	}
 }
 
 // RemoveRequirement has no effect if a later requirement has replaced verified.

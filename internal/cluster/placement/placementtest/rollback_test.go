@@ -15,8 +15,9 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
@@ -147,13 +148,35 @@ func TestRotationDiscardsDeferredPosition(t *testing.T) {
 	}, c.client)
 
 	session, err = c.openClient(c.ConfigPath).ResumeSession(sessionToken)
-	var readErr error
-	if err == nil {
-		_, readErr = session.Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: deferredKey}}})
-	} else {
-		require.ErrorIs(t, err, jubilee.ErrInvalidToken) // This is correct too: the application starts a new session.
+	require.NoError(t, err, "a routine rotation must not invalidate an active session")
+	_, err = session.Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: deferredKey}}})
+	require.NoError(t, err)
+}
+
+func TestTokenKeepsItsOwnPositionBesideAnUnverifiedOne(t *testing.T) {
+	c := startCluster(t, 3, "", "", "")
+	key, _ := getMarker(0)
+	codec := (*writerhost.Handle)(c.client).GetHost().GetTokens()
+	for _, isDeferred := range []bool{false, true} {
+		session := c.client.NewSession()
+		_, err := session.Commit(c.ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.DeleteKey(key)}})
+		require.NoError(t, err)
+		timestamp, own, err := codec.ParseWithEvidence(nil, string(session.GetToken()))
+		require.NoError(t, err)
+
+		// The varints of this position leave no room for a second one in its element.
+		unverified := token.SignedEvidence{Evidence: continuity.Evidence{
+			Shard: 1 - min(own[0].Shard, 1), IsDeferred: isDeferred,
+			Position: continuity.Position{HistoryID: 1 << 62, Generation: 1 << 63, Term: 1 << 63, CommitIndex: 1 << 63},
+		}}
+		require.NoError(t, session.MergeToken(jubilee.Token(codec.FormatWithEvidence(timestamp, unverified))))
+		_, actual, err := codec.ParseWithEvidence(nil, string(session.GetToken()))
+		require.NoError(t, err)
+		require.Len(t, actual, 2)
+		require.Equal(t, unverified.Position, actual[0].Position)
+		require.Equal(t, own[0].Shard, actual[1].Shard)
+		require.GreaterOrEqual(t, actual[1].CommitIndex, own[0].CommitIndex)
 	}
-	knownbug.ExpectFailure(t, "rotation-keeps-deferred-position", func(t require.TestingT) { require.NoError(t, readErr) })
 }
 
 func TestDeferredPositionIsPassedOnAndRestrictsOutcomeQueries(t *testing.T) {
