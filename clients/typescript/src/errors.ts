@@ -77,10 +77,12 @@ export function checkProperties<T extends object>(name: string, object: T, allow
   }
 }
 
-/** Refuses a value, such as a promise or a map, whose content is not in its properties and would be ignored. */
+/** Refuses a value, such as a promise, a map or a blob, whose content is not in its properties and would be ignored. */
 export function checkRecord<T extends object>(name: string, value: T): T {
-  if (typeof value !== "object" || value === null || types.isPromise(value) || Symbol.iterator in value) {
-    throw new JubileeError("invalid_argument", `${name} is ${Object.prototype.toString.call(value)}; expected an object with properties`);
+  const tag = Object.prototype.toString.call(value);
+  if (typeof value !== "object" || value === null || types.isPromise(value) || Symbol.iterator in value || Symbol.asyncIterator in value ||
+      (tag !== "[object Object]" && Object.keys(value).length === 0)) {
+    throw new JubileeError("invalid_argument", `${name} is ${tag}; expected an object with properties`);
   }
   return value;
 }

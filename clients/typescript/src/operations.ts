@@ -35,9 +35,28 @@ function convertBytes(bytes: Bytes): Uint8Array {
   throw new JubileeError("invalid_argument", `value has the type ${typeof bytes}; expected a string or Uint8Array`);
 }
 
+/** Refuses a record with an inherited getter or enumerable property, which the result would omit. */
+function getOwnEntries<T>(record: Record<string, T>): [string, T][] {
+  checkRecord("fields or counters", record);
+  for (let prototype = Object.getPrototypeOf(record); prototype !== null && prototype !== Object.prototype; prototype = Object.getPrototypeOf(prototype)) {
+    const inheritedName = Object.getOwnPropertyNames(prototype).find((name) => {
+      const { enumerable, get } = Object.getOwnPropertyDescriptor(prototype, name) ?? {};
+      return (enumerable || get !== undefined) && name !== "__proto__";
+    });
+    if (inheritedName !== undefined) throw new JubileeError("invalid_argument", `fields or counters inherits the property "${inheritedName}"; expected own properties`);
+  }
+  return Object.entries(record);
+}
+
+/** The encoder would replace an absent delta by 0. */
+function checkDelta(delta: bigint): bigint {
+  if (delta == null) throw new JubileeError("invalid_argument", `delta is ${delta}; expected a bigint`);
+  return delta;
+}
+
 function convertNamedValues<T, U>(values: NamedValues<T>, convert: (value: T) => U): Record<string, U> {
   const isIterable = Symbol.iterator in Object(values);
-  const entries: [string, T][] = isIterable ? [...(values as ReadonlyMap<string, T>)] : Object.entries(checkRecord("fields or counters", values));
+  const entries: [string, T][] = isIterable ? [...(values as ReadonlyMap<string, T>)] : getOwnEntries(values as Record<string, T>);
   if (!entries.every((entry) => Array.isArray(entry) && entry.length === 2)) {
     throw new JubileeError("invalid_argument", "fields or counters has an element that is not a pair of name and value; expected a map or a record");
   }
@@ -101,7 +120,7 @@ export function deleteField(key: string, field: string): Write {
 
 /** Adds `delta` to a counter, which starts at 0. It creates an absent item. */
 export function addCounter(key: string, counter: string, delta: bigint): Write {
-  return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta } });
+  return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta: checkDelta(delta) } });
 }
 
 /** `addCounter`, but the commit fails with `failed_precondition` unless the sum is at least `minimum` and at most `maximum`. */
@@ -109,7 +128,7 @@ export function addCounterWithin(key: string, counter: string, delta: bigint, mi
   if (typeof minimum !== "bigint" || typeof maximum !== "bigint") {
     throw new JubileeError("invalid_argument", `minimum ${String(minimum)} and maximum ${String(maximum)} must be bigints`);
   }
-  return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta, minimum, maximum } });
+  return newWrite(key, { case: "addCounter", value: { counter: checkName(counter), delta: checkDelta(delta), minimum, maximum } });
 }
 
 /** Holds if the item has `version`. The version read from an absent key requires it to be absent. */

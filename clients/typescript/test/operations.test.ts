@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
-import { putItem } from "../src/index.js";
+import { addCounter, addCounterWithin, putItem } from "../src/index.js";
 
 test("putItem takes the entries of any map or record", () => {
   const expected = putItem("key", { fields: { ana: "editor" }, counters: { cards: 1n } });
@@ -10,14 +10,26 @@ test("putItem takes the entries of any map or record", () => {
     { fields: view("ana", "editor"), counters: view("cards", 1n) },
     runInNewContext(`({ fields: new Map([["ana", "editor"]]), counters: new Map([["cards", 1n]]) })`),
     runInNewContext(`({ fields: { ana: "editor" }, counters: { cards: 1n } })`),
+    { fields: Object.assign(Object.create(null), { ana: "editor" }), counters: new (class { cards = 1n; })() },
+    new (class { fields = { ana: "editor" }; get counters() { return { cards: 1n }; } })(),
   ]) assert.deepEqual(putItem("key", content), expected);
 });
 
 test("putItem refuses content whose entries it would omit or misread", () => {
-  for (const fields of [Promise.resolve({ ana: "editor" }), new Set(["ab"]), ["ab"], 7, "ana"]) {
+  class Members {
+    get ana() { return "editor"; }
+  }
+  for (const fields of [Promise.resolve({ ana: "editor" }), new Set(["ab"]), ["ab"], 7, "ana", new Date(), new Members(), Object.create({ ana: "editor" }), (async function* () {})()]) {
     assert.throws(() => putItem("key", { fields } as never), { code: "invalid_argument" });
   }
-  for (const content of [Promise.resolve({ value: "card" }), new Map([["ana", "editor"]]), 7]) {
+  for (const content of [Promise.resolve({ value: "card" }), new Map([["ana", "editor"]]), 7, new ArrayBuffer(1), new Blob(["card"])]) {
     assert.throws(() => putItem("key", content as never), { code: "invalid_argument" });
+  }
+});
+
+test("an addition refuses an absent delta", () => {
+  for (const delta of [undefined, null] as never[]) {
+    assert.throws(() => addCounter("key", "cards", delta), { code: "invalid_argument" });
+    assert.throws(() => addCounterWithin("key", "cards", delta, 0n, 9n), { code: "invalid_argument" });
   }
 });
