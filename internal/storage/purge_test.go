@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"testing"
@@ -70,6 +71,30 @@ func TestDeletedValuesLeaveEveryFileWithinThePurgeInterval(t *testing.T) {
 		c.startNode(2, c.crashNode(2)) // A restart does not extend the interval.
 		time.Sleep(purgeInterval / 2)
 		require.Empty(t, c.listFilesWithText("secret"))
+		c.requireKeys(0, "kept", 10)
+	})
+}
+
+func TestPurgeEndsBesideTheEmptyTargetOfAPausedMove(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{nodeCount: 4, adjustConfig: func(config *Config) {
+			config.LogRetentionBytes = 64 << 20 // The log is never truncated before the purge.
+		}})
+		c.removeSecrets()
+		for _, id := range c.ids {
+			require.NoError(t, c.getNode(id).SetPlacement(Placement{Version: 1, Shards: []Assignment{{Replicas: []NodeID{1, 2, 4}, PausedTarget: 4}}}))
+		}
+		c.waitUntil("node 4 is a learner", func() bool { return c.machines[4].getShardStatus(0).Role == RoleLearner })
+		advanceClock(t, quietPeriod)
+		require.Zero(t, c.machines[4].getShardStatus(0).AppliedIndex)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, id := range c.ids {
+			require.NoError(t, c.getNode(id).Purge(ctx))
+		}
+		require.Empty(t, c.listFilesWithText("secret"))
+		c.placementVersion = 1
+		c.moveShard(1, 2, 4)
 		c.requireKeys(0, "kept", 10)
 	})
 }

@@ -89,6 +89,7 @@ func (r *replica) rewriteUnappliedEntries() {
 }
 
 // hasFollowerBefore reports whether truncating through index would force a snapshot on a live follower.
+// A follower without entries does not count, because it may be refusing its snapshot for any length of time.
 func (r *replica) hasFollowerBefore(index uint64) bool {
 	for _, peer := range r.peers {
 		if progress, isLive := r.getProgress(peer); isLive {
@@ -97,7 +98,7 @@ func (r *replica) hasFollowerBefore(index uint64) bool {
 			if peer.transfer != nil && (!peer.transfer.isOptional || progress.Match < r.log.truncated.Index) {
 				position = max(progress.Match, peer.transfer.finalIndex.Load())
 			}
-			if position >= r.log.truncated.Index && position < index {
+			if position > 0 && position >= r.log.truncated.Index && position < index {
 				return true
 			}
 		}
