@@ -73,7 +73,8 @@ func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeN
 		hasChanges := false
 		for _, id := range slices.Sorted(maps.Keys(states)) {
 			state, previous := states[id], previousStates[id]
-			isChanged := previous.replicas == nil || state.processID != previous.processID || !maps.Equal(state.replicas, previous.replicas)
+			isRestarted := state.processID != previous.processID || state.startTimeNs != previous.startTimeNs
+			isChanged := previous.replicas == nil || isRestarted || !maps.Equal(state.replicas, previous.replicas)
 			// Only the first round has stale senders. Its snapshots also reveal a replica that it has removed and added again.
 			isChanged = isChanged || (roundIndex == 1 && state.snapshotCount != previous.snapshotCount)
 			if hasChanges = hasChanges || isChanged; isChanged || (hadChanges && state.hasEmptyReplica) {
@@ -117,6 +118,7 @@ const (
 // nodePurgeState describes a node before a round.
 type nodePurgeState struct {
 	processID       uint32
+	startTimeNs     int64
 	snapshotCount   uint64
 	replicas        map[uint32]replicaPurgeState
 	hasEmptyReplica bool
@@ -187,7 +189,10 @@ func (p *purgeProgress) classifyReplicas(status *ClusterStatus, maxState replica
 	states := map[topology.NodeID]nodePurgeState{}
 	snapshotBytes := getShardMaximums(status, (*adminpb.ReplicaStatus).GetSnapshotBytes)
 	for _, node := range status.Nodes {
-		nodeState := nodePurgeState{processID: node.Status.ProcessId, snapshotCount: node.Status.InstalledSnapshotCount, replicas: map[uint32]replicaPurgeState{}}
+		nodeState := nodePurgeState{
+			processID: node.Status.ProcessId, startTimeNs: node.Status.StartTimeNs,
+			snapshotCount: node.Status.InstalledSnapshotCount, replicas: map[uint32]replicaPurgeState{},
+		}
 		for _, replica := range node.Status.Replicas {
 			state, expected := replicaStale, p.commitIndexes[replica.Shard]
 			if replica.AppliedIndex >= expected {

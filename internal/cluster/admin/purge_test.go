@@ -77,3 +77,17 @@ func TestSnapshotDuringTheFirstRoundRepeatsThePurgeOnce(t *testing.T) {
 	require.EqualValues(t, 1, purgeCounts[1].Load())
 	require.EqualValues(t, 2, purgeCounts[2].Load())
 }
+
+// In a container, each start has the same process ID. The restart also resets the count of snapshots.
+func TestRestartWithEqualProcessIDRepeatsThePurge(t *testing.T) {
+	var purgeCount atomic.Int64
+	_, err := runPurgeRounds(t.Context(), func() *ClusterStatus {
+		status := &adminpb.NodeStatus{ProcessId: 1, StartTimeNs: min(purgeCount.Load(), 1), Replicas: []*adminpb.ReplicaStatus{{CommitIndex: 9, AppliedIndex: 9}}}
+		return &ClusterStatus{Nodes: []NodeReport{{ID: 1, Status: status}}}
+	}, func(topology.NodeID) error {
+		purgeCount.Add(1)
+		return nil
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, purgeCount.Load())
+}

@@ -17,7 +17,11 @@ const (
 )
 
 // periodicScans holds the state of the scans of G8. Their progress is in the shard record.
-type periodicScans struct{ isDataScanRunning, isChunkScanRunning bool }
+type periodicScans struct {
+	isDataScanRunning, isChunkScanRunning bool
+	// cursorGeneration counts the calls of clearScanCursors.
+	cursorGeneration uint64
+}
 
 // scaleByShard returns a fraction of duration that differs widely between any few shards.
 func (a *Agent) scaleByShard(duration time.Duration) time.Duration {
@@ -59,13 +63,24 @@ func (a *Agent) startPeriodicScans() {
 // resumeScan runs s from the cursor of progress, which is a field of proposedShard, and updates that after each page.
 func (a *Agent) resumeScan(progress **record.ScanProgress, s *scan) {
 	s.request.Start, s.request.Limit = max(s.request.Start, string((*progress).GetCursor())), a.getSmallPageSize()
+	pageGeneration := a.cursorGeneration
 	s.finishPage = func(entries []kv.Entry) {
-		if *progress = (&record.ScanProgress{Cursor: []byte(s.request.Start)}); !s.hasMore {
+		if !s.hasMore {
 			*progress = &record.ScanProgress{DueTs: a.getNextDueTs(a.config.ScanInterval)}
+		} else if pageGeneration == a.cursorGeneration { // An earlier page may end with a purged key (S11).
+			*progress = &record.ScanProgress{Cursor: []byte(s.request.Start)}
 		}
-		s.pageInterval = a.getPagePause(entries)
+		s.pageInterval, pageGeneration = a.getPagePause(entries), a.cursorGeneration
 	}
 	a.scheduleAfter(a.scaleByShard(a.config.CollectInterval/4), s.readPage)
+}
+
+// clearScanCursors removes the key names from the progress in proposedShard. A running scan continues, and stores a cursor again
+// after a page that it reads later. Until then, a later owner starts that scan from the first key.
+func (a *Agent) clearScanCursors() {
+	a.cursorGeneration++
+	a.proposedShard.DataScan = &record.ScanProgress{DueTs: a.proposedShard.DataScan.GetDueTs()}
+	a.proposedShard.ChunkScan = &record.ScanProgress{DueTs: a.proposedShard.ChunkScan.GetDueTs()}
 }
 
 func (a *Agent) getPagePause(entries []kv.Entry) time.Duration {

@@ -58,6 +58,8 @@ func (a *Agent) startPurge(purgeTs hlc.Timestamp) {
 			a.rotateIntents()
 			p.waitForIntentScan()
 		},
+		func() { p.waitUntil(a.isScanned) },
+		p.rewriteShardRecord,
 		func() { a.isPurging, a.purgedTs = false, purgeTs },
 	}
 	a.isPurging = true
@@ -92,6 +94,16 @@ func (p *purge) waitForPins() {
 
 func (p *purge) waitForIntentScan() {
 	p.waitUntil(func() bool { return !p.agent.isIntentScanRunning })
+}
+
+// rewriteShardRecord replaces the key names in the shard record, which are in the scan cursors and in the unresolved list.
+func (p *purge) rewriteShardRecord() {
+	a := p.agent
+	a.clearScanCursors()
+	a.proposeResolvedState()
+	a.isShardDirty = true
+	earlierShards := []*record.Shard{a.storedShard, a.writingShard}
+	p.waitUntil(func() bool { return !slices.Contains(earlierShards, a.storedShard) })
 }
 
 // purgedKey is a key whose stored record may have a state that was replaced at or below purgeTs.

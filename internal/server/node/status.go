@@ -37,6 +37,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 	status := &adminpb.NodeStatus{
 		ProcessId:              uint32(os.Getpid()),
 		UptimeSeconds:          time.Since(n.startTime).Seconds(),
+		StartTimeNs:            n.startTime.UnixNano(),
 		CpuSeconds:             getCPUTime().Seconds(),
 		ResidentBytes:          getResidentBytes(),
 		ClusterTimeMs:          n.clusterTime.GetClusterTimeMs(),

@@ -709,6 +709,8 @@ type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ProcessId     uint32                 `protobuf:"varint,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	UptimeSeconds float64                `protobuf:"fixed64,2,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
+	// The system clock at the node's start, in Unix nanoseconds. It reveals a restart that keeps process_id, as in a container.
+	StartTimeNs int64 `protobuf:"varint,95,opt,name=start_time_ns,json=startTimeNs,proto3" json:"start_time_ns,omitempty"`
 	// User and system time of the process.
 	CpuSeconds    float64 `protobuf:"fixed64,3,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ResidentBytes uint64  `protobuf:"varint,4,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
@@ -796,6 +798,13 @@ func (x *NodeStatus) GetProcessId() uint32 {
 func (x *NodeStatus) GetUptimeSeconds() float64 {
 	if x != nil {
 		return x.UptimeSeconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStartTimeNs() int64 {
+	if x != nil {
+		return x.StartTimeNs
 	}
 	return 0
 }
@@ -1787,12 +1796,13 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\x84\v\n" +
+	"durationMs\"\xa8\v\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\rR\tprocessId\x12%\n" +
-	"\x0euptime_seconds\x18\x02 \x01(\x01R\ruptimeSeconds\x12\x1f\n" +
+	"\x0euptime_seconds\x18\x02 \x01(\x01R\ruptimeSeconds\x12\"\n" +
+	"\rstart_time_ns\x18_ \x01(\x03R\vstartTimeNs\x12\x1f\n" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
 	"\x0eresident_bytes\x18\x04 \x01(\x04R\rresidentBytes\x12\x1f\n" +

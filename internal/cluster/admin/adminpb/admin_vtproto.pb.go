@@ -779,6 +779,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartTimeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.SnapshotError) > 0 {
 		i -= len(m.SnapshotError)
 		copy(dAtA[i:], m.SnapshotError)
@@ -2165,6 +2172,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.SnapshotError)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StartTimeNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartTimeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4856,6 +4866,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SnapshotError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeNs", wireType)
+			}
+			m.StartTimeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimeNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
