@@ -14,7 +14,7 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 | [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | 6, with a sync on the receivers |
 | [two-intact-replicas-wait](bug-two-intact-replicas-wait.md) | Its second and third cases; its first only after a crash | Nothing found; 5 failed |
-| [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md) | An outcome that no reachable process has learned | 7 |
+| [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md) | An outcome that no reachable process has learned | The part of 7 that concerns writers |
 | [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md) | Two given-up nodes | Nothing found |
 | [page-blocked-by-other-field](bug-page-blocked-by-other-field.md) | The whole issue: the version differs between the two outcomes | Nothing of its own |
 | [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md) | The whole issue, unless the operator must state the file's origin. Release 1217076 did not have it. | Nothing found |
@@ -30,8 +30,8 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
    A version with history IDs was [built and kept](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits). It misses the last seconds.
 5. **Let the running voter confirm a restart.** [A prototype](bug-two-intact-replicas-wait.md) lost an acknowledged write.
 6. **Send the count of batches to the other candidates.** [Built and kept](bug-outside-store-rollback-undetected.md#counts-at-the-other-candidates). The receivers [do not save the counts](bug-outside-store-rollback-undetected.md#not-built).
-7. **Keep an outcome until it is not needed.** A shard forgets it after 30 s, so a key whose nodes were down for longer stays blocked. The shard could keep it, within its
-   limit on their number, until the other shards' resolvedTs has passed it. A running writer repeats its Resolve only when a request of its own is blocked.
+7. **Keep an outcome until it is not needed.** [Built and kept](bug-key-blocked-by-status-shard.md#retention-of-outcomes) for the shards.
+   A running writer still repeats its Resolve only when a request of its own is blocked.
 
 ## Cases that no test shows
 

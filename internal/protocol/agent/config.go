@@ -55,7 +55,8 @@ type Config struct {
 	// HistoryRetention is how long old states and status records stay in memory. resolvedTs trails
 	// the clock by the same duration (G5).
 	HistoryRetention time.Duration
-	// OutcomeRetention is how long an outcome stays in memory, to be forwarded to other shards (G12).
+	// OutcomeRetention is how long an outcome stays in memory, to be forwarded to other shards (G12). It stays longer
+	// while a shard might need it. 0 disables the forwarding.
 	OutcomeRetention time.Duration
 	// CollectInterval is the period of resolvedTs and idHorizon updates.
 	CollectInterval time.Duration

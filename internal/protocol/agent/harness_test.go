@@ -38,6 +38,8 @@ type harness struct {
 	// events describes the messages that the agent has sent since the last step.
 	events    []string
 	lastReply *message.Message
+	// resolvedState is the gossiped state of shard 1.
+	resolvedState *record.ResolvedState
 	// interceptBatch, if set, reports whether it has taken the batch.
 	interceptBatch func(kv.Batch, func([]kv.Result, error)) bool
 }
@@ -65,7 +67,7 @@ func (h *harness) replaceAgent() {
 
 func (h *harness) GetElapsed() time.Duration                  { return h.now }
 func (h *harness) GetClusterTimeMs() int64                    { return testTimeMs + h.now.Milliseconds() }
-func (h *harness) GetResolvedState(int) *record.ResolvedState { return nil }
+func (h *harness) GetResolvedState(int) *record.ResolvedState { return h.resolvedState }
 
 func (h *harness) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 	if h.interceptBatch == nil || !h.interceptBatch(batch, done) {

@@ -30,6 +30,20 @@ func TestKeyIsReadableIfAnotherShardKnowsTheOutcomeOfItsWrite(t *testing.T) {
 	}
 }
 
+func TestKeyIsReadableAfterALongOutageIfAnotherShardKnowsTheOutcome(t *testing.T) {
+	const outcomeRetention = 100 * time.Millisecond
+	runScenario(t, func(s *scenario) {
+		c := s.addClient()
+		s.holdMessages(func(e envelope) bool { return isStatus(e) || isResolve(e) && isSentBy(c)(e) && e.message.Shard == 0 })
+		s.NoError(s.startCommit(c, s.newIncrement())().Err)
+		s.getNewestHost(0).isCrashed = true
+		s.runFor(20 * outcomeRetention)
+		s.takeOver(0)
+		s.runFor(time.Second)
+		s.requireCounters(1, 1)
+	}, func(config *agent.Config) { config.OutcomeRetention = outcomeRetention })
+}
+
 func TestKeyIsReadableByTheClientThatKnowsTheOutcomeOfItsWrite(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		c := s.addClient()
