@@ -86,8 +86,9 @@ func SelectKeys(keys ...string) []KeyRead {
 type Item struct {
 	Key    string
 	Exists bool
-	// Version changes with every write of the item. After a read of named Fields it can trail
-	// concurrent writes to other names. Inside RunTransaction it is 0 unless the whole item was read.
+	// Version changes with every write of the item. After a read of named Fields it can lack a write to other names
+	// whose status shard does not answer, or that commits during a read-only closure.
+	// Inside RunTransaction it is 0 unless the whole item was read.
 	Version  Version
 	Value    []byte
 	Fields   map[string][]byte

@@ -1,18 +1,37 @@
 # A read of named fields returns the version from before an acknowledged write
 
-State: open after an attempt.
+State: impossible.
+
+That holds only for a write whose status shard does not answer. The rest is fixed.
 
 Found by a model testing the HTTP API. With no fault, a caller set one field and read another on a second coordinator. The read had the previous version, so the next `versionEquals` failed.
 The fields were right, and no update was lost.
 
 **Cause.** R1 refreshed only the undecided versions of the selected names. The item's version lacked a write of another name until its Resolve arrived.
 
-**Attempt.** In 22598a5, a Read that returns the version refreshed all undecided versions of the key, except on a contended key or with a late status query.
-On real processes 1,734 of 2,000 reads were stale before, and 0 of 4,000 after. It was reverted, because seed 2083 of the profile `real-time` then reported a stale read of a selection
-without names, with `ignores_version`. Whether the change or the oracle was wrong is unknown. The test of mutation `R1.wholeUndecided` also stopped detecting it.
-The change missed a read's second round too: 17 of 15,305 reads of two keys had an old version.
+**Fix.** A Read or ReadAt that returns the version refreshes all undecided versions of the key, also on a hot key. Conditions, `GetField` and read-write closures see no version, and set `ignores_version`.
+On real processes 480 of 600 reads of one caller were stale before, and 485 of 3,600 reads of six callers on one key. None was after.
 
-Beside a blocked field [no node knows the version](bug-page-blocked-by-other-field.md), and the fields must be served (G12).
+**Safety.** The refresh of the selected names is unchanged, and the further one can only raise minSnapshotTs. If it skips a version, it does not count as a refresh of the whole key (R4).
+
+**Cost.** Beside an undecided write of another field, the read takes a status query, as a read of the whole item does. So on a hot key it waits for the commit CASes in flight.
+In `BenchmarkBoardsModel` with the workload changed to `hot-list` (60 shards, 5,000 commits per second), read p50 / p99 rose from 10 / 31 ms to 34 / 71 ms, and commit p99 from 76 to 84 ms. `boards` gave identical figures.
+In three pairs of runs of `hot-list --ids random` on an overloaded machine, storage CPU per transaction rose by 3 to 30%, and reads in one round fell from 94% to 64%.
+When a status shard is cut off, such reads wait until the first retransmission of the query, which is 100 ms on a fast network.
+
+## Why the first fix was reverted
+
+With 22598a5, seed 2083 of the profile `real-time` reported a stale read. The oracle was wrong. The read was the lookup of a condition on existence, which names no field, and the omitted write set one field of an item that existed
+before and after it. Only pages had carried `ignores_version`, so `getNames` took the lookup for a last page, which depends on every name. For the same request without the flag, it had always required only the existence.
+The oracle now treats the flag as a page only in a RANGE selection, so it checks the lookup as it did before. It is also stricter: a reply without the flag must have the exact version, unless its agent has retransmitted a status query.
+
+Mutation `R1.wholeUndecided` survived because the new refresh hid it. Its test now reads with and without `ignores_version`.
+
+## Impossible part
+
+Beside a blocked field [no node knows the version](bug-page-blocked-by-other-field.md), and the fields must be served. A slow status shard cannot be told from one that is cut off.
 Version 0 cannot stand for "unknown", because a condition on it requires the key to be absent.
 
-**Test.** `TestFieldReadHasVersionOfAcknowledgedWrite` is expected to fail.
+A read-only closure does not restart for a write of other names, so a version that it has already read can lack a write that commits during the closure.
+
+**Tests.** `fieldversion_test.go` of the simulation, and the mutations `R1.otherNames`, `R1.otherNamesAtSnapshot` and `R1.lateVersionCoversKey`. `TestFieldReadWaitsOnceBesideBlockedField` is expected to fail.

@@ -68,10 +68,12 @@ type keyState struct {
 	writeWatchers []*task
 	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
 	readRefresh, writeRefresh *refresh
+	// versionRefresh is the latest refresh for the item's version in reads of named fields.
+	versionRefresh *refresh
 	// orderingRefresh is the latest one for writes of entries.
 	orderingRefresh  *refresh
 	watchedRefreshes []*refresh
-	// refreshedTs is the largest timestamp of a completed readRefresh. Every version that is undecided
+	// refreshedTs is the largest timestamp of a completed refresh of all versions. Every version that is undecided
 	// now, or is added later, commits above it (R4).
 	refreshedTs hlc.Timestamp
 	// These back the slices above while a key has one request at a time.

@@ -255,6 +255,22 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 			shared = &k.readRefresh
 		}
 		r.awaitVersions(k, footprint, isSkipped, shared)
+		if !footprint.IsWhole() && !r.body.Keys[index].IgnoresVersion {
+			r.awaitOtherNames(k, isReadAt)
+		}
+	}
+}
+
+// awaitOtherNames refreshes every undecided version of k, because a read of named fields returns the item's version (R1).
+func (r *readRequest) awaitOtherNames(k *keyState, isReadAt bool) {
+	var shared **refresh
+	if !isReadAt {
+		shared = &k.versionRefresh
+	}
+	requiredCount := len(r.refreshes)
+	r.awaitVersions(k, &wholeFootprint, nil, shared)
+	for _, added := range r.refreshes[requiredCount:] {
+		added.isOptional = true
 	}
 }
 

@@ -974,7 +974,7 @@ type KeyRead struct {
 	LockMode KeyRead_LockMode `protobuf:"varint,6,opt,name=lock_mode,json=lockMode,proto3,enum=jubilee.message.v1.KeyRead_LockMode" json:"lock_mode,omitempty"`
 	// The reader has the selection's state at this timestamp, unless it is 0, so the reply may be a difference (V2).
 	KnownTs uint64 `protobuf:"fixed64,7,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
-	// For RANGE: the version in the reply may omit writes to other names, as for NAMES (R1).
+	// For NAMES and RANGE: the version in the reply may omit writes to other names (R1).
 	IgnoresVersion bool `protobuf:"varint,9,opt,name=ignores_version,json=ignoresVersion,proto3" json:"ignores_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

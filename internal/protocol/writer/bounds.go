@@ -89,7 +89,7 @@ func (c *Commit) handleFailedCondition(failure *ConditionError) {
 		c.failFirstRound(failure)
 		return
 	}
-	counter := &message.KeyRead{Key: failure.Key, Selection: message.KeyRead_NAMES, Names: []string{failure.Name}}
+	counter := &message.KeyRead{Key: failure.Key, Selection: message.KeyRead_NAMES, Names: []string{failure.Name}, IgnoresVersion: true}
 	index := t.snapshot.findOrAddLookup(counter, t.shardCount)
 	t.snapshot.lookups[index].isBoundedCounter = true
 	c.failFirstRound(ErrRestart)

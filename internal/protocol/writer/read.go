@@ -107,7 +107,7 @@ func (r *Read) addConditionLookups(shardCount int) {
 		conditionTarget := target{condition.Key, condition.Kind == record.Condition_VERSION_EQUALS}
 		lookupIndex, hasLookup := lookupIndexes[conditionTarget]
 		if !hasLookup {
-			lookupIndex = r.snapshot.addLookup(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_NAMES}, shardCount)
+			lookupIndex = r.snapshot.addLookup(&message.KeyRead{Key: condition.Key, Selection: message.KeyRead_NAMES, IgnoresVersion: !conditionTarget.isOnVersion}, shardCount)
 			lookupIndexes[conditionTarget] = lookupIndex
 		}
 		if selection := r.snapshot.lookups[lookupIndex].selection; conditionTarget.isOnVersion {

@@ -53,7 +53,8 @@ func sortNames(selection *message.KeyRead) {
 }
 
 func isSameSelection(a, b *message.KeyRead) bool {
-	return a.Key == b.Key && a.Selection == b.Selection && a.StartAfter == b.StartAfter && a.Limit == b.Limit && slices.Equal(a.Names, b.Names)
+	return a.Key == b.Key && a.Selection == b.Selection && a.StartAfter == b.StartAfter && a.Limit == b.Limit &&
+		a.IgnoresVersion == b.IgnoresVersion && slices.Equal(a.Names, b.Names)
 }
 
 // addLookup returns the index of a new lookup. It sorts the names of selection.

@@ -136,6 +136,9 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 		r.reservations = &t.reservations
 	}
 	for index, key := range keys {
+		if key.Selection == message.KeyRead_NAMES {
+			key.IgnoresVersion = !t.isReadOnly || !needsExistence // The closure does not see the version then.
+		}
 		r.keyLookups[index] = t.snapshot.findOrAddLookup(key, t.shardCount)
 		if t.snapshot.derivePage(r.keyLookups[index]); needsExistence {
 			t.snapshot.lookups[r.keyLookups[index]].needsExistence = true

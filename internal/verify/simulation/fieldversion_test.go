@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,13 +27,101 @@ func (s *scenario) readFieldVersion() uint64 {
 	return read.Result.States[0].Version
 }
 
+// raiseWriteRate makes the first key hot.
+func (s *scenario) raiseWriteRate() {
+	c := s.addClient()
+	for range 120 {
+		s.requireCommit(c, setField(s.keys[0], "a"))
+	}
+}
+
 func TestFieldReadHasVersionOfAcknowledgedWrite(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.requireCommit(s.addClient(), setField(s.keys[0], "a"))
 		s.holdMessages(isThirdShardResolve)
 		s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "b")}})
-		commitTs, version := s.commitRemoteField(), s.readFieldVersion()
+		s.Equal(s.commitRemoteField(), s.readFieldVersion())
+	})
+}
+
+func TestFieldReadOfHotKeyHasVersionOfSequentialWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.raiseWriteRate()
+		s.holdMessages(isThirdShardResolve)
+		for range 3 {
+			s.Equal(s.commitRemoteField(), s.readFieldVersion())
+		}
+	})
+}
+
+func TestFieldReadWaitsOnceBesideBlockedField(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireCommit(s.addClient(), setField(s.keys[0], "a"))
+		s.holdOutcomes()
+		commitTs, startTime := s.commitRemoteField(), s.now
+		s.readFieldVersion()
+		s.Less(s.now-startTime, 2*s.agentConfig.RetryInterval)
+		startTime = s.now
+		version := s.readFieldVersion()
+		s.Less(s.now-startTime, s.agentConfig.RetryInterval/2)
 		knownbug.ExpectFailure(s.t, "field-read-version-trails", func(t require.TestingT) { require.Equal(t, commitTs, version) })
+	})
+}
+
+func TestFieldReadOfContendedKeyHasVersionOfAcknowledgedWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.raiseWriteRate()
+		s.holdMessages(isThirdShardResolve)
+		s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "b")}})
+		s.Equal(s.commitRemoteField(), s.readFieldVersion())
+	})
+}
+
+// commitDuringRead starts a read of selection and of the second key. A write of the field "c" of both keys commits between
+// their first rounds, so the first key gets a ReadAt once secondKeyReads is delivered.
+func (s *scenario) commitDuringRead(selection *message.KeyRead) (commitTs uint64, secondKeyReads *messageFilter, waitForRead func() *writer.Read) {
+	c := s.addWaitingClient()
+	s.requireCommit(c, setField(s.keys[0], "a"))
+	s.runFor(10 * time.Millisecond)
+	s.holdMessages(isThirdShardResolve)
+	writes := []writer.Write{setField(s.keys[0], "c"), setField(s.keys[1], "c")}
+	waitForCommit, commits := s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: writes})
+	s.NoError(s.startRead(c, s.keys[3], s.keys[4])().Err) // The client's watermarks pass the write's origin, so V2 needs no validation.
+	secondKeyReads = s.holdMessages(func(e envelope) bool { return e.message.GetRead() != nil && e.message.Shard == 1 })
+	keys := []*message.KeyRead{selection, {Key: s.keys[1]}}
+	waitForRead = startCall(s, c, func(done func(*writer.Read)) { c.readKeys(keys, nil, done) })
+	s.runFor(5 * time.Millisecond)
+	commits.deliverAll()
+	commit := waitForCommit()
+	s.NoError(commit.Err)
+	return commit.Result.CommitTs, secondKeyReads, waitForRead
+}
+
+func TestFieldReadHasVersionOfWriteThatAnotherKeyShows(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		commitTs, secondKeyReads, waitForRead := s.commitDuringRead(&message.KeyRead{Key: s.keys[0], Selection: message.KeyRead_NAMES, Names: []string{"a"}})
+		secondKeyReads.deliverAll()
+		read := waitForRead()
+		s.NoError(read.Err)
+		s.Equal(commitTs, read.Result.States[1].Version)
+		s.Equal(commitTs, read.Result.States[0].Version)
+	})
+}
+
+// The read of "a" skips two late versions. A ReadAt below its timestamp must not count them as refreshed (R4).
+func TestSkippedFieldWriteIsRefreshedByLaterReadAt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.startUntilPrepared(writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{setField(s.keys[0], "b")}})
+		commitTs, secondKeyReads, waitForRead := s.commitDuringRead(&message.KeyRead{Key: s.keys[0]})
+		queries := s.holdMessages(func(e envelope) bool { return isStatus(e) && e.sender == s.getNewestHost(0).process })
+		s.advanceClock(0, 100*time.Millisecond)
+		s.readFieldVersion()
+		secondKeyReads.deliverAll()
+		s.runFor(15 * time.Millisecond)
+		queries.deliverAll()
+		read := waitForRead()
+		s.NoError(read.Err)
+		s.Equal(commitTs, read.Result.States[0].Version)
 	})
 }
 

@@ -85,6 +85,8 @@ type observation struct {
 	ignoresExistence bool
 	// isUpdatedPage marks a RANGE read of a read-write closure, which has no version.
 	isUpdatedPage bool
+	// requiresVersion reports that the version in state must cover the writes to every name (R1).
+	requiresVersion bool
 }
 
 // keyWrite is the write of one committed transaction to one key.

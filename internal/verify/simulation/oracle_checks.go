@@ -12,9 +12,9 @@ func (r *observation) getNames() nameSet {
 		return getReadConditionNames(r.condition)
 	case getWrittenNames(r.bufferedOperations) == wholeItem:
 		return 0
-	case r.read.IgnoresVersion:
+	case r.read.IgnoresVersion && r.read.Selection == message.KeyRead_RANGE:
 		return r.getPageNames()
-	case r.read.Selection != message.KeyRead_NAMES:
+	case r.read.Selection != message.KeyRead_NAMES || r.requiresVersion:
 		return wholeItem
 	}
 	var names nameSet
@@ -48,8 +48,8 @@ func (r *observation) String() string {
 	return fmt.Sprintf("the result %v of the read {%s}", r.state, formatMessage(r.read))
 }
 
-// matchesState reports whether the observation is right for state. The version in a read of named
-// entries may trail writes to other names, and a buffered write has no version.
+// matchesState reports whether the observation is right for state. Without requiresVersion, the version in a read of named
+// entries may trail writes to other names. A buffered write has no version.
 func (r *observation) matchesState(state item) bool {
 	if r.condition != nil {
 		return state.satisfiesCondition(r.condition)
@@ -62,7 +62,7 @@ func (r *observation) matchesState(state item) bool {
 	if r.isUpdatedPage {
 		expected.version = 0
 	}
-	isTrailing := (r.read.Selection == message.KeyRead_NAMES || r.read.IgnoresVersion) && r.state.version < expected.version
+	isTrailing := !r.requiresVersion && (r.read.Selection == message.KeyRead_NAMES || r.read.IgnoresVersion) && r.state.version < expected.version
 	if isTrailing || r.ignoresExistence || len(r.bufferedOperations) > 0 {
 		expected.version = r.state.version
 	}

@@ -158,9 +158,11 @@ func TestRaceUndecidedDeletionMakesExistenceDependOnOtherFields(t *testing.T) {
 		s.NoError(waitForDeletion().Err)
 		write.deliverAll()
 		s.NoError(waitForWrite().Err)
-		keys := []*message.KeyRead{{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"a"}}}
-		read := startCall(s, reader, func(done func(*writer.Read)) { reader.readKeys(keys, nil, done) })()
-		s.NoError(read.Err)
-		s.True(read.Result.States[0].Exists)
+		for _, ignoresVersion := range []bool{true, false} { // A read with the version refreshes every name, so it must be second.
+			keys := []*message.KeyRead{{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"a"}, IgnoresVersion: ignoresVersion}}
+			read := startCall(s, reader, func(done func(*writer.Read)) { reader.readKeys(keys, nil, done) })()
+			s.NoError(read.Err)
+			s.True(read.Result.States[0].Exists)
+		}
 	})
 }
