@@ -19,6 +19,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// expiryPolls is the number of consecutive reads without a renewal after which a lease is taken.
 	expiryPolls = 5
+	// overduePolls is the number after which the candidates compare and relay their counts of batches, ahead of a takeover.
+	overduePolls = 2
 	// requestTimeout is the longest supported duration of one call of the store, and bounds a poll that follows a fast one.
 	// After a failed poll, a holder without a renewal for so long stops its agent.
 	requestTimeout = 3 * time.Second
@@ -215,6 +217,10 @@ func (c *Candidate) isLeaseAvailable() bool {
 	return c.unchangedPolls >= requiredPolls
 }
 
+func (c *Candidate) isRenewalOverdue() bool {
+	return c.unchangedPolls >= overduePolls+int(c.record.WritePolls)
+}
+
 func (c *Candidate) newAcquisition() leaseRecord {
 	acquired := c.record
 	acquired.Holder, acquired.Incarnation, acquired.Term = c.config.NodeID, c.config.Incarnation, acquired.Term+1
@@ -235,9 +241,16 @@ func (c *Candidate) readLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	wasOverdue := c.isRenewalOverdue()
 	// A slow read covers part of the delay that WritePolls adds, at most a quarter.
 	if c.unchangedPolls += 1 + min(int(time.Since(startTime)/pollInterval), int(current.WritePolls)/2); version != c.version {
 		c.unchangedPolls = 0
+	}
+	// The successor may lack the counts of this node. The mark of a loss normally precedes its acquisition.
+	if current.Term != c.record.Term || !wasOverdue && c.isRenewalOverdue() {
+		if err := guard.verifyPeerCounts(ctx, c.config.Shard, guard.getPeerCounts(c.config.Shard)); err != nil {
+			return err
+		}
 	}
 	if current.Term != c.record.Term || current.Holder != c.config.NodeID || current.Incarnation == c.config.Incarnation {
 		c.duplicateRenewals = 0
@@ -297,6 +310,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	if err := guard.verifyPeerCounts(ctx, c.config.Shard, peerCounts); err != nil {
 		return err
 	}
+	guard.markCountsCovered(c.config.Shard, peerCounts)
 	history.held.Store(&HeldTerm{next.HistoryID, next.Term, next.Incarnation, next.EndedTerms[0].WriteCount + 1, next.WriteCount})
 	c.record, c.version, c.renewedAt = next, result.Version, time.Now()
 	if c.heldPolls++; c.heldPolls >= maxFailbackPolls {

@@ -31,8 +31,17 @@ func (c *batchCounter) newIncrement() kv.Operation {
 	return kv.Operation{Kind: kv.CompareAndSwap, Key: c.key, ExpectedVersion: c.version, Value: strconv.AppendUint(nil, c.count+1, 10)}
 }
 
-func getCounterKey(node topology.NodeID, index int) string {
-	return fmt.Sprintf("%sbatches/%d/%d", kv.ControlKeyPrefix, node, index)
+// counterID identifies a batchCounter within a shard.
+type counterID uint64
+
+func newCounterID(node topology.NodeID, index int) counterID {
+	return counterID(node)*batchCounterCount + counterID(index)
+}
+
+func (id counterID) getNode() topology.NodeID { return topology.NodeID(id / batchCounterCount) }
+
+func (id counterID) getKey() string {
+	return fmt.Sprintf("%sbatches/%d/%d", kv.ControlKeyPrefix, id.getNode(), id%batchCounterCount)
 }
 
 // acquireCounter returns an idle counter, or nil. The caller holds history.mutex.
@@ -53,7 +62,7 @@ func (g *GuardedStore) acquireCounter(history *shardHistory, mustBeLoaded bool) 
 }
 
 func (g *GuardedStore) newCounter(index int, count uint64) *batchCounter {
-	return &batchCounter{key: getCounterKey(g.stateFile.nodeID, index), index: index, count: count}
+	return &batchCounter{key: newCounterID(g.stateFile.nodeID, index).getKey(), index: index, count: count}
 }
 
 func isWrite(operation kv.Operation) bool {

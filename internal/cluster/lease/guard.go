@@ -41,8 +41,8 @@ type shardHistory struct {
 	// uncountedBatches holds the completions of the batches that wait for an idle counter.
 	uncountedBatches []func(error)
 	held             atomic.Pointer[HeldTerm]
-	// peerCounts holds, by key, the counts that other candidates have sent, until verifyPeerCounts.
-	peerCounts map[string]uint64
+	// peerCounts holds the counts of the other candidates, and coveredCounts the arguments of markCountsCovered.
+	peerCounts, coveredCounts countsByID
 }
 
 // HeldTerm describes the last write of a lease by this process. Clients compare those of successive holders.
@@ -123,6 +123,7 @@ func (g *GuardedStore) getStateToSave(shard int) savedShard {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	state, saved := savedShard{position: history.floor, ObservedAtMs: history.observedAtMs}, history.saved
+	state.PeerCounts = history.getUncoveredCounts()
 	switch {
 	case history.markedHistoryID > 0:
 		state = savedShard{position: position{HistoryID: history.markedHistoryID}}
@@ -133,7 +134,9 @@ func (g *GuardedStore) getStateToSave(shard int) savedShard {
 	case saved.Term == 0 || !history.mustContinueSaved(state.HistoryID):
 	case state.Incarnation == saved.Incarnation && state.WriteCount >= saved.WriteCount:
 		state.BatchCounts, state.ObservedAtMs = saved.BatchCounts, saved.ObservedAtMs
+		state.PeerCounts = state.PeerCounts.mergeCounts(saved.PeerCounts)
 	default:
+		saved.PeerCounts = state.PeerCounts.mergeCounts(saved.PeerCounts)
 		return saved
 	}
 	state.HistoryID = max(state.HistoryID, saved.HistoryID)
@@ -221,6 +224,10 @@ func (g *GuardedStore) verifyHistory(ctx context.Context, shard int, floor posit
 	if err := g.loadSavedCounters(ctx, shard, known.BatchCounts); err != nil {
 		return err
 	}
+	if err := g.verifyPeerCounts(ctx, shard, known.PeerCounts); err != nil {
+		return err
+	}
+	g.addPeerCounts(shard, known.PeerCounts) // Not earlier: they may precede an accepted loss, and must then not be relayed.
 	return g.verifyRecord(shard, floor, current, true)
 }
 

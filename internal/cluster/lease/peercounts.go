@@ -11,8 +11,27 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// countReplyTimeout bounds the wait of a batch for another candidate. Later batches do not wait for it until it replies in time.
-const countReplyTimeout = pollInterval
+const (
+	// countReplyTimeout bounds the wait of a batch for another candidate. Later batches do not wait for it until it replies in time.
+	countReplyTimeout = pollInterval
+	// A candidate replies after it has synced a count, unless its last sync exceeded maxAwaitedSyncLatency.
+	// Otherwise one slow disk would delay every batch of the other candidates.
+	maxAwaitedSyncLatency = 25 * time.Millisecond
+)
+
+// countsByID holds values that the store has had in the batchCounters of one shard.
+type countsByID map[counterID]uint64
+
+// mergeCounts raises c, which may be nil, to other, and returns it.
+func (c countsByID) mergeCounts(other countsByID) countsByID {
+	for id, count := range other {
+		if c == nil {
+			c = countsByID{}
+		}
+		c[id] = max(c[id], count)
+	}
+	return c
+}
 
 // batchCount is a value that the store has had in the batchCounter with Index.
 type batchCount struct {
@@ -102,42 +121,61 @@ func (p *Peers) receiveCountMessage(from topology.NodeID, encoded []byte) error 
 		p.completeCount(p.peers[from], message.batchCount, false)
 		return nil
 	}
-	history, key := &p.guard.histories[message.Shard], getCounterKey(from, int(message.Index))
-	history.mutex.Lock()
-	if history.peerCounts == nil {
-		history.peerCounts = map[string]uint64{}
+	p.guard.addPeerCounts(int(message.Shard), countsByID{newCounterID(from, int(message.Index)): message.Count})
+	sendReply := func(error) { p.sendCountMessage(from, countMessage{message.batchCount, true}) }
+	switch file := p.guard.stateFile; {
+	case file == nil:
+		sendReply(nil)
+	case time.Duration(file.lastSyncLatency.Load()) > maxAwaitedSyncLatency:
+		sendReply(nil)
+		file.syncShard(int(message.Shard), func(error) {})
+	default:
+		file.syncShard(int(message.Shard), sendReply)
 	}
-	history.peerCounts[key] = max(history.peerCounts[key], message.Count)
-	history.mutex.Unlock()
-	p.sendCountMessage(from, countMessage{message.batchCount, true})
 	return nil
 }
 
-func (g *GuardedStore) getPeerCounts(shard int) map[string]uint64 {
+func (g *GuardedStore) addPeerCounts(shard int, counts countsByID) {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	return maps.Clone(history.peerCounts)
+	history.peerCounts = history.peerCounts.mergeCounts(counts)
 }
 
-// verifyPeerCounts compares the store, after a write of the lease, with the counts that were known before that write.
-// It then discards them, since a store that loses their batches later also loses that write.
-func (g *GuardedStore) verifyPeerCounts(ctx context.Context, shard int, counts map[string]uint64) error {
+// getPeerCounts returns the counts of other candidates that no write of the lease by this process covers.
+func (g *GuardedStore) getPeerCounts(shard int) countsByID {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	return history.getUncoveredCounts()
+}
+
+// getUncoveredCounts requires h.mutex.
+func (h *shardHistory) getUncoveredCounts() countsByID {
+	counts := maps.Clone(h.peerCounts)
+	maps.DeleteFunc(counts, func(id counterID, count uint64) bool { return count <= h.coveredCounts[id] })
+	return counts
+}
+
+// markCountsCovered takes counts that were known before a write of the lease, and verified after it.
+// A store that loses their batches later also loses that write.
+func (g *GuardedStore) markCountsCovered(shard int, counts countsByID) {
+	history := &g.histories[shard]
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	history.coveredCounts = history.coveredCounts.mergeCounts(counts)
+}
+
+// verifyPeerCounts halts if a counter in the store is below its element of counts.
+func (g *GuardedStore) verifyPeerCounts(ctx context.Context, shard int, counts countsByID) error {
 	if len(counts) == 0 {
 		return nil
 	}
 	var counters []*batchCounter
-	for key, count := range counts {
-		counters = append(counters, &batchCounter{key: key, count: count})
+	for id, count := range counts {
+		counters = append(counters, &batchCounter{key: id.getKey(), count: count})
 	}
 	ctx, cancel := renewTimeout(ctx)
 	defer cancel()
-	if err := g.loadCounters(ctx, shard, counters); err != nil {
-		return err
-	}
-	history := &g.histories[shard]
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	maps.DeleteFunc(history.peerCounts, func(key string, count uint64) bool { return count == counts[key] })
-	return nil
+	return g.loadCounters(ctx, shard, counters)
 }

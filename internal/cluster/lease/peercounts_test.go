@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,7 @@ func TestUnreachableCandidateDelaysOnlyOneBatch(t *testing.T) {
 			startTime := time.Now()
 			createKeys(t, nodes[0].candidate.config.Guard, fmt.Sprint("d", index), 1)
 			require.Equal(t, step.expectedLatency, time.Since(startTime), "step %d", index)
+			synctest.Wait() // A reply that is not awaited follows the receiver's sync.
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -27,6 +28,8 @@ const (
 	fastDiskFlag
 	// acceptsCountsFlag is missing from the reports of builds that close a connection after a countMessage.
 	acceptsCountsFlag
+	// acceptsRelayFlag is the same for the message of buildRelayMessage.
+	acceptsRelayFlag
 )
 
 // peer is another candidate of some of this node's shards.
@@ -49,13 +52,16 @@ type Peers struct {
 	sendReport func(to topology.NodeID, report []byte)
 	mutex      sync.Mutex
 	peers      map[topology.NodeID]*peer
+	// progress is indexed by the shards of this node. Only Run uses it.
+	progress map[int]*leaseProgress
 }
 
 // NewPeers returns the Peers of the node self. guard must not be in use yet. sendReport must not block, and may drop the report.
 func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topology.NodeID, report []byte)) *Peers {
-	p := &Peers{guard: guard, sendReport: sendReport, peers: map[topology.NodeID]*peer{}}
+	p := &Peers{guard: guard, sendReport: sendReport, peers: map[topology.NodeID]*peer{}, progress: map[int]*leaseProgress{}}
 	placement := topology.NewPlacement(guard.cluster)
 	for _, shard := range placement.GetShards(self) {
+		p.progress[shard] = &leaseProgress{}
 		var others []topology.NodeID
 		for _, node := range placement.GetReplicas(shard) {
 			if node != self {
@@ -76,8 +82,12 @@ func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topo
 // Run sends a report to each peer in every poll, until ctx ends.
 func (p *Peers) Run(ctx context.Context) {
 	for wait.ForDuration(ctx, pollInterval) == nil {
+		overdueCounts := p.collectOverdueCounts()
 		for node := range p.peers {
 			p.sendReport(node, p.buildReport(node))
+			if message := p.buildRelayMessage(node, overdueCounts); message != nil {
+				p.sendReport(node, message)
+			}
 		}
 	}
 }
@@ -89,7 +99,7 @@ func (p *Peers) buildReport(node topology.NodeID) []byte {
 	var reports []shardReport
 	for shard, third := range p.peers[node].thirdCandidates {
 		observed, _ := p.guard.getPositions(shard)
-		report := shardReport{uint32(shard), observed, acceptsCountsFlag}
+		report := shardReport{uint32(shard), observed, acceptsCountsFlag | acceptsRelayFlag}
 		if p.peers[third].isSilent() {
 			report.Flags |= thirdSilentFlag
 		}
@@ -108,6 +118,9 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 	sender := p.peers[from]
 	if sender != nil && len(encoded) == binary.Size(countMessage{}) {
 		return p.receiveCountMessage(from, encoded)
+	}
+	if elements, isRelayed := bytes.CutPrefix(encoded, []byte(relayPrefix)); isRelayed && sender != nil {
+		return p.receiveRelayedCounts(from, elements)
 	}
 	if byteCount, err := binary.Decode(encoded, binary.BigEndian, reports); err != nil || byteCount != len(encoded) || sender == nil {
 		return fmt.Errorf("unexpected lease report of %d bytes from node %d", len(encoded), from)

@@ -46,6 +46,8 @@ type savedState struct {
 type savedShard struct {
 	position
 	BatchCounts []uint64 `json:",omitempty"`
+	// PeerCounts holds the counts of the other candidates.
+	PeerCounts countsByID `json:",omitempty"`
 	// ObservedAtMs is the Unix time of the node's last verified or counted result. Only a mark with a higher HistoryID accepts its loss.
 	ObservedAtMs uint64 `json:",omitempty"`
 }
@@ -62,6 +64,8 @@ type StateFile struct {
 	slowAt atomic.Pointer[time.Time]
 	// fastAt is the end of the last write, or nil if that was slow.
 	fastAt atomic.Pointer[time.Time]
+	// lastSyncLatency is a time.Duration.
+	lastSyncLatency atomic.Int64
 
 	// fileMutex serializes the writes. isAppendable means that the file ends with a complete line of this process.
 	fileMutex                             sync.Mutex
@@ -141,6 +145,7 @@ func (f *StateFile) markDiskSlow() {
 
 // recordSyncLatency requires fileMutex.
 func (f *StateFile) recordSyncLatency(latency time.Duration) {
+	f.lastSyncLatency.Store(int64(latency))
 	if latency <= slowSyncLatency {
 		now := time.Now()
 		f.fastAt.Store(&now)
