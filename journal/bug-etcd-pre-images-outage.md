@@ -16,6 +16,6 @@ during a backup stopped all commits, which had not resumed 90 s after the end of
 Releasing a pin is always safe (S5). With a killed backup and that lease, three runs with a burst of writes now recovered after about 60 s.
 
 **Cost:** a backup that does not fit loses its snapshot. Near the limit, a burst is refused up to 0.5 s sooner. A burst from more than
-three agent nodes can still [reach a small quota](bug-etcd-burst-reaches-quota.md), whose alarm an operator must disarm.
+three agent nodes could still [reach a small quota](bug-etcd-burst-reaches-quota.md), whose alarm an operator must disarm.
 
 Tests: `lowspace_test.go` in `internal/protocol/agent`, and `space_test.go` in `kv/etcd`.

@@ -8,7 +8,7 @@ On real processes, 101 reads in 12 s showed a removed member after a PostgreSQL 
 
 Versions are not ordered, so nothing told an older state from a newer one.
 
-Every case but those under "What cannot be detected" is fixed.
+Every case but those under "What cannot be detected" and "Attempts that were not kept" is fixed.
 
 ## Fix
 
@@ -53,8 +53,8 @@ The cost is a stop of the shards whose candidates all have failed disks. An agen
 
 ## Counts at the other candidates
 
-While it syncs a batch's count, an agent sends it to the other two candidates, and waits for their replies. A candidate keeps such counts in memory. After its next write of the lease,
-and before it starts the agent, it reads those counters, and halts if one is lower. The read begins after the increment was acknowledged, so a correct store raises no alarm.
+While it syncs a batch's count, an agent sends it to the other two candidates, and waits for their replies. After its next write of the lease,
+and before it starts the agent, a candidate reads those counters, and halts if one is lower. The read begins after the increment was acknowledged, so a correct store raises no alarm.
 A later loss of those batches includes that write of the lease, so the counts are then discarded.
 
 A reply is awaited for 0.2 s, and not at all after a late one, since one agent must suffice. A flag in the reports keeps these messages from earlier builds.
@@ -65,16 +65,31 @@ Without the loss it serves the new one.
 **Cost:** four small messages per batch of writes, concurrent with the sync; 0.2 s once when a candidate stops; one more read in a takeover.
 In three alternating runs of `boards` at 500 transactions/s on PostgreSQL, the median commit took 22, 15 and 17 ms before, and 13, 16 and 36 ms after. The host was too busy to show a difference.
 
-## Not built
+## Saved counts at the other candidates
 
-- The receivers do not save the counts. A loss shorter than one renewal goes unnoticed if both restart before a takeover, and the writer stays down. Closing that needs a sync on each of them before every reply.
-- A candidate whose reply was late can miss the last counts.
-- An agent that has never written its file still serves. It does send its counts.
-- Marks are ordered by the clocks of two agents, as docs/own-store.md says.
-- PostgreSQL's standbys are checked on an agent's first connection, and not after a failover. A loss through an asynchronous standby of the new primary is detected like any other, but not prevented.
-- No test uses `etcdutl snapshot restore`.
+A candidate also syncs a received count to its own file before it replies. After a restart, it compares those counts with the store before it uses the lease.
+They follow the rule of its own counts: a mark that is later than its last use of the store discards them, so an accepted loss raises no second alarm.
+This also covers a writer that cannot write its own file. [Overdue leases](bug-restarted-candidate-serves-lost-write.md) spread the counts to a candidate that missed them.
+
+On real processes, all three agents were killed after a write, the rows were set back, and the two receivers restarted. They served the old value in 3 of 3 runs before, and halt in 3 of 3 now.
+Without the loss they serve the new one.
+
+**Cost:** a shared sync on both receivers for each batch of writes. On a busy host, the median commit of four clients took 19 and 22 ms before, and 24 and 26 ms after.
+With syncs of 120 ms on all agents, it took 590 to 722 ms before, and 643 and 652 ms after.
+
+## Attempts that were not kept
+
+| Remaining case | Attempt | Result |
+|---|---|---|
+| A receiver whose last sync took over 25 ms replies before its sync. Both receivers and the writer can then fail within that sync. | Always reply after the sync. | With syncs of 120 ms on one agent without a lease, 578 commits in 15 s instead of 1,237 and 1,647. Above 0.2 s, no reply is awaited anyway. |
+| No candidate has ever written its file, and all restart. | Refuse to serve without a file. | 0 of 10 commits instead of 10. The systemd unit of 1217076 has no writable directory, so its upgrade would stop a healthy cluster. |
+| A mark from a clock that is ahead accepts the loss of later writes, if all agents were down when the store returned to the marked copy. | Accept only the node's own mark. | An agent that was down during an accepted loss stops the healthy cluster on its return, and three tests of that fail. The node that marks and the one that is down exchange no message, so only clocks order their actions. |
+| PostgreSQL's standbys are checked on an agent's first connection. A loss through an asynchronous standby of a new primary is detected like any other, but not prevented. | Check whenever the server has changed. | If that standby was connected at the promotion, the failover became an outage: 0 of 10 commits instead of 10. If it connected 5 s later, the check missed it. |
+
+A candidate whose reply was late can miss the last counts, since one agent must suffice. No test uses `etcdutl snapshot restore`.
 
 ## Tests
 
-`guard_test.go`, `counter_test.go`, `peercounts_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
-`TestOnlyOneOfTwoPrimariesServesDuringAPartition` is expected to fail.
+`guard_test.go`, `counter_test.go`, `peercounts_test.go`, `missedcounts_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
+The mutations `lease.*` break each step of the exchange of counts.
+`TestOnlyOneOfTwoPrimariesServesDuringAPartition`, `TestLossThatOnlyItsStoppedWriterKnewOfIsNotServed` and `TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites` are expected to fail.

@@ -20,6 +20,6 @@ Leases only prevent wasted work, so safety is unaffected.
 | PostgreSQL, 2.8 s | 20 to 42 s; the first after the slowdown exceeded 59 s | 54 s |
 | etcd, 2.8 s (1.4 s per sync) | 22 to 58 s | 57 s |
 
-**Cost.** After a poll times out, the next can wait 15 s for a store that has no timeout of its own. A sudden slowdown still [restarts most agents once](bug-store-slowdown-restarts-agents.md).
+**Cost.** After a poll times out, the next can wait 15 s for a store that has no timeout of its own. A sudden slowdown [needed a further fix](bug-store-slowdown-restarts-agents.md).
 
 Test: `TestSlowestSupportedStoreKeepsOneHolder` in `internal/cluster/lease`.

@@ -12,7 +12,7 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 | [two-old-voters-serve](bug-two-old-voters-serve.md) | Two voters that reach no node that ran meanwhile | Compare commits across configurations |
 | [former-replicas-serve](bug-former-replicas-serve.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
-| [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | 6, with a sync on the receivers |
+| [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | Nothing found; 6 was built, and [four further attempts](bug-outside-store-rollback-undetected.md#attempts-that-were-not-kept) were not kept |
 | [two-intact-replicas-wait](bug-two-intact-replicas-wait.md) | Its second and third cases; its first only after a crash | Nothing found; 5 failed |
 | [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md) | An outcome that no reachable process has learned | The part of 7 that concerns writers |
 | [given-up-node-keeps-serving](bug-given-up-node-keeps-serving.md) | Two given-up nodes | Nothing found |
@@ -29,11 +29,11 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 4. **Ask the other nodes.** In a larger cluster, every node has a gossiped copy of the shard's resolvedTs. [A prototype](bug-old-disk-and-second-loss.md#attempt-ask-the-other-nodes) detected old disks, but defeated `accept-loss`.
    A version with history IDs was [built and kept](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits). It misses the last seconds.
 5. **Let the running voter confirm a restart.** [A prototype](bug-two-intact-replicas-wait.md) lost an acknowledged write.
-6. **Send the count of batches to the other candidates.** [Built and kept](bug-outside-store-rollback-undetected.md#counts-at-the-other-candidates). The receivers [do not save the counts](bug-outside-store-rollback-undetected.md#not-built).
+6. **Send the count of batches to the other candidates.** [Built and kept](bug-outside-store-rollback-undetected.md#counts-at-the-other-candidates). The receivers [save and relay them](bug-outside-store-rollback-undetected.md#saved-counts-at-the-other-candidates).
 7. **Keep an outcome until it is not needed.** [Built and kept](bug-key-blocked-by-status-shard.md#retention-of-outcomes) for the shards.
    A running writer still repeats its Resolve only when a request of its own is blocked.
 
 ## Cases that no test shows
 
 - One given-up node that keeps running suffices for a stale answer, if a survivor reboots with an old disk. `TestOldCopyDoesNotRejoinAnAbandonedHistory` serves the old value once B loses its sync records.
-- The test of outside-store-rollback-undetected has only the two primaries, and those of two-intact-replicas-wait lack the second case.
+- The tests of two-intact-replicas-wait lack the second case.

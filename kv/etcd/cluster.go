@@ -29,6 +29,7 @@ const defaultPort = "2379"
 type cluster struct {
 	// writtenBytes is the total size of the values of all writes.
 	writtenBytes atomic.Int64
+	writerCount  int
 
 	name    string
 	keys    keySpace
@@ -69,6 +70,7 @@ func (c *cluster) updateTerm() {
 
 func newCluster(config *Config, index int) (*cluster, error) {
 	c := &cluster{name: fmt.Sprintf("etcd cluster %d", index+1), keys: keySpace(config.Prefix + "/"), logger: config.Logger}
+	c.writerCount = config.Clusters[index].WriterCount
 	c.term.Store(newRaftTerm(0))
 	c.leaseHead = c.keys.getHeadKey(index, "l")
 	clientConfig, err := parseURL(config.Clusters[index])

@@ -32,6 +32,8 @@ type Cluster struct {
 	URL string
 	// Password is that of USER.
 	Password string
+	// WriterCount is the number of processes that can write to the cluster, and so share its free space. Values below 3 count as 3.
+	WriterCount int
 }
 
 // Config configures Open.

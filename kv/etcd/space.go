@@ -18,8 +18,8 @@ const (
 	// maxControlQuotaPercent applies to the lease and the shard record, whose keys have one byte, and to kv.ControlKeyPrefix. Agents need them to delete
 	// their garbage, also after a burst of writes has exceeded the other limits between two probes.
 	maxControlQuotaPercent = 90
-	// writerCount is the number of agent nodes that are assumed to write as much as this one between two probes.
-	writerCount = 3
+	// minWriterCount is the lower bound of Cluster.WriterCount.
+	minWriterCount = 3
 )
 
 // errLowSpace does not match kv.ErrMisconfigured, because the next compaction can end it.
@@ -48,12 +48,17 @@ func (c *cluster) verifySpace(operation kv.Operation) error {
 	case operation.ExpectedVersion != 0 && len(operation.Value) <= maxUpdateBytes:
 		return c.verifyUsage(maxUpdateQuotaPercent, 0)
 	}
-	return c.verifyUsage(maxQuotaPercent, writerCount)
+	return c.verifyShare()
+}
+
+// verifyShare assumes that each agent node writes as much as this one between two probes.
+func (c *cluster) verifyShare() error {
+	return c.verifyUsage(maxQuotaPercent, int64(max(c.writerCount, minWriterCount)))
 }
 
 // Submit implements kv.Store. It refuses a batch before that shares a call with others, which would fail with it.
 func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	if c := s.clusters[max(shard, 0)%len(s.clusters)]; c.verifyUsage(maxQuotaPercent, writerCount) != nil {
+	if c := s.clusters[max(shard, 0)%len(s.clusters)]; c.verifyShare() != nil {
 		for _, operation := range batch.Operations {
 			if err := c.verifySpace(operation); err != nil {
 				done(nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -39,7 +38,7 @@ func TestBurstOfManyAgentNodesStaysBelowTheQuota(t *testing.T) {
 	getUsageAfterBurst := func(nodeCount int) int64 {
 		usedBytes := probe.usedBytes
 		for range nodeCount {
-			c := &cluster{members: []*member{{config: clientv3.Config{Endpoints: []string{"member"}}}}}
+			c := &cluster{writerCount: nodeCount, members: []*member{{config: clientv3.Config{Endpoints: []string{"member"}}}}}
 			c.members[0].state.Store(probe)
 			for usedBytes < probe.quotaBytes && c.verifySpace(kv.Operation{Kind: kv.CompareAndSwap, Key: "data"}) == nil {
 				c.writtenBytes.Add(1)
@@ -49,7 +48,6 @@ func TestBurstOfManyAgentNodesStaysBelowTheQuota(t *testing.T) {
 		return usedBytes
 	}
 	require.Less(t, getUsageAfterBurst(3), probe.quotaBytes)
-	knownbug.ExpectFailure(t, "etcd-burst-reaches-quota", func(t require.TestingT) {
-		require.Less(t, getUsageAfterBurst(9), probe.quotaBytes)
-	})
+	require.Less(t, getUsageAfterBurst(9), probe.quotaBytes)
+	require.Less(t, getUsageAfterBurst(400), probe.quotaBytes)
 }

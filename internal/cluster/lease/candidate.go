@@ -24,6 +24,8 @@ const (
 	// requestTimeout is the longest supported duration of one call of the store, and bounds a poll that follows a fast one.
 	// After a failed poll, a holder without a renewal for so long stops its agent.
 	requestTimeout = 3 * time.Second
+	// slowRenewalLatency is below the expiry, so a node notices a slowdown of the store before it would take other leases.
+	slowRenewalLatency = (expiryPolls - 2) * pollInterval
 	// callsPerPoll counts a read and a write, each of which can wait for a call that is in progress.
 	callsPerPoll = 4
 	// The preferred candidate takes its lease back after minFailbackPolls successful reads. The number
@@ -115,10 +117,9 @@ func (c *Candidate) Run(ctx context.Context) {
 	var pollDuration time.Duration
 	for ctx.Err() == nil {
 		startTime := time.Now()
-		requestContext, cancel := context.WithTimeout(pollContext, requestTimeout+callsPerPoll*min(pollDuration, requestTimeout))
-		err := c.runPoll(requestContext)
-		cancel()
+		err := c.runPollWithTimeout(pollContext, requestTimeout+callsPerPoll*min(pollDuration, requestTimeout))
 		pollDuration = time.Since(startTime)
+		c.config.Guard.histories[c.config.Shard].hasPollFailed.Store(err != nil)
 		if err != nil {
 			c.handleFailure(err)
 		}
@@ -135,6 +136,22 @@ var processStartTime = time.Now()
 
 func (c *Candidate) isHolder() bool {
 	return c.record.Holder == c.config.NodeID && c.record.Incarnation == c.config.Incarnation
+}
+
+// runPollWithTimeout gives a holder without a successor requestTimeout more, since its renewal may have waited for a call
+// in progress. Stopping its agent would let clients find no other.
+func (c *Candidate) runPollWithTimeout(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout+requestTimeout)
+	defer cancel()
+	ctx, cancelEarly := context.WithCancelCause(ctx)
+	defer cancelEarly(nil)
+	timer := time.AfterFunc(timeout, func() {
+		if status := c.GetStatus(); !status.IsHolder || !c.config.Peers.isTermConfirmed(c.config.Shard, status.Term) {
+			cancelEarly(context.DeadlineExceeded)
+		}
+	})
+	defer timer.Stop()
+	return c.runPoll(ctx)
 }
 
 func (c *Candidate) runPoll(ctx context.Context) error {
@@ -208,6 +225,10 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
 	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)
+	// The holder cannot state a slowdown in WritePolls before its second slow renewal.
+	if slowAt := c.config.Guard.slowRenewalAt.Load(); slowAt != nil && time.Since(*slowAt) < 2*requestTimeout && c.config.Peers.isReporting(c.record.Holder) {
+		requiredPolls += int(2*requestTimeout/pollInterval) - 2*int(c.record.WritePolls)
+	}
 	if !c.slowerSince.IsZero() {
 		return c.unchangedPolls >= requiredPolls+slowDiskPolls
 	}
@@ -296,7 +317,13 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 		c.slowAcquisitionAt = startTime
 	}
 	peerCounts := guard.getPeerCounts(c.config.Shard)
+	timer := time.AfterFunc(slowRenewalLatency, func() {
+		if c.GetStatus().IsHolder {
+			guard.slowRenewalAt.Store(new(time.Now()))
+		}
+	})
 	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
+	timer.Stop()
 	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)
 	if err != nil {
 		return err

@@ -30,6 +30,7 @@ type testNode struct {
 	isCutOff, isPartitioned, hasLoss atomic.Bool
 	isReadOnly, hasAtomicBatches     atomic.Bool
 	readDelay, writeDelay            atomic.Int64
+	sendDelay                        atomic.Int64
 	changeCount                      atomic.Int32
 }
 
@@ -67,8 +68,15 @@ func (n *testNode) startProcess(nodes []*testNode, rank int) {
 	guard := NewGuardedStore(n, n.cluster, logger)
 	peers := NewPeers(guard, self, func(to topology.NodeID, report []byte) {
 		if receiver := nodes[to-1].peers.Load(); receiver != nil && !n.isPartitioned.Load() && !nodes[to-1].isPartitioned.Load() {
-			if err := receiver.ReceiveReport(self, report); err != nil {
-				panic(err)
+			deliverReport := func() {
+				if err := receiver.ReceiveReport(self, report); err != nil {
+					panic(err)
+				}
+			}
+			if delay := time.Duration(n.sendDelay.Load()); delay > 0 {
+				time.AfterFunc(delay, deliverReport)
+			} else {
+				deliverReport()
 			}
 		}
 	})

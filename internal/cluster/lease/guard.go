@@ -41,6 +41,8 @@ type shardHistory struct {
 	// uncountedBatches holds the completions of the batches that wait for an idle counter.
 	uncountedBatches []func(error)
 	held             atomic.Pointer[HeldTerm]
+	// hasPollFailed describes the last poll of the Candidate.
+	hasPollFailed atomic.Bool
 	// peerCounts holds the counts of the other candidates, and coveredCounts the arguments of markCountsCovered.
 	peerCounts, coveredCounts countsByID
 }
@@ -79,6 +81,8 @@ type GuardedStore struct {
 	haltCause atomic.Pointer[error]
 	stateFile *StateFile // May be nil.
 	peers     *Peers     // May be nil.
+	// slowRenewalAt is the last time at which a renewal of any lease exceeded slowRenewalLatency, or nil.
+	slowRenewalAt atomic.Pointer[time.Time]
 }
 
 // NewGuardedStore returns a GuardedStore that knows no history yet.

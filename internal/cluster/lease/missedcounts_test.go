@@ -1,8 +1,10 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +19,7 @@ import (
 // It returns the store, which has the last renewal of the lease and, unless isLost, that batch.
 func writeLastBatch(t *testing.T, nodes []*testNode, isLost bool, partitionedNodes ...*testNode) *memory.Store {
 	store := nodes[0].store.Load()
-	restartNodes(nodes, store, t.TempDir())
+	restartNodes(nodes, store, cmp.Or(nodes[0].stateDirectory, t.TempDir()))
 	requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
 	for _, n := range partitionedNodes {
 		n.isPartitioned.Store(true)
@@ -175,5 +177,17 @@ func TestInvalidRelayedCountsAreRefused(t *testing.T) {
 		require.Error(t, peers.ReceiveReport(2, buildMessage(newCounterID(4, 0))))
 		valid[len(relayPrefix)] = 1
 		require.Error(t, peers.ReceiveReport(2, valid))
+	})
+}
+
+func TestCountsOfAWriterWithoutAStateFileOutliveCrashesOfTheirReceivers(t *testing.T) {
+	runWithAndWithoutLoss(t, func(t *testing.T, nodes []*testNode, isLost bool) *testNode {
+		stateDirectory := t.TempDir()
+		require.NoError(t, os.Mkdir(filepath.Join(stateDirectory, "agent-1.leases"), 0o700))
+		nodes[0].stateDirectory = stateDirectory
+		writeLastBatch(t, nodes, isLost)
+		crashReceivers(t, nodes)
+		nodes[1].isCutOff.Store(false)
+		return nodes[1]
 	})
 }

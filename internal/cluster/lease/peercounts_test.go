@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // The copy has the last renewal of the lease, so only the count of batches shows the loss.
@@ -58,5 +60,22 @@ func TestUnreachableCandidateDelaysOnlyOneBatch(t *testing.T) {
 			require.Equal(t, step.expectedLatency, time.Since(startTime), "step %d", index)
 			synctest.Wait() // A reply that is not awaited follows the receiver's sync.
 		}
+	})
+}
+
+// Node 3 answers each count just within countReplyTimeout, as a process that is paused repeatedly does.
+func TestOneSlowCandidateDoesNotDelayEveryBatch(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartNodes(nodes, nodes[0].store.Load(), t.TempDir())
+		requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+		const delay, batchCount = 150 * time.Millisecond, 20
+		nodes[2].sendDelay.Store(int64(delay))
+		startTime := time.Now()
+		for index := range batchCount {
+			createKeys(t, nodes[0].candidate.config.Guard, fmt.Sprint("d", index), 1)
+		}
+		knownbug.ExpectFailure(t, "slow-candidate-delays-commits", func(t require.TestingT) {
+			require.Less(t, time.Since(startTime), batchCount*delay/2)
+		})
 	})
 }

@@ -24,7 +24,7 @@ type shardReport struct {
 const (
 	// thirdSilentFlag is set if the sender gets no reports from the candidate that is neither it nor the receiver.
 	thirdSilentFlag = 1 << iota
-	// fastDiskFlag is StateFile.isDiskFast of the sender.
+	// fastDiskFlag is set if StateFile.isDiskFast holds for the sender, and its last poll of the lease has succeeded.
 	fastDiskFlag
 	// acceptsCountsFlag is missing from the reports of builds that close a connection after a countMessage.
 	acceptsCountsFlag
@@ -35,10 +35,10 @@ const (
 // peer is another candidate of some of this node's shards.
 type peer struct {
 	silentPolls int
-	// thirdCandidates and isThirdSilent are indexed by the shards that both nodes are candidates of.
+	// thirdCandidates and flagsByShard are indexed by the shards that both nodes are candidates of.
 	thirdCandidates map[int]topology.NodeID
-	isThirdSilent   map[int]bool
-	// flags is from the last shardReport.
+	flagsByShard    map[int]uint8
+	// flags is from the last shardReport of any shard.
 	flags uint8
 	// pendingCounts holds the completions of the counts without a reply. isLate is set if the last one ended by countReplyTimeout.
 	pendingCounts map[batchCount]func()
@@ -70,7 +70,7 @@ func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topo
 		}
 		for index, node := range others {
 			if p.peers[node] == nil {
-				p.peers[node] = &peer{thirdCandidates: map[int]topology.NodeID{}, isThirdSilent: map[int]bool{}, pendingCounts: map[batchCount]func(){}}
+				p.peers[node] = &peer{thirdCandidates: map[int]topology.NodeID{}, flagsByShard: map[int]uint8{}, pendingCounts: map[batchCount]func(){}}
 			}
 			p.peers[node].thirdCandidates[shard] = others[1-index]
 		}
@@ -103,7 +103,7 @@ func (p *Peers) buildReport(node topology.NodeID) []byte {
 		if p.peers[third].isSilent() {
 			report.Flags |= thirdSilentFlag
 		}
-		if p.guard.stateFile.isDiskFast() {
+		if p.guard.stateFile.isDiskFast() && !p.guard.histories[shard].hasPollFailed.Load() {
 			report.Flags |= fastDiskFlag
 		}
 		reports = append(reports, report)
@@ -133,7 +133,7 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 			return fmt.Errorf("the lease report of node %d names shard %d, of which the two nodes are not both candidates", from, shard)
 		}
 		p.guard.raiseFloor(shard, report.Observed)
-		sender.isThirdSilent[shard], sender.flags = report.Flags&thirdSilentFlag != 0, report.Flags
+		sender.flagsByShard[shard], sender.flags = report.Flags, report.Flags
 	}
 	sender.silentPolls = 0
 	return nil
@@ -141,6 +141,15 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 
 // isSilent accepts nil, which stands for this node or for none.
 func (p *peer) isSilent() bool { return p != nil && p.silentPolls >= silencePolls }
+
+// isReporting accepts nil. It is false for a peer that stopped as long ago as its leases need to expire.
+func (p *peer) isReporting() bool { return p != nil && p.silentPolls < expiryPolls-1 }
+
+func (p *Peers) isReporting(node topology.NodeID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peers[node].isReporting()
+}
 
 // getReachability reports whether this node gets no reports from holder, and whether the third candidate of shard says the same.
 func (p *Peers) getReachability(shard int, holder topology.NodeID) (isSilent, isIsolated bool) {
@@ -150,7 +159,20 @@ func (p *Peers) getReachability(shard int, holder topology.NodeID) (isSilent, is
 		return false, false
 	}
 	third := p.peers[p.peers[holder].thirdCandidates[shard]]
-	return true, third != nil && !third.isSilent() && third.isThirdSilent[shard]
+	return true, third != nil && !third.isSilent() && third.flagsByShard[shard]&thirdSilentFlag != 0
+}
+
+// isTermConfirmed reports whether another candidate of shard has reported recently, and none has seen a term after term.
+func (p *Peers) isTermConfirmed(shard int, term uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, other := range p.peers {
+		if _, isShared := other.thirdCandidates[shard]; isShared && other.isReporting() {
+			_, floor := p.guard.getPositions(shard)
+			return floor.Term == term
+		}
+	}
+	return false
 }
 
 // hasFastCandidate reports whether another candidate of shard is reachable, and has reported a fast disk.
@@ -158,7 +180,7 @@ func (p *Peers) hasFastCandidate(shard int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, other := range p.peers {
-		if _, isShared := other.thirdCandidates[shard]; isShared && !other.isSilent() && other.flags&fastDiskFlag != 0 {
+		if !other.isSilent() && other.flagsByShard[shard]&fastDiskFlag != 0 {
 			return true
 		}
 	}

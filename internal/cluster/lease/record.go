@@ -110,7 +110,7 @@ func executeOperation(ctx context.Context, store kv.Store, shard int, operation 
 	case err == nil:
 		return results[0], nil
 	case errors.Is(err, ctx.Err()) && !errors.Is(err, kv.ErrUnavailable):
-		return kv.Result{}, fmt.Errorf("%w: no reply from the store: %w", kv.ErrUnavailable, err)
+		return kv.Result{}, fmt.Errorf("%w: no reply from the store: %w", kv.ErrUnavailable, context.Cause(ctx))
 	}
 	return kv.Result{}, err
 }

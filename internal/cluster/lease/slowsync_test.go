@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func TestShardKeepsAHolderIfAllStateFilesAreSlow(t *testing.T) {
@@ -54,8 +52,67 @@ func TestSuddenSlowdownOfTheStoreRestartsNoAgent(t *testing.T) {
 			node.writeDelay.Store(int64(2 * 2800 * time.Millisecond))
 		}
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "store-slowdown-restarts-agents", func(t require.TestingT) {
-			require.Equal(t, expectedChangeCount, nodes[0].changeCount.Load())
+		require.Equal(t, expectedChangeCount, nodes[0].changeCount.Load())
+	})
+}
+
+func TestHolderWithoutRepliesFromTheStoreWaitsLongerOnlyIfItHasNoSuccessor(t *testing.T) {
+	for _, test := range []struct {
+		silentNodeCount int
+		isPartitioned   bool
+		expectedTimeout time.Duration
+	}{{1, false, requestTimeout}, {1, true, requestTimeout}, {3, false, 2 * requestTimeout}} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			for _, node := range nodes[:test.silentNodeCount] {
+				node.writeDelay.Store(int64(time.Minute))
+			}
+			nodes[0].isPartitioned.Store(test.isPartitioned)
+			time.Sleep(test.expectedTimeout - pollInterval)
+			require.True(t, nodes[0].candidate.GetStatus().IsHolder, "%+v", test)
+			time.Sleep(3 * pollInterval)
+			require.False(t, nodes[0].candidate.GetStatus().IsHolder, "%+v", test)
 		})
+	}
+}
+
+func TestSlowHolderKeepsItsLeaseIfTheFastCandidateCannotReachTheStore(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartNodes(nodes, nodes[0].store.Load(), t.TempDir())
+		requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+		expectedChangeCount := nodes[0].changeCount.Load()
+		markDisksSlow := func() {
+			nodes[0].candidate.config.Guard.stateFile.markDiskSlow()
+			nodes[1].candidate.config.Guard.stateFile.markDiskSlow()
+		}
+		nodes[2].isCutOff.Store(true)
+		markDisksSlow()
+		requireHolders(t, nodes, slowDiskDuration-time.Second, 1)
+		require.Equal(t, expectedChangeCount, nodes[0].changeCount.Load())
+		nodes[2].isCutOff.Store(false)
+		markDisksSlow()
+		requireHolders(t, nodes, slowDiskReleaseDelay+time.Second, 3)
+	})
+}
+
+// The other candidates stand for holders of other shards, whose renewals are as slow.
+func TestCandidateWithSlowRenewalsWaitsLongerOnlyForARunningHolder(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		shareSlowRenewal := func() {
+			slowAt := nodes[0].candidate.config.Guard.slowRenewalAt.Load()
+			require.NotNil(t, slowAt)
+			nodes[1].candidate.config.Guard.slowRenewalAt.Store(slowAt)
+			nodes[2].candidate.config.Guard.slowRenewalAt.Store(slowAt)
+		}
+		nodes[0].writeDelay.Store(int64(2800 * time.Millisecond))
+		time.Sleep(slowRenewalLatency + 3*pollInterval/2)
+		shareSlowRenewal()
+		requireHolders(t, nodes, 30*time.Second, 1)
+		nodes[0].writeDelay.Store(0)
+		time.Sleep(10 * time.Second)
+		nodes[0].writeDelay.Store(int64(time.Minute))
+		nodes[0].isPartitioned.Store(true)
+		time.Sleep(slowRenewalLatency + 3*pollInterval/2)
+		shareSlowRenewal()
+		requireHolders(t, nodes, 3*pollInterval, 1, 2)
 	})
 }

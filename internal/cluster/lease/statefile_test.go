@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -234,5 +235,23 @@ func TestRollingRestartOnAnUnwritableStoreAcceptsNoLoss(t *testing.T) {
 		requireHolders(t, nodes, 5*time.Second)
 		restartNodes(nodes, older, stateDirectory)
 		requireHolders(t, nodes, 12*time.Second, 1)
+	})
+}
+
+// The clock of the node that marked the older copy was ahead, so the mark seems to follow the later service on the complete store.
+func TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		older := copyStore(t, nodes[0])
+		mark, version, err := readRecord(t.Context(), older, nodes[0].cluster, 0)
+		require.NoError(t, err)
+		mark.Holder, mark.IsHalted, mark.HistoryID = 0, true, uint64(time.Now().Add(time.Hour).UnixMilli())
+		_, err = executeOperation(t.Context(), older, 0, mark.newSwap(version))
+		require.NoError(t, err)
+		stateDirectory := t.TempDir()
+		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+		requireHolders(t, nodes, 12*time.Second, 1)
+		restartNodes(nodes, older, stateDirectory)
+		isServed := isServedWithin(nodes[0], 30*time.Second)
+		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(t require.TestingT) { require.False(t, isServed) })
 	})
 }

@@ -116,6 +116,17 @@ func Open(ctx context.Context, cluster *topology.Config, logger *slog.Logger) (S
 	return openStore(ctx, cluster, passwords, false, logger)
 }
 
+// countCandidates returns the number of agent nodes that can hold a shard of the server with serverIndex.
+func countCandidates(cluster *topology.Config, serverIndex int) int {
+	placement, candidates := topology.NewPlacement(cluster), map[topology.NodeID]bool{}
+	for shard := serverIndex; shard < cluster.ShardCount; shard += len(cluster.Store.Servers) {
+		for _, node := range placement.GetReplicas(shard) {
+			candidates[node] = true
+		}
+	}
+	return len(candidates)
+}
+
 func openStore(ctx context.Context, cluster *topology.Config, passwords []string, isNew bool, logger *slog.Logger) (Store, error) {
 	switch store := cluster.Store; store.Kind {
 	case topology.StorePostgres:
@@ -127,7 +138,7 @@ func openStore(ctx context.Context, cluster *topology.Config, passwords []string
 	case topology.StoreEtcd:
 		config := etcd.Config{ShardCount: cluster.ShardCount, Prefix: store.Prefix, Logger: logger}
 		for index, server := range store.Servers {
-			config.Clusters = append(config.Clusters, etcd.Cluster{URL: server, Password: passwords[index]})
+			config.Clusters = append(config.Clusters, etcd.Cluster{URL: server, Password: passwords[index], WriterCount: countCandidates(cluster, index)})
 		}
 		return etcd.Open(ctx, config)
 	case topology.StoreBundled:
