@@ -134,25 +134,32 @@ func TestCountsOutliveCrashesOfTheirReceivers(t *testing.T) {
 	}
 }
 
-// Node 3 is down while the loss is reported and accepted, and then reaches the other nodes before the store.
+// Node 3 is down while the loss is reported and accepted, and then reaches the store before or after the other nodes.
 func TestSavedCountsOfAnAcceptedLossRaiseNoAlarm(t *testing.T) {
-	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
-		store := writeLastBatch(t, nodes, true)
-		nodes[2].isCutOff.Store(true)
-		nodes[2].isPartitioned.Store(true)
-		nodes[0].isCutOff.Store(false)
-		nodes[0].isPartitioned.Store(false)
-		for _, expectedHolders := range [][]int{nil, {1}} {
-			restartNodes(nodes, store, nodes[0].stateDirectory)
-			requireHolders(t, nodes, 15*time.Second, expectedHolders...)
-		}
-		nodes[2].isPartitioned.Store(false)
-		nodes[0].isCutOff.Store(true)
-		requireHolders(t, nodes, 5*time.Second, 2)
-		crashReceivers(t, nodes)
-		nodes[2].isCutOff.Store(false)
-		requireHolders(t, nodes, 5*time.Second, 3)
-	})
+	for _, isStoreFirst := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			store := writeLastBatch(t, nodes, true)
+			nodes[2].isCutOff.Store(true)
+			nodes[2].isPartitioned.Store(true)
+			nodes[0].isCutOff.Store(false)
+			nodes[0].isPartitioned.Store(false)
+			for _, expectedHolders := range [][]int{nil, {1}} {
+				restartNodes(nodes, store, nodes[0].stateDirectory)
+				requireHolders(t, nodes, 15*time.Second, expectedHolders...)
+			}
+			if isStoreFirst {
+				nodes[2].isCutOff.Store(false)
+				requireHolders(t, nodes, 5*time.Second, 1)
+				nodes[2].isCutOff.Store(true)
+			}
+			nodes[2].isPartitioned.Store(false)
+			nodes[0].isCutOff.Store(true)
+			requireHolders(t, nodes, 5*time.Second, 2)
+			crashReceivers(t, nodes)
+			nodes[2].isCutOff.Store(false)
+			requireHolders(t, nodes, 5*time.Second, 3)
+		})
+	}
 }
 
 func TestLossThatOnlyItsStoppedWriterKnewOfIsNotServed(t *testing.T) {

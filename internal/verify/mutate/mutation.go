@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-// mutation breaks one clause of docs/protocol.md or docs/recovery.md.
+// mutation breaks one clause of docs/protocol.md, docs/recovery.md or docs/own-store.md.
 type mutation struct {
 	// name is the rule, a dot and the clause.
 	name string
@@ -16,7 +16,7 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations)
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations, leaseMutations)
 }
 
 // newMutation returns a mutation with one edit.
