@@ -88,7 +88,7 @@ func TestCountsThatArriveJustBeforeAnAcquisitionAreVerified(t *testing.T) {
 	runWithAndWithoutLoss(t, func(t *testing.T, nodes []*testNode, isLost bool) *testNode {
 		writeLastBatch(t, nodes, isLost, nodes[1])
 		nodes[2].isCutOff.Store(true)
-		time.Sleep((expiryPolls - 1) * pollInterval)
+		time.Sleep((overduePolls+1)*pollInterval + pollInterval/2) // After the comparison in readLease, and more than one report before the expiry.
 		nodes[1].isPartitioned.Store(false)
 		return nodes[1]
 	})

@@ -98,21 +98,23 @@ func TestSlowHolderKeepsItsLeaseIfTheFastCandidateCannotReachTheStore(t *testing
 func TestCandidateWithSlowRenewalsWaitsLongerOnlyForARunningHolder(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		shareSlowRenewal := func() {
-			slowAt := nodes[0].candidate.config.Guard.slowRenewalAt.Load()
-			require.NotNil(t, slowAt)
+			source := &nodes[0].candidate.config.Guard.slowRenewalAt
+			source.Store(nil)
+			for deadline := time.Now().Add(2 * slowRenewalLatency); source.Load() == nil; time.Sleep(pollInterval / 10) {
+				require.Less(t, time.Now(), deadline)
+			}
+			slowAt := source.Load()
 			nodes[1].candidate.config.Guard.slowRenewalAt.Store(slowAt)
 			nodes[2].candidate.config.Guard.slowRenewalAt.Store(slowAt)
 		}
 		nodes[0].writeDelay.Store(int64(2800 * time.Millisecond))
-		time.Sleep(slowRenewalLatency + 3*pollInterval/2)
 		shareSlowRenewal()
 		requireHolders(t, nodes, 30*time.Second, 1)
 		nodes[0].writeDelay.Store(0)
 		time.Sleep(10 * time.Second)
 		nodes[0].writeDelay.Store(int64(time.Minute))
 		nodes[0].isPartitioned.Store(true)
-		time.Sleep(slowRenewalLatency + 3*pollInterval/2)
 		shareSlowRenewal()
-		requireHolders(t, nodes, 3*pollInterval, 1, 2)
+		requireHolders(t, nodes, expiryPolls*pollInterval, 1, 2)
 	})
 }
