@@ -44,6 +44,11 @@ func (d *dataDirectory) renewBirthTime() error {
 	return replaceFile(d.fs, d.getPath(birthTimeName), func(file vfs.File) []byte { return []byte(getBirthTime(file)) })
 }
 
+// recordCopy durably makes isCopy true, until markCopiedReplicas has run.
+func (d *dataDirectory) recordCopy() error {
+	return replaceFile(d.fs, d.getPath(birthTimeName), func(vfs.File) []byte { return []byte("0") })
+}
+
 // advanceBirthTime invalidates the copies of a running node. A failure loses only their detection.
 func (n *Node) advanceBirthTime() {
 	// A copy that has replaced the files since the start must be marked by the next incarnation.

@@ -14,13 +14,11 @@ import (
 )
 
 func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
+	skipWithoutBirthTimes(t)
 	original, duplicate := &dataDirectory{fs: vfs.Default, path: t.TempDir()}, &dataDirectory{fs: vfs.Default, path: t.TempDir()}
 	require.False(t, original.isCopy())
 	require.NoError(t, original.renewBirthTime())
-	if original.readBirthTime() == "" {
-		t.Skip("the file system of the temporary directory has no birth times")
-	}
-	time.Sleep(50 * time.Millisecond) // Exceeds the granularity of file times.
+	time.Sleep(fileTimeGranularity)
 	require.NoError(t, os.CopyFS(duplicate.path, os.DirFS(original.path)))
 	require.True(t, duplicate.isCopy())
 
@@ -31,15 +29,13 @@ func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
 }
 
 func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
+	skipWithoutBirthTimes(t)
 	node, err := Open(Config{NodeID: nodeA, ClusterID: "test", DataDirectory: t.TempDir(), Replicas: [][]NodeID{{nodeA}}})
 	require.NoError(t, err)
 	defer func() { _ = node.Close() }()
 	path := node.directory.getPath(birthTimeName)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	if len(content) == 0 {
-		t.Skip("the file system of the temporary directory has no birth times")
-	}
 	copied, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
@@ -53,15 +49,13 @@ func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
 }
 
 func TestCopyFromTheEndOfARunIsDetected(t *testing.T) {
+	skipWithoutBirthTimes(t)
 	directory := &dataDirectory{fs: vfs.Default, path: t.TempDir()}
 	node, err := Open(Config{NodeID: nodeA, ClusterID: "test", DataDirectory: directory.path, Replicas: [][]NodeID{{nodeA}}})
 	require.NoError(t, err)
 	content, err := os.ReadFile(directory.getPath(birthTimeName))
-	time.Sleep(50 * time.Millisecond) // Exceeds the granularity of file times.
+	time.Sleep(fileTimeGranularity)
 	require.NoError(t, errors.Join(err, node.Close()))
-	if len(content) == 0 {
-		t.Skip("the file system of the temporary directory has no birth times")
-	}
 	require.False(t, directory.isCopy())
 	require.NoError(t, os.WriteFile(directory.getPath(birthTimeName), content, 0o600))
 	require.True(t, directory.isCopy())
@@ -149,5 +143,25 @@ func TestBirthTimeIsRenewedBeforeAnyCatchUp(t *testing.T) {
 		c.crashNodes(faultfs.DropUnsynced, c.ids...)
 		c.startNode(nodeB, copiedDisk)
 		require.False(t, c.getNode(nodeB).directory.isCopy())
+	})
+}
+
+// Node B keeps its sync records, which the upgrade of its copy deletes.
+func TestCopyFromBeforeAnUpgradeAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		node, oldCopy := c.getNode(nodeB), c.copyDisk(nodeB)
+		getIdentityPath := func(version int) string { return node.directory.getPath(formatIdentity(version, &node.config)) }
+		require.NoError(t, oldCopy.GetFS().Rename(getIdentityPath(FormatVersion), getIdentityPath(FormatVersion-1)))
+		c.isolateNode(nodeC)
+		c.writeValue("new", nodeA)
+		c.deleteSyncRecords(nodeA)
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		c.startNode(nodeA, newDisk())
+		c.startNode(nodeB, oldCopy)
+		c.reconnectNode(nodeC)
+		require.Empty(t, c.listServedValues())
+		c.forceConfiguration(nodeC, nodeB)
+		c.requireValue("old", c.ids...)
 	})
 }

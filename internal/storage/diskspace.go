@@ -56,10 +56,15 @@ func (inc *incarnation) releaseReserveIfFull() error {
 	return inc.config.FS.RemoveAll(inc.node.directory.getPath(stateName, reserveName))
 }
 
+// createReserve leaves no file without space, which hasTimesOfCopy would take for an overwritten one.
 func (d *dataDirectory) createReserve(sizeBytes int64) error {
-	file, err := d.fs.OpenReadWrite(d.getPath(stateName, reserveName), vfs.WriteCategoryUnspecified)
+	path := d.getPath(stateName, reserveName)
+	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, sizeBytes), file.Close())
+	if err = errors.Join(file.Preallocate(0, sizeBytes), file.Close()); readFileTimes(path).isUnallocated {
+		return errors.Join(err, d.fs.Remove(path))
+	}
+	return err
 }

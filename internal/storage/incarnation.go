@@ -133,6 +133,9 @@ func (inc *incarnation) openDisk() error {
 		return err
 	}
 	inc.hasDamagedState, inc.damagedHistoryIDs = len(damagedNames) > 0, inc.node.readDamagedHistories(damagedNames)
+	if directory.hasTimesOfCopy(inc.config) {
+		_ = directory.recordCopy() // A failure, as on a full disk, loses only the detection.
+	}
 	if err := inc.openFiles(); err != nil {
 		return err
 	}

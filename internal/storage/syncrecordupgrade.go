@@ -15,9 +15,10 @@ const (
 )
 
 // startSyncRecordUpgrade deletes the records of a reverted upgrade, so that either seed is valid while the marker exists.
+// They prove that the directory is a copy, and the other nodes may not have been reverted.
 func (d *dataDirectory) startSyncRecordUpgrade(config *Config, version int) error {
 	if f := newSyncRecordFile(config); f.path != "" && f.readRecords() != nil {
-		if err := config.RuntimeFS.Remove(f.path); err != nil {
+		if err := runTasks([]func() error{d.recordCopy, func() error { return config.RuntimeFS.Remove(f.path) }}); err != nil {
 			return err
 		}
 	}

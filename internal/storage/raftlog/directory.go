@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	segmentNameFormat = "segment-%016x"
+	// SegmentPrefix begins the name of each file with entries.
+	SegmentPrefix     = "segment-"
+	segmentNameFormat = SegmentPrefix + "%016x"
 	markerNameFormat  = "range-%016x-%016x"
 )
 

@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
+)
+
+// The file birthTimeName misses a copy from its last renewal, and one of a release without it. The times that a tool leaves on
+// the files expose most of those. docs/recovery.md has the argument.
+
+// maxBirthTimeWriteDelay bounds the time between the creation of birthTimeName and its only write.
+const maxBirthTimeWriteDelay = time.Second
+
+// fileTimes is zero for a missing file, and on a file system without birth times.
+type fileTimes struct {
+	birth, modification, change time.Time
+	// isUnallocated means that the file has no blocks.
+	isUnallocated bool
+}
+
+func readFileTimes(path string) fileTimes {
+	const mask = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_BLOCKS
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, mask, &status) != nil || status.Mask&mask != mask {
+		return fileTimes{}
+	}
+	convertTime := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
+	return fileTimes{birth: convertTime(status.Btime), modification: convertTime(status.Mtime), change: convertTime(status.Ctime), isUnallocated: status.Blocks == 0}
+}
+
+// hasTimesOfCopy must precede the opening of the log.
+func (d *dataDirectory) hasTimesOfCopy(config *Config) bool {
+	if vfs.Root(d.fs) != vfs.Default {
+		return false
+	}
+	var segment fileTimes // The one with the last write.
+	names, _ := d.fs.List(d.getPath(stateName, "log"))
+	for _, name := range names {
+		if times := readFileTimes(d.getPath(stateName, "log", name)); strings.HasPrefix(name, raftlog.SegmentPrefix) && times.modification.After(segment.modification) {
+			segment = times
+		}
+	}
+	marker, identity := readFileTimes(d.getPath(birthTimeName)), readFileTimes(d.getPath(formatIdentity(FormatVersion, config)))
+	isSegmentRecreated := segment.birth.After(segment.modification)
+	// `chown -R` changes the identity too. A tool that overwrites all files does the same, but frees the space of the reserve.
+	mayBeChown := identity.change.After(segment.modification) && !readFileTimes(d.getPath(stateName, reserveName)).isUnallocated
+	isSegmentOverwritten := segment.change.After(segment.modification) && !mayBeChown
+	return isSegmentRecreated || isSegmentOverwritten || marker.modification.Sub(marker.birth) > maxBirthTimeWriteDelay
+}
