@@ -230,6 +230,18 @@ func TestRestartBeforeADemotionResumesWithoutAnOperator(t *testing.T) {
 	})
 }
 
+func TestRebootOfOneOfTwoRestartedVotersResumesWithoutAnOperator(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		c.demoteNodeC()
+		c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+		c.machines[nodeB].memory = vfs.NewCrashableMem()
+		c.startNodes(nodeA, nodeB)
+		values := c.listServedValues()
+		knownbug.ExpectFailure(t, "two-intact-replicas-wait", func(t require.TestingT) { require.NotEmpty(t, values) })
+	})
+}
+
 // Node C sees the orderly shutdown of B, and is then given up. B returns to a copy of its disk from that shutdown, and reaches only C.
 func TestOrderlyShutdownDoesNotProveADiskCurrent(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
@@ -289,22 +301,37 @@ func TestSyncRecordDoesNotReplaceTheReportOfAThirdVoter(t *testing.T) {
 	})
 }
 
+// stopLaterHistory gives up node A, which keeps running, and then crashes the two survivors. It returns a copy of B's disk from before that history.
+func (c *cluster) stopLaterHistory() *faultfs.Disk {
+	c.demoteNodeC()
+	oldCopy := c.copyDisk(nodeB)
+	c.network.unblockLinks()
+	c.isolateNode(nodeA)
+	c.forceConfiguration(nodeB, nodeC)
+	c.writeValue("new", nodeB, nodeC)
+	c.crashNodes(faultfs.DropUnsynced, nodeB, nodeC)
+	c.network.unblockLinks()
+	return oldCopy
+}
+
 // Node A is given up, but keeps running. Node B returns to a copy from before that, and reaches only A.
 func TestOldCopyDoesNotRejoinAnAbandonedHistory(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t, enableDemotion)
-		c.demoteNodeC()
-		oldCopy := c.copyDisk(nodeB)
-		c.network.unblockLinks()
-		c.isolateNode(nodeA)
-		c.forceConfiguration(nodeB, nodeC)
-		c.writeValue("new", nodeB, nodeC)
-		c.crashNodes(faultfs.DropUnsynced, nodeB, nodeC)
-		c.network.unblockLinks()
-		c.startNode(nodeB, oldCopy)
+		c.startNode(nodeB, c.stopLaterHistory())
 		require.Empty(t, c.listServedValues())
 		c.startNodes(nodeC)
 		c.requireValue("new", c.ids...)
+	})
+}
+
+func TestOldImageOfARebootedMachineDoesNotRejoinAnAbandonedHistory(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, enableDemotion)
+		image := c.stopLaterHistory()
+		c.machines[nodeB].memory = vfs.NewCrashableMem()
+		c.startNode(nodeB, image)
+		c.expectStaleValue("given-up-node-keeps-serving")
 	})
 }
 

@@ -60,6 +60,8 @@ type ShardStatus struct {
 	IsIncomplete bool
 	// IsLogPartial means that the log does not count toward a quorum of its own history, which may be superseded.
 	IsLogPartial bool
+	// IsEarlierCopy means that the node found the files to be copies before it last opened them, and that the replica has not caught up since.
+	IsEarlierCopy bool
 	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.
 	// The shard waits until one of them has its data again, or for Node.ForceConfiguration.
 	IsQuorumIncomplete bool

@@ -3,12 +3,21 @@ package gossip
 import (
 	"slices"
 
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
 	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 // GetKnownCommits returns the table for storage.Config.KnownCommits.
 func (g *Gossiper) GetKnownCommits() *witness.Table { return g.knownCommits }
+
+// SendCommit passes a commit that is not the latest one to node, once.
+func (g *Gossiper) SendCommit(node topology.NodeID, shard int, commit witness.Commit) {
+	request := g.buildTimeOnlyRequest()
+	request.Commits = []*gossippb.Commit{encodeCommit(shard, commit)}
+	g.network.Send(node, transport.ChannelGossip, request, 0)
+}
 
 // listCommits returns the commits of a request.
 func (g *Gossiper) listCommits(includesAllShards bool) (commits []*gossippb.Commit) {

@@ -127,6 +127,7 @@ func Start(config Config) (*Node, error) {
 	n.startLeases(ctx)
 	if store != nil && !config.External.ServesRawStore {
 		n.workers.Go(func() { n.recordLeaders(ctx, store) })
+		n.workers.Go(func() { n.verifyDistantCommits(ctx, store) })
 	}
 	config.Logger.Info("storage node started", "node_id", config.NodeID, "cluster_id", config.Cluster.ClusterID,
 		"listen_address", listener.Addr().String(), "data_directory", config.DataDirectory,

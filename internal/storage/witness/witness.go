@@ -74,7 +74,9 @@ type shardCommits struct {
 	mutex  sync.Mutex
 	latest Commit
 	// earlier holds other commits that latest must include. It stays empty until hasReplica is set.
-	earlier    []Commit
+	earlier []Commit
+	// distant holds those from before latest.PreviousTerm, at most one of each term and leader.
+	distant    []Commit
 	hasReplica bool
 }
 
@@ -97,7 +99,8 @@ func (t *Table) AddCommit(shard int, commit Commit) {
 	earlier := commit
 	if CompareCommits(commit, s.latest) > 0 {
 		earlier, s.latest = s.latest, commit
-		s.earlier = slices.DeleteFunc(s.earlier, func(other Commit) bool { return !commit.mustInclude(other) })
+		isUnrelated := func(other Commit) bool { return !commit.mustInclude(other) }
+		s.earlier, s.distant = slices.DeleteFunc(s.earlier, isUnrelated), slices.DeleteFunc(s.distant, isUnrelated)
 	}
 	if earlier == s.latest || !s.latest.mustInclude(earlier) {
 		return
@@ -106,6 +109,27 @@ func (t *Table) AddCommit(shard int, commit Commit) {
 	if s.hasReplica && len(s.earlier) < maxEarlierCommits && !slices.Contains(s.earlier, earlier) {
 		s.earlier = append(s.earlier, earlier)
 	}
+	if s.hasReplica && earlier.Term < s.latest.Term && earlier.Term != s.latest.PreviousTerm {
+		s.addDistantCommit(earlier)
+	}
+}
+
+func (s *shardCommits) addDistantCommit(commit Commit) {
+	index := slices.IndexFunc(s.distant, func(other Commit) bool { return other.Term == commit.Term && other.LeaderID == commit.LeaderID })
+	if index < 0 && len(s.distant) < maxEarlierCommits {
+		s.distant = append(s.distant, commit)
+	} else if index >= 0 && s.distant[index].Index < commit.Index {
+		s.distant[index] = commit
+	}
+}
+
+// TakeDistantCommits also returns the displaced commits that latest states nothing about, since they are from before its previous term.
+func (t *Table) TakeDistantCommits(shard int) (latest Commit, distant []Commit) {
+	s := &t.shards[shard]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	distant, s.distant = s.distant, nil
+	return s.latest, distant
 }
 
 // TakeEarlierCommits also returns the commits that latest has displaced since the last call, for a comparison with a log.

@@ -18,6 +18,8 @@ var recoveryMutations = []mutation{
 		"commit.Index <= r.getCommitIndex() && isMissing(commit)", "isMissing(commit)"),
 	newStorageMutation("knownCommit.file", "TestKnownCommitOutlastsARestartOfAllNodes", "storage/incarnation.go",
 		"inc.loadKnownCommits()", ""),
+	mutation{name: "knownCommit.storedLeaders", detector: "TestStoredLeadersExposeALostCommitOfAnEarlierTerm", testPackage: "./internal/server/node"}.
+		addEdit("server/node/lostcommits.go", "latest.IsForked = true", ""),
 }
 
 // newStorageMutation is newMutation for a detector among the tests of internal/storage.
