@@ -12,4 +12,5 @@ State: impossible.
   and neither is reachable now. Nodes 1 and 2, and a new client without such a token that reaches only them, have the same inputs in both runs.
 - **Other shards.** Each reply has the history's ID, and a client [refuses an earlier one](bug-cluster-copy-accepted.md). On real processes, a running coordinator reported 11 saved keys as absent, and now none.
 - **An old copy of a survivor** gave a running given-up voter its quorum back. It now waits if its sync record is of a history that no voter knows. `TestOldCopyDoesNotRejoinAnAbandonedHistory` checks that.
+  After a reboot with an image, both nodes have the inputs of run 1. `TestOldImageOfARebootedMachineDoesNotRejoinAnAbandonedHistory` is expected to fail.
 - **Test.** `TestGivenUpHostsDoNotServe` passes with a table, and is expected to fail without one. `TestNodeThatMissesAFullRestartIsFencedAndRejoins` checks the table, and `TestClientRefusesANodeOfAnEarlierHistory` the client.

@@ -1,6 +1,6 @@
 # A node that resumed from a snapshot of its memory could lose writes
 
-State: open after an attempt.
+State: impossible.
 
 Only the case at the end remains. It needs a restore within 0.5 s of the snapshot, or within 6.5 s if the hypervisor advances the guest's monotonic clock.
 The shard then [stops if another node has heard of a lost commit](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits): `TestKnownCommitExposesAMemorySnapshot` and `TestKnownCommitWithOtherDataStopsItsOwnLeader`. That was not run on a virtual machine.
@@ -20,6 +20,7 @@ A model found it among the manual's limits. Recovery runs when a process opens i
 |---|---|
 | VM generation ID | Not built. The driver's source offers no file, and other projects report that its uevent was reverted after Linux 6.8. That leaves a line in the kernel log. Debian's 6.1 cloud kernel lacks the driver. The service cannot read that log: its unit sets `ProtectKernelLogs` and has no capability, and `kernel.dmesg_restrict=1` requires `CAP_SYSLOG`. |
 | Generation counter in `/dev/vmclock0` | Not built. Firecracker [advances it before the guest resumes](https://github.com/firecracker-microvm/firecracker/pull/5564), so it could end the case there. But the unit's `PrivateDevices` hides it, and the test host has no such device. |
+| Reseed of the kernel's random generator, which a new VM generation forces | Measured, and not built. It needs no privilege: the vDSO's `getrandom` then makes a system call. But on Linux 7.3, an ordinary run saw 7 reseeds in 7 minutes, 61.4 s apart. So execution 1 below has one too whenever its pause spans that instant. |
 | Wall clock against monotonic clock | Neither advanced across QEMU's `-loadvm`. A time service would step the wall clock only later, and also does so without a resume. |
 | Hardware clock | `/sys/class/rtc/rtc0/since_epoch` did jump in QEMU. But it counts whole seconds, and a poll can come after the first frame. |
 | Disk against memory | Not built: the snapshot restores both. |
@@ -37,6 +38,10 @@ A process that is paused for over 6 s now also waits for a replica that was lost
 1. C is cut off. B's process is paused for less than 6 s, A fails, and B continues and reaches C. One replica is lost, so B and C must serve.
 2. B's machine is copied at the instant of that pause, and continues. A and B acknowledge a write, and A fails. B returns to the copy, with its clocks advanced, and reaches C. They must not serve.
 
-B and C have the same memory, disks, clocks and messages in both, unless the hypervisor announces the restore to a privileged process.
+B and C have the same memory, disks, clocks and messages in both, unless the hypervisor announces the restore.
+
+Privileges would not end the bug. Only the hypervisor can produce an announcement, and one without such a device restores a guest all the same: execution 2 then stands for root too.
+Where there is one, the kernel's log line and the reseed follow an interrupt, which races with the resumed process's next frame. Only the counter in `/dev/vmclock0` precedes that frame.
+It would be an option for hosts that have the device and grant access to it, and could not be tested here.
 
 **Tests.** `TestNodeFromAnOldSnapshotWithAnAdvancedClockFormsNoQuorum`, `TestShardResumesAfterLongPauses`, `TestSimulationOfRollbacks`, `TestOnlyAClockThatHasLostTimeEndsTheIncarnation` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.

@@ -1,6 +1,6 @@
 # One old disk and a second lost one lost writes silently
 
-State: open after an attempt. A review found [fixes left to try](impossibility-review.md).
+State: open after an attempt. The fixes that [a review](impossibility-review.md) listed are built.
 
 What remains needs an image of the disk, and that neither a surviving sync record nor [a reachable node](#second-attempt-gossip-the-commits) knows the commit.
 
@@ -61,15 +61,41 @@ Old replicas can overtake the lost commit before they hear of it. So a reply has
 
 An image was a copy without `birth-time`. In 480 simulated runs with random faults and repeated old commits, no shard was stopped by mistake.
 
-**Cost.** Under 35 bytes per shard in a gossip exchange, and about 17 more after an `accept-loss`. One synced file of 57 bytes per shard every 5 s. Throughput was not measured.
+**Cost.** Under 35 bytes per shard in a gossip exchange, and about 17 more after an `accept-loss`. Throughput was not measured.
 A return to copies from different instants can now need `accept-loss`.
 
 **What other nodes cannot expose.** In each case, an execution without a loss looks the same to the replicas, and requires service.
 
 | Case | The execution without a loss |
 |---|---|
-| No node has heard of the commit: it is from the last gossip rounds, or from 5 s more if those nodes restart too | The shard was cut off from the other nodes, and wrote nothing. Shorter intervals would narrow this case, but only a wait for them would end it. |
+| No node has heard of the commit: it is from the last gossip rounds, or from 1 s more if those nodes crash too | The shard was cut off from the other nodes, and wrote nothing. Shorter intervals would narrow this case, but only a wait for them would end it. |
 | No such node has answered yet | Those nodes are down. |
-| The old replicas have reached a later configuration first, as by a demotion | The commit is from former replicas that returned with old disks. Times in the commits could stop the shard belatedly; that is not built. |
+| The old replicas have first replaced a quorum of the commit's voters | The commit is from former replicas that returned with old disks. Only the time of each change of the voters could tell, and a restored machine's clock proves nothing. |
 
 **Tests.** Those in `internal/storage/knowncommit_test.go`, `internal/storage/witness` and `internal/server/gossip/commits_test.go`.
+
+## Third attempt: more configurations, more terms, and a safer file
+
+Kept. A model found the first four gaps by reading the second attempt, and the new simulation found the fifth.
+
+| Gap | Fix | Five processes, three runs each: before | After |
+|---|---|---|---|
+| A demotion by the old replicas voided the lost commit. A lost commit of a later configuration was not compared with their own. | A commit states its voters. Two commits of a history are compared if every quorum of the earlier has a voter of the later. | 10 of 10 writes lost silently | The shard waits, and `accept-loss` resumes it |
+| The old replicas were two terms further, and had truncated their logs. | Their leader compares the commit with the stored leaders. Followers pass it on. | DISTANT_BEFORE | DISTANT_AFTER |
+| The file was saved every 5 s, and not at shutdown. | It is saved every second and at shutdown. | 10 of 10 writes lost silently | The shard waits, and `accept-loss` resumes it |
+| A crash during a save lost the file. | A rename replaces it. | Not run | Not run |
+| A replica used the commit only from its first tick. Two voters could hold an election before that. | It reads the table each time. | 6 of 400 simulated seeds failed | 0 of 400 |
+
+With the replicas' own disks, the same runs served every write without an operator.
+
+**Safety.** A history has one Raft log, whatever its configurations. So two of its commits contradict each other only if a quorum has lost an entry, and no rule stops a shard otherwise.
+Former replicas can make such a commit by themselves. Without the condition on the voters they stopped the current replicas, in `TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes`.
+`accept-loss` and `node undo` start a history, which voids all evidence. Releases without history IDs raised the generation by 2²⁰ instead, so commits that far apart are not compared.
+
+A node without a replica still drops a lost commit for a later one that is two terms further. The replicas then learn it only from another node. Sending each such commit to them is not built:
+after a restart of all nodes, many commits are that far behind, and each node would connect to most others. If the replicas alone were cut off, their first exchange has the commit.
+
+**Cost.** Up to 8 more bytes per shard in a gossip exchange. Two syncs per second and at shutdown, for 81 bytes per shard. One scan per old term that a leader hears of.
+Old replicas that have served can now need `accept-loss` in more cases, even if the current disks return.
+
+**Tests.** The same files, `TestStoredLeadersExposeALostCommitOfAnEarlierTerm`, and the nine mutations `knownCommit.*`. `TestSimulationOfRollbacksWithKnownCommits` has a fault that only a known commit exposes.

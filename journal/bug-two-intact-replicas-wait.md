@@ -23,4 +23,4 @@ I kept neither.
 That is safe only if no later process of B votes without C. If either peer may confirm, B restarts with A alone, so only one may. Even then, `accept-loss` of a C that is only cut off lets B continue without it.
 B then returned to its old disk, and served the old value with C, in what is now `TestOrderlyShutdownDoesNotProveADiskCurrent`. Today that shard waits, so I did not keep it.
 
-`TestRestartBeforeADemotionResumesWithoutAnOperator` and `TestVoterAndDemotedReplicaResumeWithoutAnOperator` are expected to fail.
+`TestRestartBeforeADemotionResumesWithoutAnOperator`, `TestRebootOfOneOfTwoRestartedVotersResumesWithoutAnOperator` and `TestVoterAndDemotedReplicaResumeWithoutAnOperator` are expected to fail.

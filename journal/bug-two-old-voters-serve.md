@@ -1,8 +1,9 @@
 # Two voters with old disks and old sync records serve old data
 
-State: open after an attempt. A review found [fixes left to try](impossibility-review.md).
+State: open after an attempt. The fixes that [a review](impossibility-review.md) listed are built.
 
 Only the case at the end remains. The two voters [stop once they reach a node that has heard of a lost commit](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits), as `TestLateKnownCommitStopsTwoOldVoters` shows.
+That [also holds](bug-old-disk-and-second-loss.md#third-attempt-more-configurations-more-terms-and-a-safer-file) after a change of their configuration.
 
 A model found it among the manual's limits. Two voters restart without their demoted replica if their [sync records](storage-lost-replicas.md) prove their disks current.
 Records in a runtime directory that a node had stopped using still proved a copy of the disk from that time.

@@ -301,8 +301,9 @@ func formatChangedShards(shards []int) string {
 // nodeUndoCommand ignores JUBILEE_SHARDS, which is the shard count of `init`.
 type nodeUndoCommand struct {
 	changeFlags
-	Shards []int             `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
-	IDs    []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
+	Shards      []int             `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
+	TrustCopies []topology.NodeID `env:"-" placeholder:"ID" help:"Nodes whose directories are copies that have every write of the originals. Needed only if a node has already run on its copy."`
+	IDs         []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
 }
 
 func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
@@ -310,14 +311,14 @@ func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, errors.New("--shards is empty, expected a list such as 0,3,5"))
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		undoneShards, err := client.UndoHistories(ctx, c.Shards, c.IDs)
+		undoneShards, err := client.UndoHistories(ctx, c.Shards, c.IDs, c.TrustCopies...)
 		if err != nil {
 			return fmt.Errorf("return shards to the data of nodes %v: %w", c.IDs, err)
 		}
 		text := fmt.Sprintf("shards %v continue from the data of nodes %v", undoneShards, c.IDs)
 		omittedShards := slices.DeleteFunc(slices.Clone(c.Shards), func(shard int) bool { return slices.Contains(undoneShards, shard) })
 		for _, shard := range omittedShards {
-			text += fmt.Sprintf("\nshard %d is NOT undone: %v", shard, admin.ErrTooFewOriginals)
+			text += fmt.Sprintf("\nshard %d is NOT undone: %v; repeat the command with this shard alone for details", shard, admin.ErrTooFewOriginals)
 		}
 		return env.printResult(map[string]any{"shards": undoneShards, "omitted_shards": omittedShards}, text+"\nthen start the other nodes")
 	})

@@ -19,7 +19,8 @@ var ErrTooFewOriginals = errors.New("fewer than two running nodes have its origi
 // After a reboot those nodes have no record of the mistaken history, so only the caller can state which shards it has changed.
 // It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
 // It omits each shard with fewer than two original logs, which may lack commits from before the mistake, and refuses if that leaves none.
-func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID) (undoneShards []int, err error) {
+// trustedCopies lists the nodes whose copied files the caller knows to be current.
+func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID, trustedCopies ...topology.NodeID) (undoneShards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore
 	}
@@ -34,7 +35,7 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 		var omissionErr error
 		for _, shard := range shards {
 			if _, isForced := previousGenerations[shard]; !isForced {
-				plan, err := status.planUndo(shard, c.GetPlacement(), originalNodes)
+				plan, err := status.planUndo(shard, c.GetPlacement(), originalNodes, trustedCopies)
 				switch {
 				case errors.Is(err, ErrTooFewOriginals):
 					omissionErr = cmp.Or(omissionErr, err)
@@ -68,7 +69,7 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 }
 
 // planUndo selects the two voters of the new history.
-func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, originalNodes []topology.NodeID) (*ShardOutage, error) {
+func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, originalNodes, trustedCopies []topology.NodeID) (*ShardOutage, error) {
 	if shard < 0 || shard >= len(s.Shards) {
 		return nil, fmt.Errorf("%w: shard %d does not exist, expected 0 to %d", ErrRefused, shard, len(s.Shards)-1)
 	}
@@ -80,7 +81,7 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 	}
 	replicas := replicasByShard[shard]
 	sortSurvivors(replicas)
-	plan, originalCount := &ShardOutage{}, 0
+	plan := &ShardOutage{}
 	for _, replica := range replicas {
 		switch {
 		case replica.LastIndex > 0 && !slices.Contains(originalNodes, replica.node):
@@ -94,17 +95,39 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 			plan.survivors = append(plan.survivors, replica.node)
 		}
 		plan.generation, plan.hasData = replica.Generation, plan.hasData || replica.LastIndex > 0
-		if replica.LastIndex > 0 && !replica.IsLogPartial {
-			originalCount++
-		}
 	}
 	for _, node := range placement.GetHolders(shard) {
 		if isRunning[node] && !slices.Contains(plan.survivors, node) {
 			plan.survivors = append(plan.survivors, node)
 		}
 	}
-	if originalCount < 2 {
-		return nil, fmt.Errorf("%w: shard %d: %w", ErrRefused, shard, ErrTooFewOriginals)
+	if err := checkOriginals(replicas, trustedCopies); err != nil {
+		return nil, fmt.Errorf("%w: shard %d: %w", ErrRefused, shard, err)
 	}
 	return plan, nil
+}
+
+// checkOriginals returns ErrTooFewOriginals if the logs of replicas may lack a commit. As in a recovery, copies count beside the logs of all voters.
+func checkOriginals(replicas []nodeReplica, trustedCopies []topology.NodeID) error {
+	var originalCount int
+	var hasKnownCommit bool
+	var copies []topology.NodeID
+	for _, replica := range replicas {
+		if replica.LastIndex == 0 || replica.IsLogPartial {
+			continue
+		}
+		originalCount, hasKnownCommit = originalCount+1, hasKnownCommit || !replica.LacksKnownCommit
+		if replica.IsEarlierCopy && !slices.Contains(trustedCopies, replica.node) {
+			copies = append(copies, replica.node)
+		}
+	}
+	switch {
+	case originalCount < 2:
+		return ErrTooFewOriginals
+	case !hasKnownCommit:
+		return fmt.Errorf("%w: each log lacks a commit that its node has heard of", ErrTooFewOriginals)
+	case originalCount == 2 && len(copies) > 0:
+		return fmt.Errorf("%w: nodes %v run on copied files, which may be old: if they are current, name them in --trust-copies", ErrTooFewOriginals, copies)
+	}
+	return nil
 }

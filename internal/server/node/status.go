@@ -75,7 +75,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
-			LacksKnownCommit: shard.LacksKnownCommit, IsLogPartial: shard.IsLogPartial,
+			LacksKnownCommit: shard.LacksKnownCommit, IsLogPartial: shard.IsLogPartial, IsEarlierCopy: shard.IsEarlierCopy,
 			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
 			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
 		}

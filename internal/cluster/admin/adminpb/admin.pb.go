@@ -1313,7 +1313,9 @@ type ReplicaStatus struct {
 	// It knows no leader, and cannot lead, because its log lacks a commit that its node has heard of.
 	LacksKnownCommit bool `protobuf:"varint,30,opt,name=lacks_known_commit,json=lacksKnownCommit,proto3" json:"lacks_known_commit,omitempty"`
 	// Its log does not count toward a quorum of its own history, which may be superseded.
-	IsLogPartial  bool `protobuf:"varint,31,opt,name=is_log_partial,json=isLogPartial,proto3" json:"is_log_partial,omitempty"`
+	IsLogPartial bool `protobuf:"varint,31,opt,name=is_log_partial,json=isLogPartial,proto3" json:"is_log_partial,omitempty"`
+	// Its node found its files to be copies before it last opened them, and it has not caught up since.
+	IsEarlierCopy bool `protobuf:"varint,32,opt,name=is_earlier_copy,json=isEarlierCopy,proto3" json:"is_earlier_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1493,13 @@ func (x *ReplicaStatus) GetLacksKnownCommit() bool {
 func (x *ReplicaStatus) GetIsLogPartial() bool {
 	if x != nil {
 		return x.IsLogPartial
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsEarlierCopy() bool {
+	if x != nil {
+		return x.IsEarlierCopy
 	}
 	return false
 }
@@ -1862,7 +1871,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xdd\x05\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\x85\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1889,7 +1898,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
 	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12$\n" +
-	"\x0eis_log_partial\x18\x1f \x01(\bR\fisLogPartial\"\xdf\x06\n" +
+	"\x0eis_log_partial\x18\x1f \x01(\bR\fisLogPartial\x12&\n" +
+	"\x0fis_earlier_copy\x18  \x01(\bR\risEarlierCopy\"\xdf\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
