@@ -1,9 +1,31 @@
-# Calls that waited for a shard resume too slowly on slow disks
+# Calls that waited for a shard resumed too slowly on slow disks
 
-State: not reached.
+State: fixed.
 
-- **Found by** a model testing [the window for resumed calls](bug-replay-refuses-healthy-calls.md), which probably causes it.
-- **Trigger.** A shard whose syncs take over 100 ms returns after an outage, with hundreds of waiting calls.
-- **Symptom.** Most of them time out, although the cluster is idle. With syncs of 120 ms and an outage of 5 s, 337 to 465 of 600 commits failed, and none before e0d0cae.
-- **Cause.** By the code, `resumeGate` grows only below 20 ms of reported queueing, which one slow sync exceeds. The window stays, because without it calls that never needed the shard are refused.
-- **Test.** None.
+- **Found by** a model testing [the window for resumed calls](bug-replay-refuses-healthy-calls.md), which caused it.
+- **Symptom.** A shard with syncs of 120 ms returned after 5 s. 337 to 465 of 600 waiting commits timed out on an idle cluster.
+
+**Causes.** The window doubled once per call latency, or 0.5 s, so it needed 4.5 s for 600 calls even if the nodes reported no queue.
+And a node whose disk has become slow reports a queue until it has learned the new latency. The backlog yielded to that report, although no other call existed.
+
+**Fix.** A call leaves the window after 112 ms if neither the reports nor the time in transit then show a queue, since it only waits for the store.
+The client also records whether it has new calls. If so, the backlog yields as before. If not, it yields only to other clients: when the time of a reply in transit
+confirms the report, or when the report would refuse their calls. A slow disk adds nothing to the time in transit.
+
+| Real processes on a busy host: failed of 600, one run each | Before | After |
+|---|---|---|
+| Syncs of 120 ms; 1 and 8 clients | 469, 341 | 0, 0 |
+| The same with 8 clients and 30 other commits/s, none of which failed | 7 | 0 |
+| Syncs of 250 ms; the commits start at once, or over the 5 s | 584, 310 | 0, 16 |
+
+**Rejected.**
+
+- Leaving the window after 112 ms in any case. On CPU-bound nodes at 80% load, healthy commits failed in 2 of 5 runs, and in none of 5 before.
+- Confirming every report by the delay in transit. On CPU-bound real nodes, only half of the reports above 20 ms had even 5 ms of it.
+- The delay above the normal time in transit, instead of that time. A client with few requests learns a queue as normal, and the p99 of other clients rose from 1 to 5 s in the model.
+
+**Cost.** In the model, 16 clients had only a backlog, and 16 others loaded the nodes. At 90% load the p99 of the latter rose from about 3 to 4.7 s, and at 80% it did not rise. None of their calls failed.
+
+**Limit.** Beside new calls, a backlog still yields to a node that has not yet learned its disk's latency. That belongs to [slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md).
+
+**Tests.** `TestWholeBacklogResumesOnIdleNodesWithSlowSyncs` failed in 15 of 20 runs without the fix. `TestResumedCallYieldsToNewCallsAndConfirmedQueues` checks each rule.

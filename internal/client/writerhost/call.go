@@ -17,7 +17,8 @@ type Call struct {
 	stripe   *stripe
 	deadline time.Duration
 	// readyAt is the arrival of the call, and then the end of its latest operation.
-	readyAt time.Duration
+	readyAt   time.Duration
+	wasParked bool
 }
 
 type operationEvent uint8
@@ -99,7 +100,9 @@ func (c *Call) Run(ctx context.Context, operation writer.Operation) {
 	releaseRoom(w.reservedNodes)
 	c.waitForOperation(ctx, w, operation)
 	w.largeShare.ReduceTo(0)
-	c.readyAt = s.GetElapsed()
+	if c.readyAt = s.GetElapsed(); !c.wasParked {
+		s.host.recordNewCall(c.readyAt)
+	}
 	s.host.waiters.Put(w)
 }
 
@@ -130,7 +133,7 @@ func (c *Call) waitForOperation(ctx context.Context, w *waiter, operation writer
 			switch event {
 			case eventParked:
 				releaseResumeRoom()
-				parkedAt = s.GetElapsed()
+				parkedAt, c.wasParked = s.GetElapsed(), true
 				if w.largeShare.ReduceTo(0); getParkObserver(ctx) != nil {
 					parkTimeout = time.After(getParkObserver(ctx).GetParkDelay())
 				}

@@ -72,7 +72,8 @@ type Host struct {
 	inFlightCount atomic.Int64
 	nodes         nodeTable
 	gate          clientGate
-	resumeGate    gate // See admitResumedCall.
+	resumeGate    gate         // See admitResumedCall.
+	newCallsUntil atomic.Int64 // A time.Duration. See hasSpareCapacity.
 	shedder       shedder
 	largeCommits  *bulk.Limiter
 	tracer        trace.Tracer // nil without a TracerProvider.

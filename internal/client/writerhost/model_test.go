@@ -73,8 +73,11 @@ type process struct {
 	meanJitter atomic.Int64
 	// diskDelay is added to each store request.
 	diskDelay atomic.Int64
+	// syncDuration is the time of one sync. The writes that arrive during one share the next.
+	syncDuration atomic.Int64
 
 	mutex         sync.Mutex
+	lastSyncAt    time.Time
 	inbox         []func()
 	messageCounts map[string]int
 	requestIDs    map[uint64]bool
@@ -221,7 +224,22 @@ func (*process) CheckPath(topology.NodeID) {}
 func (p *process) GetFailure(topology.NodeID) error { return nil }
 
 func (p *process) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
-	p.postWork(modelStoreDelay+time.Duration(p.diskDelay.Load()+p.serverDelays[shard%len(p.serverDelays)].Load()), func() { p.store.Submit(shard, batch, done) })
+	latency := modelStoreDelay + time.Duration(p.diskDelay.Load()+p.serverDelays[shard%len(p.serverDelays)].Load())
+	if slices.ContainsFunc(batch.Operations, func(operation kv.Operation) bool { return operation.Kind >= kv.CompareAndSwap }) {
+		latency += p.scheduleSync()
+	}
+	p.postWork(latency, func() { p.store.Submit(shard, batch, done) })
+}
+
+// scheduleSync returns the time until the end of the first sync that starts from now on.
+func (p *process) scheduleSync() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, syncDuration := time.Now(), time.Duration(p.syncDuration.Load())
+	if p.lastSyncAt.Before(now) {
+		p.lastSyncAt = now.Add(max(syncDuration-now.Sub(p.lastSyncAt), 0))
+	}
+	return p.lastSyncAt.Sub(now) + syncDuration
 }
 
 func (p *process) Scan(shard int, request kv.ScanRequest, done func(kv.ScanResult, error)) {

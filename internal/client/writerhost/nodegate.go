@@ -31,8 +31,8 @@ const (
 type nodeGate struct {
 	gate
 	client *clientGate
-	// These are time.Durations. queueing is the latest report.
-	queueing, reportedAt atomic.Int64
+	// These are time.Durations. queueing is the latest report, and transitTime is the latest latency without its service time.
+	queueing, reportedAt, transitTime atomic.Int64
 	// clientCount belongs to the latest report.
 	clientCount atomic.Uint32
 
@@ -61,6 +61,7 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 		}
 		replyDelay = base.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
 		transitDelay = n.transitBase.MeasureDelay(sample.Latency-sample.ServiceTime, requestCount, maxReplyDelay, now)
+		n.transitTime.Store(int64(sample.Latency - sample.ServiceTime))
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
 		sample.Queueing = max(sample.Queueing, replyDelay/2)

@@ -17,6 +17,10 @@ const (
 	yieldFactor = 3
 	// maxYieldInterval bounds the random time between two checks of the load.
 	maxYieldInterval = 500 * time.Millisecond
+	// After reportDelay, the reports show a queue of up to that length that an operation has joined. A slow disk only delays its end.
+	reportDelay = sparseTarget
+	// A client has new calls for newCallLifetime after an operation has ended whose call was never parked.
+	newCallLifetime = 2 * time.Second
 )
 
 // ParkObserver holds resources for a call.
@@ -57,8 +61,8 @@ func (h *Host) admitResumedCall(ctx context.Context, w *waiter, parkedAt, deadli
 	}
 }
 
-// scheduleResumeRelease removes an operation from Host.resumeGate after reportLifetime, unless the result is called earlier.
-// The limit grows if the nodes of shards then still have spare capacity.
+// scheduleResumeRelease removes an operation from Host.resumeGate after reportLifetime, or after reportDelay if it only waits for the store,
+// unless the result is called earlier. The limit grows if the nodes of shards then still have spare capacity.
 func (h *Host) scheduleResumeRelease(shards []int) (release func()) {
 	release = sync.OnceFunc(func() {
 		load, now := maxLoad, h.getElapsed()
@@ -69,6 +73,11 @@ func (h *Host) scheduleResumeRelease(shards []int) (release func()) {
 		h.resumeGate.countReply(0, load, now)
 		h.resumeGate.mutex.Unlock()
 		h.resumeGate.removeCost(requestCost)
+	})
+	time.AfterFunc(reportDelay, func() {
+		if h.hasSpareCapacity(shards, h.getElapsed()) && !slices.ContainsFunc(shards, h.isSlowInTransit) {
+			release()
+		}
 	})
 	time.AfterFunc(reportLifetime, release)
 	return release
@@ -90,10 +99,31 @@ func (h *Host) yieldToNewCalls(ctx context.Context, w *waiter, parkedAt, deadlin
 	}
 }
 
+// recordNewCall follows each operation of a call that was never parked. It seldom stores, because all CPUs share the value.
+func (h *Host) recordNewCall(now time.Duration) {
+	if until := now + newCallLifetime; until-time.Duration(h.newCallsUntil.Load()) > reportDelay {
+		h.newCallsUntil.Store(int64(until))
+	}
+}
+
+// isSlowInTransit reports whether the latest reply from the node of shard may have waited for a CPU. A slow disk adds only to its service time.
+func (h *Host) isSlowInTransit(shard int) bool {
+	found, _ := h.findNode(shard)
+	return time.Duration(found.transitTime.Load()) > maxSpareQueueing
+}
+
+// hasSpareCapacity reports whether a resumed operation may use the nodes of shards. A node's window and report also follow a disk that has
+// become slow. That matters only to the new calls of this client, which would wait behind the operation in the window. Without any,
+// the operation yields only to the calls of other clients: if the time in transit confirms the queue, or if the report would refuse them.
 func (h *Host) hasSpareCapacity(shards []int, now time.Duration) bool {
+	hasNewCalls := int64(now) < h.newCallsUntil.Load()
 	return h.gate.estimateWait(1) < 0 && !slices.ContainsFunc(shards, func(shard int) bool {
 		found, _ := h.findNode(shard)
 		isReportRecent := now-time.Duration(found.reportedAt.Load()) < reportLifetime
-		return found.estimateWait(1) >= 0 || isReportRecent && time.Duration(found.queueing.Load()) > maxSpareQueueing
+		hasQueue := isReportRecent && time.Duration(found.queueing.Load()) > maxSpareQueueing
+		if hasNewCalls {
+			return hasQueue || found.estimateWait(1) >= 0
+		}
+		return hasQueue && (h.isSlowInTransit(shard) || found.getAdmittedShare(h.options.DefaultTimeout, false, now) < 1)
 	})
 }

@@ -11,12 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 func TestResumedCallYieldsOnlyWhileItsNodeIsBusy(t *testing.T) {
 	runModel(t, 1000, time.Millisecond, func(t *testing.T, c *modelCluster) {
 		measureYield := func(parkedDuration, remainingTime time.Duration) time.Duration {
 			now := c.host.getElapsed()
+			c.host.recordNewCall(now + remainingTime)
 			c.host.yieldToNewCalls(t.Context(), &waiter{shards: []int{0}}, now-parkedDuration, now+remainingTime)
 			return c.host.getElapsed() - now
 		}
@@ -80,4 +82,44 @@ func TestWholeBacklogResumesOnIdleNodes(t *testing.T) {
 		m.group.Wait()
 		require.Len(t, calls.latencies, parkedCommitCount)
 	})
+}
+
+// The nodes have learned their normal latency before the syncs became slow, so they report a queue.
+func TestWholeBacklogResumesOnIdleNodesWithSlowSyncs(t *testing.T) {
+	for _, syncDuration := range []time.Duration{120 * time.Millisecond, 200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			m, calls := parkCommits(t, 10*time.Second, 4*time.Second)
+			for _, node := range m.nodes {
+				node.syncDuration.Store(int64(syncDuration))
+			}
+			m.isDropped.Store(nil)
+			m.group.Wait()
+			require.Equal(t, 1.0, calls.getDoneShare(), "sync of %s: %s", syncDuration, calls)
+		})
+	}
+}
+
+func TestResumedCallYieldsToNewCallsAndConfirmedQueues(t *testing.T) {
+	const queueing = 3 * sparseTarget / 2
+	for name, test := range map[string]struct {
+		sample                         writer.LatencySample
+		hasNewCalls, isExpectedToYield bool
+	}{
+		"slow disk":                     {writer.LatencySample{Queueing: queueing, Latency: queueing, ServiceTime: queueing}, false, false},
+		"slow disk, new calls":          {writer.LatencySample{Queueing: queueing, Latency: queueing, ServiceTime: queueing}, true, true},
+		"queue in transit":              {writer.LatencySample{Queueing: queueing, Latency: queueing}, false, true},
+		"distant node":                  {writer.LatencySample{Latency: queueing}, true, false},
+		"report that refuses new calls": {writer.LatencySample{Queueing: time.Second}, false, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := newModel(t, 3, 1).clients[0]
+			require.NoError(t, client.runCall(map[string]bool{"key": true}, false))
+			if !test.hasNewCalls {
+				time.Sleep(newCallLifetime)
+			}
+			found, _ := client.host.findNode(0)
+			found.ObserveReply(test.sample, client.host.getElapsed())
+			require.Equal(t, !test.isExpectedToYield, client.host.hasSpareCapacity([]int{0}, client.host.getElapsed()), name)
+		})
+	}
 }
