@@ -13,7 +13,7 @@ A charge ends when its key can be evicted, or after 2 s, so that keys in constan
 
 Answering the read from partial items would avoid the refusal, but a key must stay whole in memory until its refresh ends (R1).
 
-**Cost.** Such a request is refused on a small node. A wide request for cold keys takes more round trips to the store there.
+**Cost.** Such a request is refused on a small node, and a read is [now split](bug-wide-read-is-refused.md). A wide request for cold keys takes more round trips to the store there.
 The same read now fails after 1 s, with peak resident memory of 429 to 488 MiB, against 423 MiB before it. No cgroup limit was applied.
 
 **Tests.** `TestWideRequestBeyondLoadBudgetIsRefused`, `TestConcurrentReadsWaitForLoadBudget` and `TestStoppedAgentReleasesLoadBudget`.

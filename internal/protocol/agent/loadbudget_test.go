@@ -9,7 +9,6 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 const (
@@ -125,14 +124,4 @@ func TestPrepareLoadsWhileUndecidedAttemptHoldsLoadBudget(t *testing.T) {
 	}
 	h.advanceTime(h.agent.config.RetryInterval)
 	require.Len(t, h.listReceivers("prepared"), len(keys))
-}
-
-func TestSmallReadOfItemsBeyondLoadBudgetIsAnswered(t *testing.T) {
-	keys := listTestKeys(3 * budgetItemCount)
-	h := newLargeItemHarness(t, keys, record.Operation_SET_FIELD)
-	h.queueMessage(t1, newMetadataRead(keys...))
-	h.requireLoadsWithinBudget(t)
-	knownbug.ExpectFailure(t, "wide-read-is-refused", func(t require.TestingT) {
-		require.Equal(t, []string{"T1 answered"}, h.events)
-	})
 }

@@ -160,7 +160,7 @@ func (h *harness) replyFailure(request *message.Message, failure *message.Failur
 // replyRead answers a read of one key.
 func (h *harness) replyRead(request *message.Message, version, validUntilTs uint64) {
 	h.sendReply(request, &message.Message{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
-		States: []*message.KeyState{{Exists: true, Version: version}}, MinSnapshotTs: version, ValidUntilTs: validUntilTs,
+		States: slices.Repeat([]*message.KeyState{{Exists: true, Version: version}}, len(request.GetRead().Keys)), MinSnapshotTs: version, ValidUntilTs: validUntilTs,
 		IsReserved: request.GetRead().Keys[0].LockMode != message.KeyRead_NO_LOCK,
 	}}})
 }

@@ -10,11 +10,16 @@ const (
 	prefetchNothing
 )
 
+// isPrefetched reports whether the run of a closure could omit candidate.
+func isPrefetched(candidate lookup) bool {
+	return !candidate.isRequested && !candidate.isBoundedCounter
+}
+
 // finishOversized ends a read that has exceeded a limit on size or memory with err. If it includes selections that the
 // run has not requested, the closure restarts instead, and prefetches less from then on.
 func (r *Read) finishOversized(err error) {
 	for _, candidate := range r.snapshot.lookups {
-		if t := r.transaction; !candidate.isRequested && !candidate.isBoundedCounter {
+		if t := r.transaction; isPrefetched(candidate) {
 			if t.prefetchMode, err = prefetchNothing, ErrRestart; candidate.isPagedItem {
 				t.prefetchMode = prefetchSelections
 				break

@@ -27,6 +27,8 @@ type Read struct {
 	// request's index is the offset of its first lookup.
 	roundLookups             []int
 	replyBytes, restartCount int
+	// deferredKeys holds, for each part of a split request, the keys of the later parts.
+	deferredKeys map[*request][]*message.KeyRead
 	// isValidating means that the current round is a validation (V2).
 	isValidating bool
 	// syncRound is set if the current round is synchronized (V5), and lastSyncRound is the number of the latest such round.
@@ -352,6 +354,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
 		r.finishOversized(err)
 	} else {
+		r.sendNextPart(request)
 		r.continueRound()
 	}
 }
@@ -370,9 +373,13 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		r.continueRound()
 		return
 	}
+	if isLoadRefusal(failure) && len(request.message.GetRead().Keys) > 1 && !slices.ContainsFunc(r.snapshot.lookups, isPrefetched) {
+		r.splitRequest(request)
+		return
+	}
 	if refusal := request.convertRefusal(failure); refusal != nil {
 		r.writer.recordOverload(request.message.GetRead(), failure)
-		if exceedsLoadBudget := failure.Reason == message.Failure_OVERLOADED && failure.Key != ""; exceedsLoadBudget || failure.Reason == message.Failure_INVALID {
+		if isLoadRefusal(failure) || failure.Reason == message.Failure_INVALID {
 			r.finishOversized(refusal)
 		} else {
 			r.finishOperation(refusal)

@@ -107,6 +107,8 @@ var readMutations = []mutation{
 		"if len(k.undecided) == 0 {", "if len(k.undecided) == 0 || r.snapshotTs != 0 {"),
 	newMutation("R4.restart", "all", "protocol/agent/read.go",
 		"return r.refreshTs < pin.key.base.GetFloorTs()", "return false"),
+	newMutation("R4.nextPart", "TestSmallReadOfItemsBeyondLoadBudgetIsAnswered", "protocol/writer/readpart.go",
+		"answered.index+partLength", "answered.index"),
 	newMutation("R5.reread", "all", "protocol/writer/read.go",
 		"return candidate.validUntilTs < s.timestamp",
 		"return !candidate.isExposed && candidate.validUntilTs < s.timestamp"),

@@ -1,0 +1,61 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
+)
+
+// createItemsBeyondLoadBudget returns the keys of items that no agent has in memory. Two exceed the budget that the agents share.
+// The field "owner" of each holds its key.
+func createItemsBeyondLoadBudget(t *testing.T, shardCount int) (*closureLoad, []string) {
+	budget := agent.NewLoadBudget(record.MaxItemBytes)
+	l := &closureLoad{t: t, timeout: 5 * time.Second, latencyModel: newLatencyModel(shardCount, 1, func(config *agent.Config) {
+		config.CacheBytes, config.LoadBudget = 0, budget
+	})}
+	keys := l.createLargeLists(7)
+	for _, key := range keys {
+		l.startCommit(writer.CommitRequest{Writes: []writer.Write{{Key: key, Kind: record.Operation_SET_FIELD, Name: "owner", Value: []byte(key)}}})
+		l.runUntil(l.now + time.Second)
+	}
+	l.runUntil(l.now + 2*time.Minute)
+	return l, keys
+}
+
+func TestSmallReadOfItemsBeyondLoadBudgetIsAnswered(t *testing.T) {
+	t.Parallel()
+	for _, shardCount := range []int{1, 2} {
+		l, keys := createItemsBeyondLoadBudget(t, shardCount)
+		var selections []*message.KeyRead
+		for _, key := range keys {
+			selections = append(selections, &message.KeyRead{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"owner"}})
+		}
+		read, err := writer.NewRead(shardCount, &writer.Session{}, selections, nil)
+		require.NoError(t, err)
+		l.writers[0].waitForOperation(read, l.now+l.timeout)
+		require.NoError(t, read.Err)
+		for index, key := range keys {
+			require.Equal(t, key, string(read.Result.States[index].Entries[0].Field))
+		}
+	}
+}
+
+func TestSmallCommitToItemsBeyondLoadBudgetSucceeds(t *testing.T) {
+	t.Parallel()
+	l, keys := createItemsBeyondLoadBudget(t, 1)
+	var request writer.CommitRequest
+	for _, key := range keys {
+		request.Writes = append(request.Writes, setField(key, "owner"))
+	}
+	commit, err := writer.NewCommit(1, &writer.Session{}, request)
+	require.NoError(t, err)
+	l.writers[0].waitForOperation(commit, l.now+l.timeout)
+	knownbug.ExpectFailure(t, "wide-commit-is-refused", func(t require.TestingT) { require.NoError(t, commit.Err) })
+}
