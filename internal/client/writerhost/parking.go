@@ -75,7 +75,7 @@ func (h *Host) scheduleResumeRelease(shards []int) (release func()) {
 		h.resumeGate.removeCost(requestCost)
 	})
 	time.AfterFunc(reportDelay, func() {
-		if h.hasSpareCapacity(shards, h.getElapsed()) && !slices.ContainsFunc(shards, h.isSlowInTransit) {
+		if now := h.getElapsed(); h.hasSpareCapacity(shards, now) && (!h.hasNewCalls(now) || !slices.ContainsFunc(shards, h.isSlowInTransit)) {
 			release()
 		}
 	})
@@ -106,6 +106,8 @@ func (h *Host) recordNewCall(now time.Duration) {
 	}
 }
 
+func (h *Host) hasNewCalls(now time.Duration) bool { return int64(now) < h.newCallsUntil.Load() }
+
 // isSlowInTransit reports whether the latest reply from the node of shard may have waited for a CPU. A slow disk adds only to its service time.
 func (h *Host) isSlowInTransit(shard int) bool {
 	found, _ := h.findNode(shard)
@@ -116,12 +118,11 @@ func (h *Host) isSlowInTransit(shard int) bool {
 // become slow. That matters only to the new calls of this client, which would wait behind the operation in the window. Without any,
 // the operation yields only to the calls of other clients: if the time in transit confirms the queue, or if the report would refuse them.
 func (h *Host) hasSpareCapacity(shards []int, now time.Duration) bool {
-	hasNewCalls := int64(now) < h.newCallsUntil.Load()
 	return h.gate.estimateWait(1) < 0 && !slices.ContainsFunc(shards, func(shard int) bool {
 		found, _ := h.findNode(shard)
 		isReportRecent := now-time.Duration(found.reportedAt.Load()) < reportLifetime
 		hasQueue := isReportRecent && time.Duration(found.queueing.Load()) > maxSpareQueueing
-		if hasNewCalls {
+		if h.hasNewCalls(now) {
 			return hasQueue || found.estimateWait(1) >= 0
 		}
 		return hasQueue && (h.isSlowInTransit(shard) || found.getAdmittedShare(h.options.DefaultTimeout, false, now) < 1)
