@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,13 +32,15 @@ const (
 type nodeGate struct {
 	gate
 	client *clientGate
-	// These are time.Durations. queueing is the latest report, and transitTime is the latest latency without its service time.
+	// These are time.Durations. queueing is the latest report, and transitTime is the least of transitTimes.
 	queueing, reportedAt, transitTime atomic.Int64
 	// clientCount belongs to the latest report.
 	clientCount atomic.Uint32
 
 	// transitBase is for latencies without their service time.
 	readBase, writeBase, transitBase delay.Base
+	// transitTimes holds the latest latencies without their service time.
+	transitTimes [delayGroupSize]time.Duration
 }
 
 func (n *nodeGate) AddRequest(byteCount int) {
@@ -61,7 +64,9 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 		}
 		replyDelay = base.MeasureDelay(sample.Latency, requestCount, maxReplyDelay, now)
 		transitDelay = n.transitBase.MeasureDelay(sample.Latency-sample.ServiceTime, requestCount, maxReplyDelay, now)
-		n.transitTime.Store(int64(sample.Latency - sample.ServiceTime))
+		copy(n.transitTimes[1:], n.transitTimes[:])
+		n.transitTimes[0] = sample.Latency - sample.ServiceTime
+		n.transitTime.Store(int64(slices.Min(n.transitTimes[:])))
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
 		sample.Queueing = max(sample.Queueing, replyDelay/2)

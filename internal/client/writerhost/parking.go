@@ -108,7 +108,7 @@ func (h *Host) recordNewCall(now time.Duration) {
 
 func (h *Host) hasNewCalls(now time.Duration) bool { return int64(now) < h.newCallsUntil.Load() }
 
-// isSlowInTransit reports whether the latest reply from the node of shard may have waited for a CPU. A slow disk adds only to its service time.
+// isSlowInTransit reports whether all recent replies from the node of shard may have waited for a CPU. A slow disk adds only to its service time.
 func (h *Host) isSlowInTransit(shard int) bool {
 	found, _ := h.findNode(shard)
 	return time.Duration(found.transitTime.Load()) > maxSpareQueueing

@@ -118,7 +118,9 @@ func TestResumedCallYieldsToNewCallsAndConfirmedQueues(t *testing.T) {
 				time.Sleep(newCallLifetime)
 			}
 			found, _ := client.host.findNode(0)
-			found.ObserveReply(test.sample, client.host.getElapsed())
+			for range delayGroupSize {
+				found.ObserveReply(test.sample, client.host.getElapsed())
+			}
 			require.Equal(t, !test.isExpectedToYield, client.host.hasSpareCapacity([]int{0}, client.host.getElapsed()), name)
 		})
 	}
