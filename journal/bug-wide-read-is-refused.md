@@ -22,3 +22,4 @@ Resident memory peaked at 506 MiB instead of 427, also with eight such readers o
 
 **Tests.** `TestSmallReadOfItemsBeyondLoadBudgetIsAnswered`, `TestRefusedReadContinuesInParts`, `TestPartsOfReadAtKeepItsSnapshot`, `TestPartsOfReadTakeNoLock`, and the mutation `R4.nextPart`.
 The first replaces an expected failure of one agent, which still refuses the whole request, by a test of the call.
+`TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget` now checks its setup with a refused commit instead of a refused read.

@@ -15,16 +15,16 @@ func TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget(t *testing.T) {
 	memoryLimit := debug.SetMemoryLimit(18 << 20)
 	c := startCluster(t, 1)
 	debug.SetMemoryLimit(memoryLimit)
-	var keys []string
+	var writes []jubilee.Write
 	var lines string
-	for index := 0; len(keys) < 5; index++ {
+	for index := 0; len(writes) < 5; index++ {
 		if key := fmt.Sprint(index); newPartitioning(1).getPartition(key) == 0 {
 			c.commitWrites(jubilee.PutValue(key, make([]byte, 900<<10)))
-			keys, lines = append(keys, key), lines+fmt.Sprintf(`{"key":%q,"value":"new"}`+"\n", key)
+			writes, lines = append(writes, jubilee.PutValue(key, []byte("refused"))), lines+fmt.Sprintf(`{"key":%q,"value":"new"}`+"\n", key)
 		}
 	}
 	c.restartAgents()
-	_, err := c.client.NewSession().Read(t.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(keys...)})
+	_, err := c.client.NewSession().Commit(t.Context(), jubilee.CommitRequest{Writes: writes})
 	require.ErrorIs(t, err, jubilee.ErrOverloaded)
 
 	c.restartAgents()
