@@ -20,7 +20,7 @@ confirms the report, or when the report would refuse their calls. A slow disk ad
 
 **Rejected.**
 
-- Leaving the window after 112 ms in any case. On CPU-bound nodes at 80% load, healthy commits failed in 3 of 6 runs, and in none of 6 before.
+- Leaving the window after 112 ms in any case. On CPU-bound nodes at 80% load, healthy commits failed in 3 of 6 runs, and in none of 6 before. Two of the three also had failures during the cut.
 - The time in transit of one reply. On a busy host, 370 of the 600 commits failed.
 - Confirming every report by the delay in transit. On CPU-bound real nodes, only half of the reports above 20 ms had even 5 ms of it.
 - The delay above the normal time in transit, instead of that time. A client with few requests learns a queue as normal, and the p99 of other clients rose from 1 to 5 s in the model.

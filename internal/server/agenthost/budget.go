@@ -20,8 +20,8 @@ func getMemoryShareBytes() int {
 	return max(int(debug.SetMemoryLimit(-1)/budgetDivisor), minBudgetBytes)
 }
 
-// getLoadBudgetBytes keeps the budget and its reserve below half of the memory that the caches leave.
-func getLoadBudgetBytes() int {
+// GetLoadBudgetBytes keeps the budget and its reserve below half of the memory that the caches leave.
+func GetLoadBudgetBytes() int {
 	const loadBudgetDivisor = 9
 	return int(debug.SetMemoryLimit(-1) / loadBudgetDivisor)
 }

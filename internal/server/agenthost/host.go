@@ -38,7 +38,7 @@ func New(config Config) *Host {
 	config.applyDefaults()
 	h := &Host{config: config, startTime: time.Now(), supervisors: make([]atomic.Pointer[supervisor], config.ShardCount), resolvedState: record.NewResolvedStateTable(config.ShardCount)}
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
-	h.loadBudget = agent.NewLoadBudget(getLoadBudgetBytes())
+	h.loadBudget = agent.NewLoadBudget(GetLoadBudgetBytes())
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h
 }

@@ -36,6 +36,8 @@ const minBalancedRatePerCore = 2000
 // maxQueuedReplyBytes bounds the large replies that wait. They share their values with the caches.
 const maxQueuedReplyBytes = 512 << 20
 
+func getReplyQueueBytes() int { return int(min(maxQueuedReplyBytes, memlimit.GetBudgetBytes()/8)) }
+
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
 	Cluster       *topology.Config
@@ -174,7 +176,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		OnNewerPlacement: func(connection *transport.Connection, version uint64) {
 			n.membership.follower.HandleAnnouncement(connection, version)
 		},
-		MaxLargeQueueBytes: int(min(maxQueuedReplyBytes, memlimit.GetBudgetBytes()/8)),
+		MaxLargeQueueBytes: getReplyQueueBytes(),
 	})
 	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)
