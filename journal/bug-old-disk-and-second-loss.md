@@ -81,7 +81,7 @@ Kept. A model found the first four gaps by reading the second attempt, and the n
 | Gap | Fix | Five processes, three runs each: before | After |
 |---|---|---|---|
 | A demotion by the old replicas voided the lost commit. A lost commit of a later configuration was not compared with their own. | A commit states its voters. Two commits of a history are compared if every quorum of the earlier has a voter of the later. | 10 of 10 writes lost silently | The shard waits, and `accept-loss` resumes it |
-| The old replicas were two terms further, and had truncated their logs. | Their leader compares the commit with the stored leaders. Followers pass it on. | 10 of 10 writes lost silently | The shard waits, and `accept-loss` resumes it |
+| The old replicas were two terms further, and had truncated their logs. | Their leader compares the commit with the stored leaders. Other nodes pass it on. | 10 of 10 writes lost silently | The shard waits, and `accept-loss` resumes it |
 | The file was saved every 5 s, and not at shutdown. | It is saved every second and at shutdown. | 10 of 10 writes lost silently | The shard waits, and `accept-loss` resumes it |
 | A crash during a save lost the file. | A rename replaces it. | Not run | Not run |
 | A replica used the commit only from its first tick. Two voters could hold an election before that. | It reads the table each time. | 6 of 400 simulated seeds failed | 0 of 400 |
@@ -92,10 +92,12 @@ With the replicas' own disks, the same runs served every write without an operat
 Former replicas can make such a commit by themselves. Without the condition on the voters they stopped the current replicas, in `TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes`.
 `accept-loss` and `node undo` start a history, which voids all evidence. Releases without history IDs raised the generation by 2²⁰ instead, so commits that far apart are not compared.
 
-A node without a replica still drops a lost commit for a later one that is two terms further. The replicas then learn it only from another node. Sending each such commit to them is not built:
-after a restart of all nodes, many commits are that far behind, and each node would connect to most others. If the replicas alone were cut off, their first exchange has the commit.
+A node without a replica dropped a lost commit for one that was two terms further. It now routes the commit to a voter through its neighbors, so it opens no connection.
+That ran only in the gossip's simulation of 400 nodes. Each node that knew the commit sends it once, so the loss of all those messages equals a commit that no node has heard of.
 
-**Cost.** Up to 8 more bytes per shard in a gossip exchange. Two syncs per second and at shutdown, for 81 bytes per shard. One scan per old term that a leader hears of.
+Three runs of seven processes with intact disks had 88 kills, stops and pauses of up to all nodes, under load. No fork was reported, and every shard resumed by itself with every write.
+
+**Cost.** Up to 8 more bytes per shard in a gossip exchange. Two syncs per second and at shutdown, for 81 bytes per shard. One scan per old term that a leader hears of, and for a few rounds at most one more exchange per neighbor.
 Old replicas that have served can now need `accept-loss` in more cases, even if the current disks return.
 
 **Tests.** The same files, `TestStoredLeadersExposeALostCommitOfAnEarlierTerm`, and the nine mutations `knownCommit.*`. `TestSimulationOfRollbacksWithKnownCommits` has a fault that only a known commit exposes.

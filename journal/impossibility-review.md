@@ -7,9 +7,9 @@ Each argument holds for some case. **For eight of the eleven, that case was smal
 
 | Bug | The argument holds for | Left to try |
 |---|---|---|
-| [old-disk-and-second-loss](bug-old-disk-and-second-loss.md) | An image of the disk, if no sync record and no other node survives | Nothing that ends a case; 4 could send more commits, at the cost of connections between most nodes |
+| [old-disk-and-second-loss](bug-old-disk-and-second-loss.md) | An image of the disk, if no sync record and no other node survives | Nothing found; 4 is built |
 | [memory-snapshot-skips-recovery](bug-memory-snapshot-skips-recovery.md) | An unannounced restore whose clock has advanced by less than 6 s | Nothing found; 2 lists the signals of hypervisors |
-| [two-old-voters-serve](bug-two-old-voters-serve.md) | Two voters that reach no node that ran meanwhile | As for old-disk-and-second-loss |
+| [two-old-voters-serve](bug-two-old-voters-serve.md) | Two voters that reach no node that ran meanwhile | Nothing found; 4 is built |
 | [former-replicas-serve](bug-former-replicas-serve.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [cluster-copy-accepted](bug-cluster-copy-accepted.md) | Images of the disks; also copies, since directories may be moved with `cp` | Nothing found |
 | [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md) | Two primaries, since one agent must suffice; a loss that only a lone agent knew of | Nothing found; 6 was built, and [four further attempts](bug-outside-store-rollback-undetected.md#attempts-that-were-not-kept) were not kept |

@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"jubilee.example/jubilee/internal/config/topology"
@@ -14,9 +16,54 @@ func (g *Gossiper) GetKnownCommits() *witness.Table { return g.knownCommits }
 
 // SendCommit passes a commit that is not the latest one to node, once.
 func (g *Gossiper) SendCommit(node topology.NodeID, shard int, commit witness.Commit) {
+	g.sendCommits(node, []*gossippb.Commit{encodeCommit(shard, commit)})
+}
+
+func (g *Gossiper) sendCommits(node topology.NodeID, commits []*gossippb.Commit) {
 	request := g.buildTimeOnlyRequest()
-	request.Commits = []*gossippb.Commit{encodeCommit(shard, commit)}
+	request.Commits = commits
 	g.network.Send(node, transport.ChannelGossip, request, 0)
+}
+
+// forwardDistantCommits routes the distant commits of other nodes' shards to their voters, through neighbors. Each step gets closer to a voter.
+func (g *Gossiper) forwardDistantCommits() {
+	hostedShards, commitsByNode := g.ListHostedShards(), map[topology.NodeID][]*gossippb.Commit{}
+	activeNodes, _ := g.splitNodes()
+	neighbors := findNeighbors(g.self, activeNodes)
+	for shard := range g.resolvedState.GetShardCount() {
+		if slices.Contains(hostedShards, shard) {
+			continue
+		}
+		latest, commits := g.knownCommits.TakeDistantCommits(shard)
+		if len(commits) == 0 {
+			continue
+		}
+		if next := selectNextNode(g.self, neighbors, activeNodes, latest.Voters[:]); next != g.self {
+			commitsByNode[next] = append(commitsByNode[next], encodeCommit(shard, commits[0]))
+			for _, commit := range commits[1:] { // An exchange has one commit per shard.
+				g.knownCommits.AddCommit(shard, commit)
+			}
+		}
+	}
+	for _, neighbor := range neighbors {
+		if commits := commitsByNode[neighbor]; commits != nil {
+			g.sendCommits(neighbor, commits)
+		}
+	}
+}
+
+// selectNextNode returns the one of self and neighbors whose ID is closest to that of a voter in activeNodes.
+func selectNextNode(self topology.NodeID, neighbors, activeNodes []topology.NodeID, voters []uint64) topology.NodeID {
+	getDistance := func(node topology.NodeID) uint64 {
+		distance := uint64(math.MaxUint64)
+		for _, voter := range voters {
+			if slices.Contains(activeNodes, topology.NodeID(voter)) {
+				distance = min(distance, max(voter, uint64(node))-min(voter, uint64(node)))
+			}
+		}
+		return distance
+	}
+	return slices.MinFunc(append([]topology.NodeID{self}, neighbors...), func(a, b topology.NodeID) int { return cmp.Compare(getDistance(a), getDistance(b)) })
 }
 
 // listCommits returns the commits of a request.

@@ -64,6 +64,28 @@ func TestLostCommitOfAnEarlierConfigurationReachesAReplica(t *testing.T) {
 	require.Equal(t, overtakingCommit, network.gossipers[0].knownCommits.GetLatestCommit(0))
 }
 
+func TestCommitFromBeforeThePreviousTermIsRoutedToAReplicaOnce(t *testing.T) {
+	network := newSimulatedNetwork(t, 400, 1)
+	replica, distantCommit := network.gossipers[0], lostCommit
+	replica.ListHostedShards = func() []int { return []int{0} }
+	distantCommit.Voters = [3]uint64{1}
+	latest := distantCommit
+	latest.Term, latest.PreviousTerm, latest.StartIndex, latest.Index = latest.Term+2, latest.Term+1, latest.Index+1, latest.Index+1
+	for _, gossiper := range network.gossipers {
+		gossiper.knownCommits.AddCommit(0, latest)
+	}
+	network.gossipers[171].knownCommits.AddCommit(0, distantCommit)
+	for range 9 {
+		network.runRound()
+	}
+	_, commits := replica.knownCommits.TakeDistantCommits(0)
+	require.Equal(t, []witness.Commit{distantCommit}, commits)
+	for _, gossiper := range network.gossipers {
+		_, commits = gossiper.knownCommits.TakeDistantCommits(0)
+		require.Empty(t, commits)
+	}
+}
+
 func TestCommitOfAnUnknownShardIsRefused(t *testing.T) {
 	encoded, err := (&gossippb.Exchange{Commits: []*gossippb.Commit{encodeCommit(3, lostCommit)}}).MarshalVT()
 	require.NoError(t, err)

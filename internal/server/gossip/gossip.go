@@ -115,22 +115,30 @@ func (g *Gossiper) runRound(random *rand.Rand) {
 	for _, peer := range g.choosePeers(random) {
 		g.network.Send(peer, transport.ChannelGossip, g.buildRequest(buildCopies), 0)
 	}
+	g.forwardDistantCommits()
+}
+
+// splitNodes returns the nodes that are not silent, and the others.
+func (g *Gossiper) splitNodes() (activeNodes, silentNodes []topology.NodeID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, node := range g.nodes {
+		if g.unansweredCounts[node] >= maxUnansweredCount {
+			silentNodes = append(silentNodes, node)
+		} else {
+			activeNodes = append(activeNodes, node)
+		}
+	}
+	return activeNodes, silentNodes
 }
 
 // choosePeers returns neighbors on the ring without the silent nodes, which connects all running nodes. It adds
 // one silent node, so that the two sides of a partition find each other again.
 func (g *Gossiper) choosePeers(random *rand.Rand) (peers []topology.NodeID) {
+	activeNodes, silentNodes := g.splitNodes()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	var silentNodes, otherNodes []topology.NodeID
-	for _, node := range g.nodes {
-		if g.unansweredCounts[node] >= maxUnansweredCount {
-			silentNodes = append(silentNodes, node)
-		} else {
-			otherNodes = append(otherNodes, node)
-		}
-	}
-	neighbors := findNeighbors(g.self, otherNodes)
+	neighbors := findNeighbors(g.self, activeNodes)
 	for _, index := range random.Perm(len(neighbors))[:min(exchangesPerRound, len(neighbors))] {
 		peers = append(peers, neighbors[index])
 		g.unansweredCounts[neighbors[index]]++

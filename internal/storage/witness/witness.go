@@ -109,7 +109,7 @@ func (t *Table) AddCommit(shard int, commit Commit) {
 	if s.hasReplica && len(s.earlier) < maxEarlierCommits && !slices.Contains(s.earlier, earlier) {
 		s.earlier = append(s.earlier, earlier)
 	}
-	if s.hasReplica && earlier.Term < s.latest.Term && earlier.Term != s.latest.PreviousTerm {
+	if earlier.Term < s.latest.Term && earlier.Term != s.latest.PreviousTerm {
 		s.addDistantCommit(earlier)
 	}
 }
