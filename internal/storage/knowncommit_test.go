@@ -160,6 +160,7 @@ func TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes(t *testing.T) {
 		require.Equal(t, []string{"old"}, c.listServedValues())
 		staleCommit := c.waitForLeader(testNodeIDs...).process.Load().node.config.KnownCommits.GetLatestCommit(0)
 		require.NotZero(t, staleCommit.Index)
+		staleCommit.Term += 100 // As after further elections. It then contradicts any commit of the current replicas.
 		c.network.forgetLeaders()
 		c.crashNodes(faultfs.DropUnsynced, testNodeIDs...)
 		c.startNode(nodeA, newDisk())
