@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 // undoHistory gives up two or three disks by mistake, and returns them while only the table states the mistaken history.
@@ -78,5 +80,20 @@ func TestSupersededLeaderStopsServingAndKeepsItsLog(t *testing.T) {
 			require.NoError(s.t, voters[0].incarnation.forceConfiguration(ForcedConfiguration{ExpectedGeneration: later.Generation, SecondVoter: voters[1].id}))
 		})
 		s.waitUntilConverged()
+	})
+}
+
+// `node undo` gives the original disks the table of the mistaken history before it judges their logs.
+func TestSupersededReplicaReportsThatItLacksAKnownCommit(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(witness.NewTable(1)))
+		c.rollBackNodeBAfterGossip()
+		later := newInitialConfiguration(c.ids)
+		later.Generation, later.HistoryId = 2*minForcedGenerationStep, 2*minForcedGenerationStep
+		require.NoError(t, c.getNode(nodeB).SetPlacement(Placement{Version: 1, Shards: []Assignment{{Replicas: later.Voters, Configuration: encodeConfiguration(later)}}}))
+		advanceClock(t, electionTimeout)
+		status := c.machines[nodeB].getShardStatus(0)
+		require.NotNil(t, status.SupersedingConfiguration)
+		require.True(t, status.LacksKnownCommit)
 	})
 }

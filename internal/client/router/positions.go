@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -47,13 +46,10 @@ func newPositionTable(shardCount int, logger *slog.Logger) *positionTable {
 
 func (t *positionTable) setPlacement(placement *topology.Placement) {
 	t.tableVersion.Store(placement.GetVersion())
-	for shard, entry := range placement.GetTable().Shards {
-		seen, configuration := &t.shards[shard], &topologypb.ConfigurationHeader{}
-		if len(entry.Configuration) > 0 {
-			_ = configuration.UnmarshalVT(entry.Configuration[1:]) // Storage nodes report an invalid one.
-		}
+	for shard := range placement.GetTable().Shards {
+		seen := &t.shards[shard]
 		seen.mutex.Lock()
-		seen.tableGeneration = configuration.Generation
+		seen.tableGeneration = placement.GetGeneration(shard)
 		seen.mutex.Unlock()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -20,11 +21,12 @@ var ErrTooFewOriginals = errors.New("fewer than two running nodes have its origi
 // It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
 // It omits each shard with fewer than two original logs, which may lack commits from before the mistake, and refuses if that leaves none.
 // trustedCopies lists the nodes whose copied files the caller knows to be current.
-func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes []topology.NodeID, trustedCopies ...topology.NodeID) (undoneShards []int, err error) {
+// cached is the placement table of a node that was in service until the undo. It may be nil if all nodes run.
+func (c *Client) UndoHistories(ctx context.Context, shards []int, cached *topology.Placement, originalNodes []topology.NodeID, trustedCopies ...topology.NodeID) (undoneShards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore
 	}
-	if err := c.WaitUntilReachable(ctx, originalNodes); err != nil {
+	if err := c.prepareUndo(ctx, cached, originalNodes); err != nil {
 		return nil, err
 	}
 	previousGenerations, minTerm := map[int]uint64{}, uint64(time.Now().UnixMicro())
@@ -32,6 +34,9 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		status, plans := c.GetClusterStatus(statusContext, nil), map[int]*ShardOutage{}
+		if err := checkMembers(c.GetPlacement(), originalNodes); err != nil {
+			return err
+		}
 		var omissionErr error
 		for _, shard := range shards {
 			if _, isForced := previousGenerations[shard]; !isForced {
@@ -46,8 +51,16 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 				}
 			}
 		}
-		if len(plans) == 0 && len(previousGenerations) == 0 {
-			return omissionErr
+		if len(previousGenerations) == 0 {
+			if len(plans) == 0 {
+				return omissionErr
+			}
+			if err := cmp.Or(c.checkTableCurrent(status, cached, shards), status.checkMovedShards(c.GetPlacement(), plans, originalNodes)); err != nil {
+				return err
+			}
+			if err := c.distributeTable(ctx, status); err != nil {
+				return err
+			}
 		}
 		for shard, plan := range plans {
 			if err := c.forceConfiguration(ctx, shard, plan); err != nil {
@@ -63,13 +76,16 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, originalNodes 
 				return fmt.Errorf("the new history of shard %d has no leader", shard)
 			}
 		}
+		if _, isUndone := previousGenerations[placement.TableShard]; isUndone && (!status.hasController() || status.Membership.Version < minTerm) {
+			return fmt.Errorf("the new history of shard %d has not stored the placement table", placement.TableShard)
+		}
 		return nil
 	})
 	return slices.Sorted(maps.Keys(previousGenerations)), err
 }
 
 // planUndo selects the two voters of the new history.
-func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, originalNodes, trustedCopies []topology.NodeID) (*ShardOutage, error) {
+func (s *ClusterStatus) planUndo(shard int, current *topology.Placement, originalNodes, trustedCopies []topology.NodeID) (*ShardOutage, error) {
 	if shard < 0 || shard >= len(s.Shards) {
 		return nil, fmt.Errorf("%w: shard %d does not exist, expected 0 to %d", ErrRefused, shard, len(s.Shards)-1)
 	}
@@ -96,7 +112,7 @@ func (s *ClusterStatus) planUndo(shard int, placement *topology.Placement, origi
 		}
 		plan.generation, plan.hasData = replica.Generation, plan.hasData || replica.LastIndex > 0
 	}
-	for _, node := range placement.GetHolders(shard) {
+	for _, node := range current.GetHolders(shard) {
 		if isRunning[node] && !slices.Contains(plan.survivors, node) {
 			plan.survivors = append(plan.survivors, node)
 		}

@@ -20,12 +20,16 @@ func (s *ClusterStatus) hasController() bool {
 	return slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Status.GetController() != nil })
 }
 
-// addUnknownNodes finds the nodes for which `jubilee node add` has issued a certificate, and which placement omits.
+// listUnknownNodes returns the nodes for which `jubilee node add` has issued a certificate, and which placement omits.
+func listUnknownNodes(cluster *topology.Config, placement *topology.Placement) []topology.NodeID {
+	return slices.DeleteFunc(credentials.ListStorageCertificates(cluster), func(node topology.NodeID) bool {
+		return topology.FindNode(placement.GetTable(), node) != nil
+	})
+}
+
 func (s *ClusterStatus) addUnknownNodes(cluster *topology.Config, placement *topology.Placement) {
 	if cluster.Store == nil && s.ReachableNodeCount > 0 && !s.hasController() {
-		s.unknownNodes = slices.DeleteFunc(credentials.ListStorageCertificates(cluster), func(node topology.NodeID) bool {
-			return topology.FindNode(placement.GetTable(), node) != nil
-		})
+		s.unknownNodes = listUnknownNodes(cluster, placement)
 	}
 	for _, node := range s.Nodes {
 		if len(s.unknownNodes) > 0 && node.Status.GetBootstrapError() != "" {

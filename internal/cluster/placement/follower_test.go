@@ -44,7 +44,7 @@ func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-func TestOnlyStorageNodesCanReplaceThePlacementTable(t *testing.T) {
+func TestClientsCannotReplaceThePlacementTable(t *testing.T) {
 	t.Parallel()
 	for senderID, expectedTableCount := range map[topology.NodeID]int{0: 0, 2: 1} { // 0 is a client.
 		cluster := transporttest.NewCluster(t, 3, 3)

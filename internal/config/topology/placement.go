@@ -174,6 +174,15 @@ func (p *Placement) GetInitialReplicas(shard int) []NodeID {
 	return p.table.Shards[shard].Replicas
 }
 
+// GetGeneration returns the generation of the Raft configuration that the table records for shard, or 0.
+func (p *Placement) GetGeneration(shard int) uint64 {
+	header := &topologypb.ConfigurationHeader{}
+	if encoded := p.table.Shards[shard].Configuration; len(encoded) > 0 {
+		_ = header.UnmarshalVT(encoded[1:]) // Storage nodes report an invalid one.
+	}
+	return header.Generation
+}
+
 // GetHolders is ListHolders for the shard with the given index.
 func (p *Placement) GetHolders(shard int) []NodeID { return p.holders[shard] }
 

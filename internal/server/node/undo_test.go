@@ -41,16 +41,14 @@ func TestUndoneHistoryDoesNotReplaceCurrentReplicas(t *testing.T) {
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[2:]))
 
 	c.restartInDirectory(originalDirectory, ids...)
-	c.admin.Close() // It has the table of the mistaken history.
-	c.admin, err = admin.NewClient(c.Config)
-	require.NoError(t, err)
+	c.replaceAdminClient() // It has the table of the mistaken history.
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
-	_, err = c.admin.UndoHistories(c.ctx, []int{0, len(shards)}, ids)
+	_, err = c.admin.UndoHistories(c.ctx, []int{0, len(shards)}, nil, ids)
 	require.ErrorIs(t, err, admin.ErrRefused)
-	_, err = c.admin.UndoHistories(c.ctx, shards, ids[:2])
+	_, err = c.admin.UndoHistories(c.ctx, shards, nil, ids[:2])
 	require.ErrorContains(t, err, "node 3 runs with data of shard 0")
 	require.Zero(t, c.nodes[1].store.Load().GetHistoryID(0))
-	_, err = c.admin.UndoHistories(c.ctx, shards, ids)
+	_, err = c.admin.UndoHistories(c.ctx, shards, nil, ids)
 	require.NoError(t, err)
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
 
@@ -95,10 +93,10 @@ func TestUndoNeedsNoErasureOfTheSurvivor(t *testing.T) {
 	_, err := c.admin.AcceptLoss(c.ctx, ids)
 	require.NoError(t, err)
 	c.commitValue("card", "given up")
+	c.waitForRecordedHistories()
 
-	c.stopNode(3)
-	c.restartInDirectory(originalDirectory, ids...)
-	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids)
+	current := c.restartOnOriginals(originalDirectory, ids...)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
 	require.NoError(t, err)
 	require.Equal(t, []int{0, 1, 2}, undoneShards)
 	c.startNode(3, false)
@@ -110,21 +108,17 @@ func TestUndoNeedsNoErasureOfTheSurvivor(t *testing.T) {
 func TestUndoOmitsShardsWithOneRunningNode(t *testing.T) {
 	t.Parallel()
 	c, ids := startClusterOfSize(t, 4, false), []topology.NodeID{1, 2}
-	for _, id := range []topology.NodeID{3, 4} {
-		require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{id}))
-	}
 	shardsByNodeCount := map[int][]int{}
 	for shard := range testShardCount {
 		holders := slices.Clone(c.admin.GetPlacement().GetHolders(shard))
 		nodeCount := len(slices.DeleteFunc(holders, func(id topology.NodeID) bool { return !slices.Contains(ids, id) }))
 		shardsByNodeCount[nodeCount] = append(shardsByNodeCount[nodeCount], shard)
 	}
-	c.stopNode(3)
-	c.stopNode(4)
-	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, ids)
+	current := c.restartOnOriginals(c.bootstrapByMistake(), ids...)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
 	require.NoError(t, err)
 	require.Equal(t, shardsByNodeCount[2], undoneShards)
-	_, err = c.admin.UndoHistories(c.ctx, shardsByNodeCount[1], ids)
+	_, err = c.admin.UndoHistories(c.ctx, shardsByNodeCount[1], current, ids)
 	require.ErrorIs(t, err, admin.ErrRefused)
 	require.ErrorContains(t, err, "fewer than two running nodes have its original data")
 }
@@ -137,12 +131,12 @@ func TestUndoDoesNotCountEmptyNodeAsOriginal(t *testing.T) {
 	c.stopNode(1)
 	originalDirectory := c.directory
 	c.restartInDirectory(t.TempDir(), 2)
-	_, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, []topology.NodeID{2})
+	_, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, nil, []topology.NodeID{2})
 	require.ErrorContains(t, err, "fewer than two running nodes have its original data")
 
 	c.directory = originalDirectory
 	c.startNode(1, false)
-	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, []topology.NodeID{1, 2})
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, nil, []topology.NodeID{1, 2})
 	require.ErrorIs(t, err, admin.ErrRefused)
 	require.Empty(t, undoneShards)
 }
@@ -190,7 +184,7 @@ func TestUndoDoesNotCountPartialLogAsOriginal(t *testing.T) {
 	c.startNode(1, false)
 	c.startNode(2, false)
 	for range 2 {
-		undoneShards, err := c.admin.UndoHistories(c.ctx, []int{shard}, ids[:2])
+		undoneShards, err := c.admin.UndoHistories(c.ctx, []int{shard}, nil, ids[:2])
 		require.ErrorIs(t, err, admin.ErrTooFewOriginals)
 		require.Empty(t, undoneShards)
 		c.restartInDirectory(c.directory, 2)

@@ -15,24 +15,21 @@ import (
 func TestUndoCountsAnEarlierCopyOnlyIfItIsTrusted(t *testing.T) {
 	t.Parallel()
 	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2}
-	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{3}))
-	for _, id := range []topology.NodeID{3, 1, 2} {
-		c.stopNode(id)
-	}
+	current := c.restartOnOriginals(c.bootstrapByMistake())
 	require.NoError(t, os.WriteFile(filepath.Join(c.getDataDirectory(2), "birth-time"), []byte("1.000000000"), 0o600))
 	recordPath, err := os.ReadFile(filepath.Join(c.getDataDirectory(2), "sync-record-path"))
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(string(recordPath)))
+	require.NoError(t, os.RemoveAll(string(recordPath)))
 	c.startNode(1, false)
 	c.startNode(2, false)
-	_, err = c.admin.UndoHistories(c.ctx, []int{1}, ids)
+	_, err = c.admin.UndoHistories(c.ctx, []int{1}, current, ids)
 	require.NoError(t, err)
 
 	c.restartInDirectory(c.directory, 2)
-	_, err = c.admin.UndoHistories(c.ctx, []int{2}, ids)
+	_, err = c.admin.UndoHistories(c.ctx, []int{2}, current, ids)
 	require.ErrorIs(t, err, admin.ErrTooFewOriginals)
 	require.ErrorContains(t, err, "--trust-copies")
-	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{2}, ids, 2)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{2}, current, ids, 2)
 	require.NoError(t, err)
 	require.Equal(t, []int{2}, undoneShards)
 }

@@ -1,6 +1,6 @@
 package main
 
-// recoveryMutations break the rules of "Commits that other nodes know" in docs/recovery.md.
+// recoveryMutations break the rules of "Commits that other nodes know" and "Undoing a mistaken command" in docs/recovery.md.
 var recoveryMutations = []mutation{
 	newStorageMutation("knownCommit.publish", "TestSimulationOfRollbacksWithKnownCommits", "storage/knowncommit.go",
 		"r.publishCommit()", ""),
@@ -20,6 +20,13 @@ var recoveryMutations = []mutation{
 		"inc.loadKnownCommits()", ""),
 	mutation{name: "knownCommit.storedLeaders", detector: "TestStoredLeadersExposeALostCommitOfAnEarlierTerm", testPackage: "./internal/server/node"}.
 		addEdit("server/node/lostcommits.go", "latest.IsForked = true", ""),
+	newUndoMutation("undo.distribution", "TestUndoKeepsNodeAddedAfterTheMistake", "c.distributeTable(ctx, status)", "error(nil)"),
+	newUndoMutation("undo.currentTable", "TestUndoKeepsRemovalAfterTheMistake", "c.checkTableCurrent(status, cached, shards)", "nil"),
+	newUndoMutation("undo.movedShards", "TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes", "status.checkMovedShards(c.GetPlacement(), plans, originalNodes)", "nil"),
+}
+
+func newUndoMutation(name, detector, original, replacement string) mutation {
+	return mutation{name: name, detector: detector, testPackage: "./internal/server/node"}.addEdit("cluster/admin/undo.go", original, replacement)
 }
 
 // newStorageMutation is newMutation for a detector among the tests of internal/storage.
