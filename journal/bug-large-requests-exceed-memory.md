@@ -14,6 +14,7 @@ They held 60 lists of 90,000 members and 240 values of 1 MB. The loads followed 
 
 The second run preceded [the splitting of reads](bug-wide-read-is-refused.md). With only two lists, the reads of 60 values reached 502 MiB.
 Nearly all of those reads were refused as overloaded, in all three runs. The coordinator had the same `GOMEMLIMIT`, and we did not determine which process refused them.
+In a fourth run, with two lists and after a phase of one reader, all 19 succeeded at 422 MiB.
 
 **Cause.** Not fully traced. The caches, the loads and the queue of large replies have independent limits, whose sum exceeds the memory. [Some buffers](memory-limit.md) have fixed limits too.
 In the run with two lists, the live heap was 309 to 357 MiB. Decoded values took up to 108 MiB of it. A fix needs one budget for all of them, or smaller caches.

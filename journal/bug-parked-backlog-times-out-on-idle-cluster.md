@@ -27,7 +27,7 @@ confirms the report, or when the report would refuse their calls. A slow disk ad
 
 **Cost.** In the model, 16 clients had only a backlog, and 16 others loaded the nodes. At 90% load the p99 of the latter rose from about 3 to 4.7 s, and at 80% it did not rise. None of their calls failed.
 
-The reproduction of the earlier bug was inconclusive on the shared host. It failed in 2 of 13 runs before, and in 3 of 7 with a variant that used one reply. In one run of the final
+The reproduction of the earlier bug was inconclusive on the shared host. In alternating runs it failed in 5 of 10 before, and in 5 of 10 with a variant that used one reply. In one run of the final
 code, 4 of 5,869 healthy commits failed, and only 9 calls left the window early. It should be repeated on an idle host.
 
 **Limit.** A backlog still yields to a node that has not yet learned its disk's latency, if there are new calls or if the report would refuse them, as with syncs of 250 ms. That belongs to [slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md).
