@@ -9,12 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
 // purgeCatchUpTimeout is how long a round of a purge waits for every replica, so that a short lag costs no second round.
 const purgeCatchUpTimeout = 2 * time.Second
+
+// purgeRetryDelay lets a node that is stopping exit before the next round.
+const purgeRetryDelay = 2 * time.Second
 
 // Purger is a Node with the bundled store.
 type Purger interface {
@@ -61,9 +65,15 @@ func (c *Client) purgeFiles(ctx context.Context) (nodeCount int, err error) {
 // runPurgeRounds purges every node, and again each whose replicas have changed since, because they may have
 // received deleted data from a node that was not purged yet. For the same reason, the last purge of a node with an empty replica,
 // which may have staged such data, follows that of all others.
+// A failed request may be that of a node that is stopping, so the rounds start again unless the same process has failed before.
 func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeNode func(topology.NodeID) error) (nodeCount int, err error) {
 	progress := purgeProgress{getStatus: getStatus}
 	var previousStates map[topology.NodeID]nodePurgeState
+	type process struct {
+		id          topology.NodeID
+		startTimeNs int64
+	}
+	hasFailed := map[process]bool{}
 	for roundIndex, hadChanges := 0, false; ; roundIndex++ {
 		states, err := progress.waitForRound(ctx, previousStates == nil)
 		if err != nil {
@@ -84,14 +94,25 @@ func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeN
 		if len(pendingIDs) == 0 {
 			return len(states), nil
 		}
-		if err := purgeNodes(pendingIDs, purgeNode); err != nil {
-			return 0, err
-		}
 		previousStates, hadChanges = states, hasChanges
+		errs := purgeNodes(pendingIDs, purgeNode)
+		for index, id := range pendingIDs {
+			if errs[index] == nil {
+				continue
+			}
+			failed := process{id, states[id].startTimeNs}
+			if hasFailed[failed] {
+				return 0, errors.Join(errs...)
+			}
+			hasFailed[failed], previousStates, roundIndex = true, nil, -1
+		}
+		if previousStates == nil && wait.ForDuration(ctx, purgeRetryDelay) != nil {
+			return 0, errors.Join(errs...)
+		}
 	}
 }
 
-func purgeNodes(ids []topology.NodeID, purgeNode func(topology.NodeID) error) error {
+func purgeNodes(ids []topology.NodeID, purgeNode func(topology.NodeID) error) []error {
 	errs := make([]error, len(ids))
 	var requests sync.WaitGroup
 	for index, id := range ids {
@@ -102,7 +123,7 @@ func purgeNodes(ids []topology.NodeID, purgeNode func(topology.NodeID) error) er
 		})
 	}
 	requests.Wait()
-	return errors.Join(errs...)
+	return errs
 }
 
 // replicaPurgeState compares a replica with purgeProgress.commitIndexes.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,4 +91,37 @@ func TestRestartWithEqualProcessIDRepeatsThePurge(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, purgeCount.Load())
+}
+
+func TestFailedPurgeOfANodeIsRepeatedOncePerProcess(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRestarting       bool
+		expectedPurgeCount int64
+	}{"restarts": {true, 4}, "keeps failing": {false, 2}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var purgeCounts [3]atomic.Int64
+				_, err := runPurgeRounds(t.Context(), func() *ClusterStatus {
+					replicas := []*adminpb.ReplicaStatus{{CommitIndex: 9, AppliedIndex: 9}}
+					failing := &adminpb.NodeStatus{Replicas: replicas}
+					if test.isRestarting {
+						failing.StartTimeNs = min(purgeCounts[2].Load(), 3)
+					}
+					return &ClusterStatus{Nodes: []NodeReport{{ID: 1, Status: &adminpb.NodeStatus{Replicas: replicas}}, {ID: 2, Status: failing}}}
+				}, func(id topology.NodeID) error {
+					if purgeCounts[id].Add(1) <= 3 && id == 2 {
+						return syscall.ECONNRESET
+					}
+					return nil
+				})
+				if test.isRestarting {
+					require.NoError(t, err)
+				} else {
+					require.ErrorIs(t, err, syscall.ECONNRESET)
+				}
+				require.Equal(t, test.expectedPurgeCount, purgeCounts[2].Load())
+				require.Equal(t, test.expectedPurgeCount, purgeCounts[1].Load(), "node 2 may have sent it deleted data")
+			})
+		})
+	}
 }
