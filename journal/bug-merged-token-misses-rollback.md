@@ -1,6 +1,6 @@
 # Merging session tokens discards the evidence of a rollback
 
-State: impossible.
+State: open after an attempt.
 
 Found by a model testing the clients on old copies of all disks. A token from before the rollback was refused, but merged with a later token it read the old access list.
 
@@ -19,6 +19,7 @@ Found by a model testing the clients on old copies of all disks. A token from be
 No token that fits a cookie can hold them all. Let a session merge one token for each of 8,192 shards, each with any of 2³² leader IDs. For any two such sessions, some copy of the cluster continues the positions of only one,
 so their tokens must differ. That takes 32 KiB. An export cannot verify the positions first: it is synchronous in TypeScript, and their shards may be down.
 A token that is marked as incomplete would be refused by a healthy cluster. A higher limit only moves the threshold.
+A model that reviewed this accepted that some limit must exist, but 8 is a choice: a cookie of 4 KiB holds 40 elements. An export that reports an omission, or verifies first, is not tried.
 
 **Cost.** Until its positions are verified, a token has up to 807 characters. Overlapping calls of a TypeScript session send up to 8 tokens each. The time was not measured.
 

@@ -7,4 +7,6 @@ State: impossible.
 - **Why no fix exists.** Between the two reads of any run, another client's write is acknowledged, and a poll then starts and reaches its deadline. If the poll succeeds, it returns that write (P1).
   The second read must then return it too (P3), and must equal the first to be a snapshot. So the run ends only if the polls fail or the writes stop for its whole duration, which starves those calls instead.
   Release 1217076 let the closure read backward.
+- **Review.** Another model accepted this for polls whose timeout is under one run, and for those that the closure waits for. Between one and two runs, the cause is the limit of half of the timeout.
+  A larger share would fix most of that range, and time out more polls. It is not tried.
 - **Test.** `TestClosureEndsWhileItsSessionPollsWithAShortTimeout` is expected to fail.

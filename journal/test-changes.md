@@ -92,3 +92,26 @@ A model that wrote none of them read every changed or removed test line in this 
 | Scripted scenarios turn off G12; `TestPageIsReadableBesideBlockedField` has a short commit window | As strict: each keeps its race. The profile `forwarding` runs G12. |
 | `TestOneSyncRecordRevealsACommitThatAllDisksLack` has no later write; slow uploads must commit; the canceled wait for a standby also checks a read | Stricter |
 | `copyStore` copies all keys; stalled uploads share a helper; tests of many seeds are not parallel; signatures | Same assertions |
+
+## Changes from 8030814 to b9c18092
+
+A model that wrote none of them read every changed or removed test line in this range. No line of `.ci` changed. One change lost coverage (81a05c0e).
+
+| Change | Verdict |
+|---|---|
+| The oracle treats `ignores_version` as a page only in a RANGE selection (dcccbfe2) | The old oracle was wrong. Seed 2083 of `real-time` fails on 22598a5, and passes there with that one line changed. The read names no field, ignores the version and returned "exists", which the omitted field write cannot change. The lookup is now checked as it was before it had the flag. |
+| The oracle requires the exact version in a reply without that flag | Stricter. The check is off for the rest of an agent's life after its first retransmitted query, and it does not cover the result that the client returns. Mutation `R1.otherNames` is detected. |
+| `TestRaceUndecidedDeletionMakesExistenceDependOnOtherFields` reads with and without `ignores_version` | As strict. The first read takes the former code path, and `R1.wholeUndecided` is detected. |
+| `TestFieldReadOfContendedKeySendsNoStatusQuery` is gone, and its replacement requires the version | Follows the changed rule. It was the only test that a read of a hot key does not wait for other fields' status shards, and such reads now do wait for a slow one. |
+| `TestPurgeRemovesDeletedNameFromScanCursor` became `TestPurgeRemovesDeletedNameFromShardRecord` | Stricter: it must pass, and checks both cursors and the unresolved list, in the stored record too. |
+| `TestUnreachableCandidateDelaysOnlyOneBatch` waits for idle goroutines after each step | As strict. The wait takes no simulated time, and all five latencies are still exact. It is needed because a receiver now syncs before it replies. |
+| `TestCountsThatArriveJustBeforeAnAcquisitionAreVerified` reconnects after 0.7 s instead of 0.8 s (721570c1) | As strict for its rule: `lease.verifyAtAcquisition` is still detected. Counts that would arrive only after the takeover cannot be required. |
+| `TestCandidateWithSlowRenewalsWaitsLongerOnlyForARunningHolder` waits for the slow renewal, and then 1 s instead of 0.6 s (721570c1) | About 0.3 s looser in total. The wait that it excludes is 6 s longer, so it still separates the two. The old bound depended on the phase of the polls. |
+| `TestLateKnownCommitStopsTwoOldVoters` gives node C its own table, and two other tests stop node C (81a05c0e) | Justified. A table that all nodes share is an artifact of the tests, and would reveal the loss before the step under test. |
+| `TestLogIsComparedWithACommitOfAnEarlierConfiguration` changes the commit's checksum instead of its term (81a05c0e) | **Lost coverage.** With `lacksEntry` removed from `isMissing` in `knowncommit.go`, all tests of `storage` and `node` whose names match `Commit`, `OldVoters` or `Rollback` pass. `TestLogIsComparedWithTheTermOfAnEarlierCommit` restores it: with that removal it failed 20 of 20 runs. |
+| TypeScript tokens are split and joined by "." instead of "," | Follows the changed format, with the same elements and order. Input with commas is still tested, and the export must now be valid in a cookie. The Go test also checks the characters. |
+| `TestRotationDiscardsDeferredPosition`, `TestSuccessorThatMissedTheCountsDoesNotServeALoss`, `TestOnlyTargetGetsAnotherSnapshotAfterARefusal`, `TestSuddenSlowdownOfTheStoreRestartsNoAgent` | Stricter: each was an expected failure, and must now pass. |
+| `TestBurstOfManyAgentNodesStaysBelowTheQuota` passes the node count to the adapter | Follows the changed rule, and must now pass with 9 and 400 nodes. |
+| Three tests of copies are skipped by `statx`, not by the product's own file | Stricter: a regression can no longer skip them. |
+| `TestOnlyAnIntactFileIsLoaded` re-encodes only the new fixture | Follows the new format. The old fixture must still load, and both are checked for damage. |
+| Helpers of the storage simulation, `stopLaterHistory`, further cases in the TypeScript operations and in `TestSavedCountsOfAnAcceptedLossRaiseNoAlarm` | Same assertions, or more |

@@ -123,6 +123,14 @@ func (c *cluster) promoteAndDemoteNodeC() {
 }
 
 func TestLogIsComparedWithACommitOfAnEarlierConfiguration(t *testing.T) {
+	requireStopAfterConflictingCommit(t, func(commit *witness.Commit) { commit.Checksum++ })
+}
+
+func TestLogIsComparedWithTheTermOfAnEarlierCommit(t *testing.T) {
+	requireStopAfterConflictingCommit(t, func(commit *witness.Commit) { commit.Term-- })
+}
+
+func requireStopAfterConflictingCommit(t *testing.T, changeCommit func(*witness.Commit)) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		table := witness.NewTable(1)
 		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
@@ -133,7 +141,7 @@ func TestLogIsComparedWithACommitOfAnEarlierConfiguration(t *testing.T) {
 		c.writeAndPublishValue("new")
 		table.AddCommit(0, earlier)
 		require.Equal(t, []string{"new"}, c.listServedValues())
-		earlier.Checksum++
+		changeCommit(&earlier)
 		table.AddCommit(0, earlier)
 		require.Empty(t, c.listServedValues())
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
@@ -30,6 +31,33 @@ func TestSlowStatusShardDoesNotDelayOtherWritesOfList(t *testing.T) {
 	knownbug.ExpectFailure(t, "slow-status-shard-delays-list", func(t require.TestingT) {
 		require.Less(t, getPercentile(l.commitLatencies, 90), extraLatency/5, "one of 15 IDs is on slowShard")
 	})
+}
+
+func TestSlowStatusShardDoesNotDelayReadsOfOtherFields(t *testing.T) {
+	t.Parallel()
+	const slowShard, extraLatency = 1, 100 * time.Millisecond
+	l := newClosureLoad(t)
+	host, key := l.takeDistantWriter(0), findKeyOnShard(0, 0, len(l.agents))
+	l.agents[slowShard].extraLatency = extraLatency
+	for index := range 100 {
+		l.schedule(time.Duration(index)*50*time.Millisecond, func() {
+			id := record.NewID(host.GetClusterTimeMs(), l.random.Uint64(), l.random.Uint64()).MoveToShard(slowShard, len(l.agents))
+			l.startCommit(writer.CommitRequest{ID: id, Writes: []writer.Write{setField(key, getMemberName(index%listMemberCount))}})
+		})
+	}
+	l.runUntil(l.now + time.Second)
+	measureRead := func(ignoresVersion bool) time.Duration {
+		selection := &message.KeyRead{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"unwritten"}, IgnoresVersion: ignoresVersion}
+		read, err := writer.NewRead(len(l.agents), &writer.Session{}, []*message.KeyRead{selection}, nil)
+		require.NoError(t, err)
+		startTime := l.now
+		host.waitForOperation(read, l.now+5*time.Second)
+		require.NoError(t, read.Err)
+		return l.now - startTime
+	}
+	require.Less(t, measureRead(true), extraLatency/2)
+	latency := measureRead(false)
+	knownbug.ExpectFailure(t, "field-read-waits-for-slow-status-shard", func(t require.TestingT) { require.Less(t, latency, extraLatency/2) })
 }
 
 func TestSlowShardDoesNotDelayReadsOfStatusShard(t *testing.T) {
