@@ -58,7 +58,7 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 	storeErr := f.store.loadSession(clusterID, session)
 	err = operation(ctx, session)
 	if storeErr == nil {
-		storeErr = f.store.saveSession(session)
+		storeErr = f.store.saveSession(session, err)
 	}
 	if storeErr != nil {
 		env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", storeErr)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"net/url"
@@ -8,21 +9,35 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/token"
 )
 
-const tokenFilePrefix, unknownCommitFilePrefix = "token.", "unknown."
+const (
+	tokenFilePrefix, unknownCommitFilePrefix = "token.", "unknown."
+	// nonceSeparator follows the random prefix of a file name. The files of earlier releases have neither.
+	nonceSeparator = "@"
+	// maxTokenFileCount bounds the token files that one command creates.
+	maxTokenFileCount = 64
+	// listingBufferBytes holds about 6,000 directory entries.
+	listingBufferBytes = 1 << 20
+)
 
 // sessionStore keeps the session of successive commands in the user's cache directory. Each token and each
 // unknown commit is the name of an empty file, so no command needs a lock that a suspended one could hold.
+//
+// No name is created twice, and a command removes only files that it has loaded, after it has created its own.
+// So a file is removed only by a command that has replaced its content by a later file, or resolved it.
 type sessionStore struct {
 	directory string
 	// listedNames are the files that listFiles has found, even if another command has removed them since.
 	listedNames []string
 	// loadedNames are the files that loadSession has merged. saveSession removes no others.
 	loadedNames []string
+	// loadedElements are the valid tokens in loadedNames.
+	loadedElements []string
 }
 
 // listFiles adds the present files to listedNames.
@@ -35,22 +50,43 @@ func (s *sessionStore) listFiles(clusterID string) error {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(s.directory)
-	for _, entry := range entries {
-		if !slices.Contains(s.listedNames, entry.Name()) {
-			s.listedNames = append(s.listedNames, entry.Name())
+	names, err := readDirectoryNames(s.directory)
+	s.listedNames = slices.Compact(slices.Sorted(slices.Values(append(s.listedNames, names...))))
+	return err
+}
+
+// readDirectoryNames reads up to listingBufferBytes in one system call, during which no entry changes.
+// os.ReadDir needs one per 8 KiB, and can miss both a file and its replacement.
+func readDirectoryNames(path string) (names []string, _ error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	buffer := make([]byte, listingBufferBytes)
+	for {
+		byteCount, err := syscall.ReadDirent(int(directory.Fd()), buffer)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case err != nil:
+			return names, &fs.PathError{Op: "readdirent", Path: path, Err: err}
+		case byteCount == 0:
+			return names, nil
+		default:
+			_, _, names = syscall.ParseDirent(buffer[:byteCount], -1, names)
 		}
 	}
-	return err
 }
 
 // loadSession merges the tokens and unknown commits that are stored, or were at an earlier listFiles, into session.
 func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) error {
 	err := s.listFiles(clusterID)
 	for _, name := range s.listedNames {
-		if element, isToken := strings.CutPrefix(name, tokenFilePrefix); isToken {
-			_ = session.MergeToken(jubilee.Token(element)) // A token of a retired key is invalid and is replaced.
-		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(name, unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
+		if element, isToken := strings.CutPrefix(trimNonce(name), tokenFilePrefix); isToken {
+			if session.MergeToken(jubilee.Token(element)) == nil { // A token of a retired key is invalid and is replaced.
+				s.loadedElements = append(s.loadedElements, element)
+			}
+		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(trimNonce(name), unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
 			continue
 		}
 		s.loadedNames = append(s.loadedNames, name)
@@ -58,28 +94,64 @@ func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) e
 	return err
 }
 
-// saveSession creates the new files of session before it removes those that they replace.
-func (s *sessionStore) saveSession(session *jubilee.Session) error {
-	var names []string
-	for _, id := range session.GetUnknownCommits() {
-		names = append(names, unknownCommitFilePrefix+id.String())
-	}
-	for element := range strings.SplitSeq(string(session.GetToken()), token.ElementSeparator) { // A whole token can exceed the length of a file name.
-		names = append(names, tokenFilePrefix+element)
-	}
-	for _, name := range names {
-		if !slices.Contains(s.loadedNames, name) {
-			if err := os.WriteFile(filepath.Join(s.directory, name), nil, 0o600); err != nil {
-				return err
-			}
-		}
-	}
-	for _, name := range s.loadedNames {
-		if !slices.Contains(names, name) {
-			if err := os.Remove(filepath.Join(s.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+func trimNonce(name string) string { return name[strings.Index(name, nonceSeparator)+1:] }
+
+// saveSession stores session. operationErr is the result of the command's call.
+func (s *sessionStore) saveSession(session *jubilee.Session, operationErr error) error {
+	for _, runStep := range s.planSave(session, operationErr) {
+		if err := runStep(); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// planSave returns the file operations of saveSession: it creates the new files before it removes those that they replace.
+func (s *sessionStore) planSave(session *jubilee.Session, operationErr error) (steps []func() error) {
+	var createdContents, keptContents []string
+	ownCommit, hasOwnCommit := errors.AsType[*jubilee.OutcomeUnknownError](operationErr)
+	for _, id := range session.GetUnknownCommits() {
+		content := unknownCommitFilePrefix + id.String()
+		isLoaded := slices.ContainsFunc(s.loadedNames, func(name string) bool { return trimNonce(name) == content })
+		if isLoaded && (!hasOwnCommit || ownCommit.ID != id) { // A copy would undo a concurrent waiver or settlement.
+			keptContents = append(keptContents, content)
+		} else {
+			createdContents = append(createdContents, content)
+		}
+	}
+	for _, element := range s.selectTokenElements(session.GetToken()) {
+		createdContents = append(createdContents, tokenFilePrefix+element)
+	}
+	nonce := rand.Text()
+	for _, content := range createdContents {
+		steps = append(steps, func() error {
+			return os.WriteFile(filepath.Join(s.directory, nonce+nonceSeparator+content), nil, 0o600)
+		})
+	}
+	for _, name := range s.loadedNames {
+		if !slices.Contains(keptContents, trimNonce(name)) {
+			steps = append(steps, func() error {
+				if err := os.Remove(filepath.Join(s.directory, name)); !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+				return nil
+			})
+		}
+	}
+	return steps
+}
+
+// selectTokenElements splits exported, which can exceed the length of a file name.
+// A token of the maximum size may omit unverified positions, so the result then has the loaded elements too.
+func (s *sessionStore) selectTokenElements(exported jubilee.Token) (selected []string) {
+	elements := strings.Split(string(exported), token.ElementSeparator)
+	if len(elements) >= token.MaxElementCount {
+		elements = append(elements, s.loadedElements...)
+	}
+	for _, element := range elements {
+		if len(selected) < maxTokenFileCount && !slices.Contains(selected, element) {
+			selected = append(selected, element)
+		}
+	}
+	return selected
 }

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/google/uuid"
@@ -26,18 +29,52 @@ func TestOverlappingCommandsLoseNoSessionState(t *testing.T) {
 		require.NoError(t, stores[index].loadSession("cluster", session))
 		require.NoError(t, session.AddUnknownCommit(id))
 		if index > 0 {
-			require.NoError(t, stores[index].saveSession(session))
+			require.NoError(t, stores[index].saveSession(session, nil))
 		}
 	}
-	require.NoError(t, stores[0].saveSession(sessions[0]))
+	require.NoError(t, stores[0].saveSession(sessions[0], nil))
 
 	var store sessionStore
 	session := client.NewSession()
 	require.NoError(t, store.loadSession("cluster", session))
 	require.Equal(t, sessions[2].GetToken(), session.GetToken())
 	require.ElementsMatch(t, expectedIDs, session.GetUnknownCommits())
-	require.NoError(t, store.saveSession(session))
+	require.NoError(t, store.saveSession(session, nil))
 	entries, err := os.ReadDir(store.directory)
 	require.NoError(t, err)
 	require.Len(t, entries, len(expectedIDs)+1)
+}
+
+func TestFilesWithoutANonceAreLoadedAndReplaced(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	client := jubileetest.NewCluster(t, jubileetest.Options{}).Client
+	writer, session, id := client.NewSession(), client.NewSession(), uuid.Must(uuid.NewV7())
+	_, err := writer.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("key", nil)}})
+	require.NoError(t, err)
+	var store sessionStore
+	require.NoError(t, store.listFiles("cluster"))
+	for _, name := range []string{"token." + string(writer.GetToken()), "unknown." + id.String()} {
+		require.NoError(t, os.WriteFile(filepath.Join(store.directory, name), nil, 0o600))
+	}
+	require.NoError(t, store.loadSession("cluster", session))
+	require.Equal(t, getTokenTimestamp(t, writer), getTokenTimestamp(t, session))
+	require.Equal(t, []jubilee.TransactionID{id}, session.GetUnknownCommits())
+	session.WaiveUnknownCommit(id)
+	require.NoError(t, store.saveSession(session, nil))
+	names, err := readDirectoryNames(store.directory)
+	require.NoError(t, err)
+	require.Len(t, names, 1)
+	require.Contains(t, names[0], nonceSeparator+tokenFilePrefix)
+}
+
+func TestTokenOfTheMaximumSizeKeepsTheLoadedElements(t *testing.T) {
+	var elements []string
+	for index := range 2 * maxTokenFileCount {
+		elements = append(elements, fmt.Sprint("element", index))
+	}
+	for _, test := range []struct{ loadedCount, exportedCount, expectedCount int }{{20, 7, 7}, {20, 8, 20}, {len(elements), 8, maxTokenFileCount}} {
+		store := sessionStore{loadedElements: elements[:test.loadedCount]}
+		exported := jubilee.Token(strings.Join(elements[:test.exportedCount], "."))
+		require.Equal(t, elements[:test.expectedCount], store.selectTokenElements(exported))
+	}
 }

@@ -53,7 +53,7 @@ export class TokenSet {
     this.#mergeCount++;
   }
 
-  /** If tokens are forged or have a retired key, it repeats `sendRequest` without them. The one with the highest timestamp is never omitted. */
+  /** If tokens are forged or have a retired key, it repeats `sendRequest` without them. It fails unless a valid one has the highest timestamp. */
   async runRequest<Result>(context: CallContext, sendRequest: (sessionToken: string, context: CallContext) => Promise<Result>): Promise<Result> {
     const [sent, mergeCount] = [this.#entries.slice(0, maxSentCount), this.#mergeCount];
     let received: TokenEntry[] = [];
@@ -68,7 +68,9 @@ export class TokenSet {
       result = await sendEntries(sent);
     } catch (error) {
       if (!isInvalidTokenError(error) || sent.length <= 1) throw error;
-      result = await sendEntries([...sent.slice(0, 1), ...(await this.#filterValidEntries(sent.slice(1), context))]);
+      const valid = await this.#filterValidEntries(sent, context);
+      if (!valid.some(({ timestamp }) => timestamp === sent[0]?.timestamp)) throw error;
+      result = await sendEntries(valid);
     }
     if (received.length >= maxExportedCount) this.#replaceEntries(sent, received);
     return result;

@@ -63,6 +63,18 @@ test("an invalid token does not displace the valid ones", async (t) => {
   assert.equal(session.getToken(), createToken(9));
 });
 
+test("a valid token supersedes an invalid one with an equal timestamp, in both orders", async (t) => {
+  const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message: "sessionToken: invalid session token" } };
+  const [valid, retired] = [createToken(2), `${createToken(2).slice(0, -1)}x`];
+  for (const merged of [`${retired},${valid}`, `${valid},${retired}`]) {
+    const { session, sentTokens } = await startSession(t, (tokens) => (tokens.includes(retired) ? refusal : createReply(valid)));
+    session.mergeToken(merged);
+    await session.read({ keys: ["key"] });
+    assert.deepEqual(sentTokens.at(-1), [valid]);
+    assert.equal(session.getToken(), valid);
+  }
+});
+
 test("a failed call keeps the tokens that its reply may omit", async (t) => {
   const truncatedToken = Array.from({ length: 8 }, (_, index) => createToken(100 - index)).join(".");
   const failure: MockResponse = { case: "error", value: { code: "invalid_argument", sessionToken: truncatedToken } };

@@ -24,8 +24,6 @@ const (
 	// minEvidenceDelay is the first delay between two checks of a requirement. It doubles up to maxEvidenceDelay.
 	minEvidenceDelay = time.Millisecond
 	maxEvidenceDelay = 64 * time.Millisecond
-	// maxTokenElementCount bounds the elements of a result of FormatToken.
-	maxTokenElementCount = 8
 )
 
 var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
@@ -44,6 +42,13 @@ func (h *Host) FormatToken(session *writer.Session) string {
 	}
 	isRefused := slices.ContainsFunc(requirements, func(r writer.Requirement) bool { return r.IsRefused })
 	isExpiring := func(r writer.Requirement) bool { return !isRefused && r.Key.DiffersFrom(last.Key) }
+	positions := slices.DeleteFunc(slices.Clone(requirements), func(r writer.Requirement) bool { return r.Term == 0 })
+	if len(positions) >= token.MaxElementCount && !slices.ContainsFunc(positions, func(r writer.Requirement) bool { return !isExpiring(r) }) {
+		for _, required := range requirements {
+			last.TableVersion = max(last.TableVersion, required.TableVersion)
+		}
+		return h.formatExpiringElements(timestamp, last.TableVersion, positions[:token.MaxElementCount])
+	}
 	first := h.formatFirstElement(timestamp, last, slices.DeleteFunc(slices.Clone(requirements), isExpiring))
 	_, included, err := codec.ParseWithEvidence(nil, first)
 	if err != nil { // Its key is retired.
@@ -56,13 +61,23 @@ func (h *Host) FormatToken(session *writer.Session) string {
 	for _, required := range requirements {
 		isIncluded := slices.ContainsFunc(included, func(e token.SignedEvidence) bool { return e.Shard == required.Shard && e.Position == required.Position })
 		switch {
-		case len(elements) == maxTokenElementCount:
+		case len(elements) == token.MaxElementCount:
 		case isExpiring(required):
 			elements = append(elements, codec.FormatWithExpiringEvidence(timestamp, required.SignedEvidence))
 		case !isIncluded && required.Term != 0:
 			required.Key = included[0].Key
 			elements = append(elements, codec.FormatWithEvidence(timestamp, required.SignedEvidence))
 		}
+	}
+	return strings.Join(elements, token.ElementSeparator)
+}
+
+// formatExpiringElements returns a token that has no room for a result of formatFirstElement, which would have no unverified position.
+func (h *Host) formatExpiringElements(timestamp, tableVersion uint64, requirements []writer.Requirement) string {
+	var elements []string
+	for _, required := range requirements {
+		required.TableVersion = tableVersion
+		elements = append(elements, h.cluster.Tokens.FormatWithExpiringEvidence(timestamp, required.SignedEvidence))
 	}
 	return strings.Join(elements, token.ElementSeparator)
 }

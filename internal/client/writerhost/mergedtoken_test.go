@@ -98,3 +98,39 @@ func TestTokenKeepsNineUnverifiedPositions(t *testing.T) {
 	exported := exportRequirements(t, unverified)
 	knownbug.ExpectFailure(t, "merged-token-misses-rollback", func(t require.TestingT) { require.ElementsMatch(t, unverified, exported) })
 }
+
+func TestTokenKeepsEightUnverifiedPositionsDuringARotation(t *testing.T) {
+	for oldKeyCount := range 9 {
+		codec := token.NewCodec([]byte("old"), "cluster")
+		oldKey := codec.GetCurrentKey()
+		codec.SetSecrets([][]byte{[]byte("new"), []byte("old")})
+		host, session := &Host{cluster: Cluster{Tokens: codec}}, &writer.Session{}
+		session.RaiseToken(7)
+		var expected []token.SignedEvidence
+		for shard := range 8 {
+			evidence := token.SignedEvidence{Evidence: continuity.Evidence{Shard: uint32(shard), Position: continuity.Position{Term: 1}}, Key: codec.GetCurrentKey()}
+			if shard < oldKeyCount {
+				evidence.Key = oldKey
+			}
+			expected = append(expected, evidence)
+			session.Evidence.AddRequirement(writer.Requirement{SignedEvidence: evidence, ClusterID: "cluster"})
+		}
+		text := host.FormatToken(session)
+		require.LessOrEqual(t, len(text), 807)
+		for _, secrets := range [][][]byte{{[]byte("new"), []byte("old")}, {[]byte("new")}} {
+			codec.SetSecrets(secrets)
+			timestamp, actual, err := codec.ParseWithEvidence(nil, text)
+			require.NoError(t, err)
+			require.EqualValues(t, 7, timestamp)
+			require.ElementsMatch(t, getShards(expected), getShards(actual), "oldKeyCount %d, %d keys", oldKeyCount, len(secrets))
+			expected = expected[min(oldKeyCount, len(expected)):]
+		}
+	}
+}
+
+func getShards(elements []token.SignedEvidence) (shards []uint32) {
+	for _, element := range elements {
+		shards = append(shards, element.Shard)
+	}
+	return shards
+}

@@ -38,6 +38,8 @@ const (
 	MaxJoinedBytes = 64 << 10
 	// ElementSeparator joins the elements of one exported token. Unlike a comma, it needs no escaping in a cookie or URL.
 	ElementSeparator = "."
+	// MaxElementCount bounds the elements of one exported token.
+	MaxElementCount = 8
 )
 
 // ErrInvalid matches every error of Parse.
