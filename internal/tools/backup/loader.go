@@ -53,6 +53,8 @@ type loader struct {
 	startPositions map[string][]byte
 	// lockKey, if set, is created and deleted with the progress item, and excludes the loads of other inputs.
 	lockKey string
+	// hasItemAtLockKey means that an item of the input replaces the lock. It then excludes other loads, and is not deleted.
+	hasItemAtLockKey bool
 	// initialFields are further fields of a new progress item.
 	initialFields map[string][]byte
 }
@@ -61,7 +63,7 @@ type loadItem struct {
 	jubilee.Write
 	position  int64
 	byteCount int
-	// shouldOverwrite means that the key was read with different content, which the policy replaces.
+	// shouldOverwrite means that the key holds the lock, or was read with different content, which the policy replaces.
 	shouldOverwrite bool
 }
 
@@ -151,7 +153,7 @@ func (l *loader) commitUnlessChanged(ctx context.Context, conditions []jubilee.C
 
 func (l *loader) deleteProgress(ctx context.Context, conditions ...jubilee.Condition) error {
 	writes := []jubilee.Write{jubilee.DeleteKey(l.progressKey)}
-	if l.lockKey != "" {
+	if l.lockKey != "" && !l.hasItemAtLockKey {
 		writes = append(writes, jubilee.DeleteKey(l.lockKey))
 	}
 	return l.commitUnlessChanged(ctx, conditions, writes...)
@@ -203,6 +205,9 @@ func parsePosition(field []byte) int64 {
 
 // addItem first commits the batch if item does not fit. It ignores an item that is already applied.
 func (p *partition) addItem(ctx context.Context, item *loadItem) error {
+	if p.lockKey != "" && item.Key == p.lockKey {
+		item.shouldOverwrite, p.hasItemAtLockKey = true, true
+	}
 	if len(p.batch) == p.batchSize || p.byteCount+item.byteCount > maxBatchBytes || p.batchKeys[item.Key] {
 		if err := p.commitBatch(ctx); err != nil {
 			return err
@@ -305,7 +310,7 @@ func (p *partition) reconcileBatch(ctx context.Context) error {
 			remaining = append(remaining, item)
 		case bytes.Equal(existing.Value, item.Value) && maps.EqualFunc(existing.Fields, item.Fields, bytes.Equal) && maps.Equal(existing.Counters, item.Counters):
 			p.meter.unchangedCount.Add(1)
-		case p.policy == ConflictOverwrite:
+		case p.policy == ConflictOverwrite || item.shouldOverwrite:
 			item.shouldOverwrite = true
 			remaining = append(remaining, item)
 		case p.policy == ConflictSkip:

@@ -81,3 +81,25 @@ func TestStalledRestoreLeavesItsResumptionIntact(t *testing.T) {
 	}), "another restore")
 	require.Equal(t, lines, c.exportLines())
 }
+
+func TestApplicationItemWithTheKeyOfTheRestoreLockIsRestored(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 2)
+	source.importLines(generateLines(10))
+	source.commitWrites(jubilee.PutItem(restoreLockKey, []byte("value"), map[string][]byte{"field": []byte("x")}, nil))
+	lines, path, otherPath := source.exportLines(), source.writeBackup(), writeBackupOfLines(t, sampleLines)
+	c := startCluster(t, 3)
+	require.NoError(t, c.restoreBackup(t.Context(), path, newOptions()))
+	require.Equal(t, lines, c.exportLines())
+
+	// A resumption finishes a restore that has committed the item.
+	c = startCluster(t, 3)
+	isOpeningRequest := func(m *message.Message) bool {
+		return m.GetSnapshot().GetAction() == message.SnapshotRequest_END_RESTORE
+	}
+	require.NoError(t, c.restoreWithHook(path, isOpeningRequest, func() {
+		assert.ErrorIs(t, c.restoreBackup(t.Context(), otherPath, newOptions()), ErrInvalidInput)
+		assert.NoError(t, c.restoreBackup(t.Context(), path, newResumeOptions()))
+	}))
+	require.Equal(t, lines, c.exportLines())
+}
