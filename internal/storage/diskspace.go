@@ -11,6 +11,8 @@ const (
 	reserveName = "reserve"
 	// The reserve is created once the free space is minFreeReserveCount times its size.
 	minFreeReserveCount = 4
+	// A merge leaves mergeMarginSegmentCount log segments free, for the log and the flushes.
+	mergeMarginSegmentCount = 4
 	// Space is low below 1/lowSpaceDivisor of LogRetentionBytes.
 	lowSpaceDivisor = 2
 	// directoryPollTicks is the interval between two checks of the data directory.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/kv"
 )
@@ -97,5 +98,23 @@ func TestFullNodeWithMoreUnflushedKeysThanItsReserveRecoversOnceItHasSpace(t *te
 		require.Zero(t, c.getStatus(nodeA).DiskFailureCount+c.getStatus(nodeB).DiskFailureCount)
 		c.setFreeBytes(nodeC, 1<<20)
 		c.requireEqualReplicas()
+	})
+}
+
+func TestPurgeThatDoesNotFitFailsWithoutADiskFailure(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithSmallSegments(t)
+		c.overwriteKeys(400, 1)
+		c.requireEqualReplicas()
+		require.NoError(t, c.getNode(nodeC).Purge(t.Context()))
+		c.setFreeBytes(nodeC, 200<<10)
+		c.overwriteKeys(2, 1)
+		c.requireEqualReplicas()
+		require.ErrorIs(t, c.getNode(nodeC).Purge(t.Context()), engine.ErrInsufficientSpace)
+		c.overwriteKeys(2, 1)
+		c.requireEqualReplicas()
+		require.Zero(t, c.getStatus(nodeC).DiskFailureCount)
+		c.setFreeBytes(nodeC, 1<<20)
+		require.NoError(t, c.getNode(nodeC).Purge(t.Context()))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -25,16 +26,24 @@ func (n *Node) Purge(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(inc.lifetime, cancel)()
 	purgedReplicas := make([]*replica, len(n.shards))
+	var postponedReplicas []*replica // The other shards and the log may free the space that these lack.
 	for shard, hosted := range n.shards {
 		if r := hosted.replica.Load(); r != nil {
 			purgedReplicas[shard] = r
-			if err := r.purgeTables(ctx, hosted); err != nil {
+			if err := r.purgeTables(ctx, hosted); errors.Is(err, engine.ErrInsufficientSpace) {
+				postponedReplicas = append(postponedReplicas, r)
+			} else if err != nil {
 				return fmt.Errorf("purge shard %d: %w", r.shard, err)
 			}
 		}
 	}
 	if err := inc.purgeLog(ctx, 0); err != nil {
 		return err
+	}
+	for _, r := range postponedReplicas {
+		if err := r.applier.store.Purge(ctx); err != nil {
+			return fmt.Errorf("purge shard %d: %w", r.shard, err)
+		}
 	}
 	if err := inc.awaitReplicaDeletions(ctx, purgedReplicas); err != nil {
 		return fmt.Errorf("wait for the deletion of removed replicas: %w", err)

@@ -100,9 +100,13 @@ func formatNode(node NodeReport) string {
 			votingCount++
 		}
 	}
-	return fmt.Sprintf("%d\t%d/%d\t%s\t%.1fs\t%d MiB\t%d MiB\t%s", servingCount, votingCount, len(status.Replicas),
+	diskSize := fmt.Sprintf("%d MiB", (status.LogBytes+status.EngineBytes)/mebibyte)
+	if status.DiskError != "" {
+		diskSize = "-" // A node cannot measure the files that it has closed.
+	}
+	return fmt.Sprintf("%d\t%d/%d\t%s\t%.1fs\t%d MiB\t%s\t%s", servingCount, votingCount, len(status.Replicas),
 		time.Duration(status.UptimeSeconds)*time.Second, status.CpuSeconds, status.ResidentBytes/mebibyte,
-		(status.LogBytes+status.EngineBytes)/mebibyte, describeState(status))
+		diskSize, describeState(status))
 }
 
 // describeState names the most serious problem of a node.

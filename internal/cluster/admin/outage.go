@@ -20,6 +20,8 @@ type ShardOutage struct {
 
 	// connectedNodes lists the DownNodes that do not answer at their addresses, but from which other nodes receive frames.
 	connectedNodes []topology.NodeID
+	// diskErrorNodes lists the DownNodes that answer, and report a disk error.
+	diskErrorNodes []topology.NodeID
 	// survivors lists the running nodes that have a replica or should have one, in the order of sortSurvivors.
 	survivors []topology.NodeID
 	// hasData means that the log of the first survivor is not empty.
@@ -53,7 +55,7 @@ func (s *ClusterStatus) listRunningReplicas() (isRunning map[topology.NodeID]boo
 // addOutages sets ShardReport.Outage.
 func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 	isRunning, replicas := s.listRunningReplicas()
-	isConnected := map[topology.NodeID]bool{}
+	isConnected, hasDiskError := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
 	for _, node := range s.Nodes {
 		for _, peer := range node.Status.GetConnectedNodes() {
 			isConnected[peer] = true
@@ -61,6 +63,7 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 	}
 	for _, node := range s.Nodes {
 		isConnected[node.ID] = isConnected[node.ID] && node.Status == nil
+		hasDiskError[node.ID] = node.Status.GetDiskError() != ""
 	}
 	for shard := range s.Shards {
 		switch report, holders := &s.Shards[shard], placement.GetHolders(shard); {
@@ -72,6 +75,7 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 		}
 		if outage := s.Shards[shard].Outage; outage != nil {
 			outage.connectedNodes = slices.DeleteFunc(slices.Clone(outage.DownNodes), func(node topology.NodeID) bool { return !isConnected[node] })
+			outage.diskErrorNodes = slices.DeleteFunc(slices.Clone(outage.DownNodes), func(node topology.NodeID) bool { return !hasDiskError[node] })
 		}
 	}
 }
@@ -162,14 +166,23 @@ func (o *ShardOutage) describeOutage() string {
 	if len(o.IncompleteNodes) > 0 && o.hasData {
 		causes = append(causes, fmt.Sprintf("nodes %v have lost their data", o.IncompleteNodes))
 	}
-	if !o.hasData {
-		return strings.Join(append(causes, "no running node has data"), ", and ")
+	remedy := "Start them with their data"
+	if len(o.diskErrorNodes) > 0 {
+		remedy = fmt.Sprintf("Nodes %v report a disk error: add space or repair their disks, and keep their data", o.diskErrorNodes)
+		if len(o.diskErrorNodes) < len(o.listLostNodes()) {
+			remedy += ". Start the others with their data"
+		}
+	}
+	if !o.hasData && len(causes) == 0 {
+		return "no running node has data"
+	} else if !o.hasData {
+		return fmt.Sprintf("%s, and only they can have the data. %s", causes[0], remedy)
 	}
 	precondition := ""
 	if !o.isResumable() {
 		precondition = "start one with an empty data directory and "
 	}
-	return fmt.Sprintf("%s. Start them with their data. If that is impossible, %s%s", strings.Join(causes, ", and "), precondition, o.describeLossCommand())
+	return fmt.Sprintf("%s. %s. If that is impossible, %s%s", strings.Join(causes, ", and "), remedy, precondition, o.describeLossCommand())
 }
 
 // describeMovedNodes cannot know whether connectedNodes have their data. It names accept-loss only if another node is down.

@@ -57,3 +57,13 @@ func TestOutageRequiresThatAllVotersLackAKnownCommit(t *testing.T) {
 	replicas[1].IsIncomplete = true
 	require.Contains(t, findOutage(replicas, voters, isRunning).describeOutage(), "`jubilee node accept-loss 2`")
 }
+
+func TestDiskErrorsAreNotReportedAsMissingData(t *testing.T) {
+	nodes := []topology.NodeID{1, 2, 3}
+	outage := &ShardOutage{DownNodes: nodes, diskErrorNodes: nodes}
+	require.Equal(t, "nodes [1 2 3] are down, and only they can have the data. Nodes [1 2 3] report a disk error: add space or repair their disks, and keep their data",
+		outage.describeOutage())
+	outage.diskErrorNodes = nodes[:1]
+	require.Contains(t, outage.describeOutage(), "Nodes [1] report a disk error: add space or repair their disks, and keep their data. Start the others with their data")
+	require.Contains(t, formatNode(NodeReport{Status: &adminpb.NodeStatus{DiskError: "full"}}), "\t-\tdisk error: full")
+}

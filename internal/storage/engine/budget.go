@@ -65,6 +65,9 @@ type backgroundJob struct {
 	readBytes int64
 	// isDirect keeps the files that the job reads and writes out of the page cache.
 	isDirect bool
+	// If isMerge is set, the writes of the job leave marginBytes of the disk free.
+	isMerge     bool
+	marginBytes int64
 }
 
 func (e *Engine) startJob(ctx context.Context, isLate func(*backgroundJob) bool) *backgroundJob {

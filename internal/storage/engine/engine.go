@@ -44,7 +44,9 @@ type Options struct {
 	PurgeInterval time.Duration
 	// MinDirectBytes is the size of all files from which their reads and writes bypass the page cache. 0 means never.
 	MinDirectBytes int64
-	Logger         *slog.Logger
+	// MergeMarginBytes is the free space that a merge leaves to the other writers of the disk. See chooseMergeMargin.
+	MergeMarginBytes int64
+	Logger           *slog.Logger
 	// IsRecovering, unless it is nil, delays the first merge while it returns true, by at most maxRecoveryDelay.
 	IsRecovering func() bool
 	// OnFailure is called once, with the first I/O error or corruption. It must not block. The engine must then be closed.

@@ -3,12 +3,13 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 )
 
 // Purge returns once no file holds a value that an earlier Apply has deleted or replaced. It waits for the snapshot
-// readers that use such a file.
+// readers that use such a file. It returns ErrInsufficientSpace if the merge does not fit.
 func (s *Shard) Purge(ctx context.Context) error {
 	if err := s.runMerge(ctx, s.mergeAllRuns); err != nil {
 		return err
@@ -27,8 +28,8 @@ func (s *Shard) runMerge(ctx context.Context, merge func(*backgroundJob) error) 
 	}
 }
 
-// mergeAllRuns flushes the shard, and replaces its runs by one that has only the present keys.
-func (s *Shard) mergeAllRuns(job *backgroundJob) error {
+// flushAndMergeRuns flushes the shard, and replaces its runs by one that has only the present keys.
+func (s *Shard) flushAndMergeRuns(job *backgroundJob) error {
 	for {
 		purgeTime := time.Now()
 		if err := s.Flush(); err != nil {
@@ -55,7 +56,7 @@ func (s *Shard) mergeFlushedRuns(job *backgroundJob, purgeTime time.Time) (isCom
 	return isCommitted, err
 }
 
-// mergeStepFileCount is the number of files of the oldest run that one step of a fullMerge covers.
+// mergeStepFileCount is the highest number of files of the oldest run that one step of a fullMerge covers.
 const mergeStepFileCount = 16
 
 // GetMaxMergeStepBytes returns the free space that the next merge of any shard may need before it releases a file.
@@ -97,6 +98,9 @@ func (m *fullMerge) mergeNextFiles() (isCommitted bool, err error) {
 			return false, err
 		}
 		m.nextKey, remaining = remaining[0].lastKey+"\x00", remaining[1:]
+		if writer.shouldEndStep() {
+			break
+		}
 	}
 	if len(remaining) == 0 {
 		defer func() { m.runs = nil }()
@@ -164,6 +168,7 @@ func (w *runWriter) finishBefore(source *mergingIterator, end string) error {
 }
 
 // mergeLargestLevel finds the longest sequence of newer runs that have one level, and replaces its oldest by a run of the next level.
+// It takes fewer of them if the output does not fit.
 func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 	files := s.acquireFiles()
 	defer files.releaseFiles()
@@ -180,10 +185,23 @@ func (s *Shard) mergeLargestLevel(job *backgroundJob) error {
 		return nil
 	}
 	inputs, err := selectMergeInputs(inputs[max(len(inputs)-maxPartialMergeRunCount, 0):])
-	if err == nil {
-		_, err = s.mergeAdjacentRuns(job, inputs)
+	if err != nil {
+		return err
 	}
-	return err
+	for ; ; inputs = selectSmallerHalf(inputs) {
+		if _, err := s.mergeAdjacentRuns(job, inputs); len(inputs) <= 2 || !errors.Is(err, ErrInsufficientSpace) {
+			return err
+		}
+	}
+}
+
+// selectSmallerHalf returns at least two of three or more runs.
+func selectSmallerHalf(runs []*sortedRun) []*sortedRun {
+	newer, older := runs[:(len(runs)+1)/2], runs[len(runs)/2:]
+	if sumRunBytes(newer) < sumRunBytes(older) {
+		return newer
+	}
+	return older
 }
 
 // commitMerge replaces the adjacent runs inputs by the files of writer, unless a snapshot or a deletion has removed

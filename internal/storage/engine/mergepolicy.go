@@ -2,7 +2,7 @@ package engine
 
 import (
 	"context"
-	"math"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,20 +37,28 @@ func drawMergeRatio() float64 { return minMergeRatio * (1 + rand.Float64()) }
 // runMerger performs the merges that are due until the engine is closed or fails.
 func (e *Engine) runMerger() {
 	e.waitForRecovery()
+	var postponed postponedMerges
 	for e.lifetime.Err() == nil {
-		purged, delay := e.planPurge()
-		selected := e.selectMerge()
-		if delay <= 0 {
+		purged, delay := e.planPurge(&postponed)
+		selected, retryDelay := e.selectMerge(&postponed), postponed.getDelay()
+		switch {
+		case retryDelay <= 0:
+			selected, postponed.candidates = postponed.candidates[0], postponed.candidates[1:]
+		case delay <= 0:
 			selected.shard, selected.isFull = purged, true
-		} else if selected.score <= 1 {
+		case selected.score <= 1:
 			select {
 			case <-e.lifetime.Done():
 			case <-e.mergeSignal:
-			case <-time.After(delay):
+			case <-time.After(min(delay, retryDelay)):
 			}
 			continue
 		}
-		if err := selected.shard.runMerge(e.lifetime, selected.mergeRuns); err != nil && e.lifetime.Err() == nil {
+		startTime := time.Now()
+		if err := selected.shard.runMerge(e.lifetime, selected.mergeRuns); errors.Is(err, ErrInsufficientSpace) {
+			e.options.Logger.Warn("postponed a merge; deleted data stays on the disk until it has more free space", "shard_id", selected.shard.number, "error", err)
+			postponed.addMerge(selected, time.Since(startTime))
+		} else if err != nil && e.lifetime.Err() == nil {
 			_ = e.recordCorruption(err) // An I/O error would have been recorded first, so this one concerns the contents.
 		}
 	}
@@ -92,7 +100,7 @@ func (c mergeCandidate) mergeRuns(job *backgroundJob) error {
 
 // planPurge returns the shard that was purged least recently, and the longest delay after which every shard can still be
 // purged in time. It allows half of PurgeInterval for the merges of all shards, and keeps a margin of a sixteenth.
-func (e *Engine) planPurge() (first *Shard, delay time.Duration) {
+func (e *Engine) planPurge(postponed *postponedMerges) (first *Shard, delay time.Duration) {
 	type candidate struct {
 		shard *Shard
 		manifest
@@ -100,7 +108,7 @@ func (e *Engine) planPurge() (first *Shard, delay time.Duration) {
 	var candidates []candidate
 	var totalBytes, mergedBytes int64
 	for _, shard := range e.listShards() {
-		if contents := shard.getManifest(); len(contents.runs) > 0 {
+		if contents := shard.getManifest(); len(contents.runs) > 0 && !postponed.containsMerge(shard, true) {
 			candidates, totalBytes = append(candidates, candidate{shard, contents}), totalBytes+sumRunBytes(contents.runs)
 		}
 	}
@@ -116,7 +124,7 @@ func (e *Engine) planPurge() (first *Shard, delay time.Duration) {
 }
 
 // selectMerge returns the merge that has the highest score by size or by the number of runs.
-func (e *Engine) selectMerge() (selected mergeCandidate) {
+func (e *Engine) selectMerge(postponed *postponedMerges) (selected mergeCandidate) {
 	maxRatio := 0.0
 	for _, shard := range e.listShards() {
 		runs := shard.getManifest().runs
@@ -136,26 +144,31 @@ func (e *Engine) selectMerge() (selected mergeCandidate) {
 		}
 		// The random factor applies to minRunCount too, which decides for a small shard.
 		sizeScore := min(ratio, minMergeRatio*float64(len(runs))/float64(minRunCount)) / min(shard.mergeRatio, maxRatio)
-		if score := max(sizeScore, float64(len(runs))/maxRunCount); score > selected.score {
+		countScore := float64(len(runs)) / maxRunCount
+		if postponed.containsMerge(shard, true) {
+			sizeScore = 0
+		}
+		if postponed.containsMerge(shard, false) {
+			countScore = 0
+		}
+		if score := max(sizeScore, countScore); score > selected.score {
 			selected = mergeCandidate{shard: shard, isFull: sizeScore > 1, score: score}
 		}
 	}
 	return selected
 }
 
-// getMaxMergeRatio lets the newer runs take a half to three quarters of the space that the oldest ones leave.
+// getMaxMergeRatio lets the newer runs take a half to three quarters of the space that the oldest ones and the margin leave.
 func (e *Engine) getMaxMergeRatio() float64 {
-	usage, err := e.fs.GetDiskUsage(e.options.Directory)
-	if err != nil || usage.TotalBytes == 0 {
-		return math.Inf(1) // Not every file system reports it.
-	}
-	return max(freeSpaceFactor*float64(usage.AvailBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
+	return max(freeSpaceFactor*float64(e.getFreeBytes()-e.options.MergeMarginBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
 }
 
-// startMergeJob returns a job that is late unless it is a quarter faster than planPurge assumes.
+// startMergeJob returns a job that is late while space is short, and unless it is a quarter faster than planPurge assumes.
 func (e *Engine) startMergeJob(ctx context.Context) *backgroundJob {
 	minBytesPerSecond := 2.5 * float64(e.GetDiskBytes()) / e.options.PurgeInterval.Seconds()
-	return e.startJob(ctx, func(job *backgroundJob) bool {
-		return float64(job.readBytes) < minBytesPerSecond*time.Since(job.startTime).Seconds()
+	job := e.startJob(ctx, func(job *backgroundJob) bool {
+		return float64(job.readBytes) < minBytesPerSecond*time.Since(job.startTime).Seconds() || job.isSpaceShort()
 	})
+	job.isMerge, job.marginBytes = true, e.chooseMergeMargin()
+	return job
 }

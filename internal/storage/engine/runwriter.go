@@ -42,6 +42,8 @@ type runWriter struct {
 	// createdNames lists the files that discardFiles removes.
 	createdNames []string
 	lastKey      []byte
+	// addedBytes is the size of the added records before compression.
+	addedBytes int64
 
 	// current and handle are nil between two files. current.BlockBytes is the offset of buffer in the file.
 	current *storagepb.TableFile
@@ -78,6 +80,7 @@ func (w *runWriter) addRecord(record Record) error {
 	w.buffer = append(binary.AppendUvarint(w.buffer, uint64(len(record))), record...)
 	w.index.hashes, w.lastKey = append(w.index.hashes, hashForFilter(key)), append(w.lastKey[:0], key...)
 	w.current.HasDeletions = w.current.HasDeletions || record.GetVersion() == 0
+	w.addedBytes += int64(len(record))
 	return nil
 }
 
@@ -140,6 +143,9 @@ func (w *runWriter) sealBlock() {
 }
 
 func (w *runWriter) writeBuffer() error {
+	if err := w.job.checkFreeSpace(int64(len(w.buffer))); err != nil {
+		return err
+	}
 	if _, err := w.handle.Write(w.buffer); err != nil {
 		return w.shard.engine.recordFailure(err)
 	}

@@ -1,0 +1,159 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	testFileBytes   = 4 * targetBlockBytes
+	testMarginBytes = 2 * testFileBytes
+	testKeyCount    = 600
+)
+
+// limitedShard starts with one run of testKeyCount incompressible values with the prefix "m", in about 40 files.
+type limitedShard struct {
+	*modelShard
+	disk *faultfs.Disk
+}
+
+func runWithLimitedShard(t *testing.T, test func(*testing.T, limitedShard)) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewDisk(1)
+		engine, err := openEngine(disk.GetFS(), func(options *Options) { options.MergeMarginBytes, options.PurgeInterval = testMarginBytes, time.Hour })
+		require.NoError(t, err)
+		defer engine.Close()
+		m := limitedShard{newModelShard(t, engine.OpenShard(1, 0), 1), disk}
+		m.setFreeBytes(1 << 30)
+		for range 2 {
+			m.flushRange("m", testKeyCount, 1, 1<<10)
+			require.NoError(t, m.Purge(t.Context()))
+		}
+		test(t, m)
+		require.NoError(t, engine.getFailure())
+		m.requireContents(m.Shard)
+	})
+}
+
+// flushRange writes every stride-th of keyCount keys. A valueBytes of 0 deletes them.
+func (m limitedShard) flushRange(prefix string, keyCount, stride, valueBytes int) {
+	for index := 0; index < keyCount; index += stride {
+		key, written := fmt.Sprintf("%s%04d", prefix, index), kv.Result{}
+		if m.version++; valueBytes > 0 {
+			written = kv.Result{Version: m.version, Value: make([]byte, valueBytes)}
+			_, _ = rand.NewChaCha8([32]byte{byte(m.version), byte(m.version >> 8)}).Read(written.Value)
+		}
+		m.Apply([]Record{append(NewRecord(key, written.Version, 0), written.Value...)}, fmt.Append(nil, m.version))
+		m.model[key] = written
+	}
+	require.NoError(m.t, m.Flush())
+}
+
+func (m limitedShard) setFreeBytes(freeBytes uint64) {
+	synctest.Wait()
+	m.disk.SetFaults(faultfs.Faults{CapacityBytes: 1 << 40})
+	usage, err := m.disk.GetFS().GetDiskUsage("/engine")
+	require.NoError(m.t, err)
+	m.disk.SetFaults(faultfs.Faults{CapacityBytes: usage.UsedBytes + freeBytes})
+}
+
+func TestMergeShortensItsStepsToTheFreeSpace(t *testing.T) {
+	runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+		m.setFreeBytes(8 * testFileBytes)
+		m.flushRange("m", testKeyCount, 20, 1<<10)
+		require.NoError(t, m.Purge(t.Context()))
+		m.flushRange("m", testKeyCount, 20, 1<<10)
+		time.Sleep(time.Hour)
+		require.Len(t, m.getManifest().runs, 1)
+	})
+}
+
+func TestPostponedMergeKeepsTheFreeSpaceAndRunsOnceItFits(t *testing.T) {
+	runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+		m.flushRange("m0", testKeyCount*10, 30, 1<<10) // These keys lie between the existing ones.
+		m.setFreeBytes(6 * testFileBytes)
+		require.ErrorIs(t, m.Purge(t.Context()), ErrInsufficientSpace)
+		other := limitedShard{newModelShard(t, m.engine.OpenShard(2, 0), 1), m.disk}
+		for range 2 {
+			other.flushRange("a", 1, 1, 100)
+		}
+		time.Sleep(time.Hour)
+		require.Len(t, other.getManifest().runs, 1)
+		require.Len(t, m.getManifest().runs, 2)
+		require.Greater(t, m.engine.getFreeBytes(), int64(5*testFileBytes))
+		m.requireContents(m.Shard)
+
+		m.setFreeBytes(1 << 30)
+		time.Sleep(2 * maxRetryDelay)
+		require.Len(t, m.getManifest().runs, 1)
+	})
+}
+
+func TestPurgeFreesDeletedValuesBehindNewKeysThatDoNotFit(t *testing.T) {
+	for _, stride := range []int{1, 2} {
+		runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+			m.flushRange("a", testKeyCount/4, 1, 1<<10)
+			m.flushRange("m", testKeyCount, stride, 0)
+			m.setFreeBytes(testMarginBytes)
+			require.NoError(t, m.Purge(t.Context()))
+			require.Len(t, m.getManifest().runs, 1)
+		})
+	}
+}
+
+func TestMergesKeepTheMarginWhileAReaderPinsTheirInputs(t *testing.T) {
+	runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+		m.flushRange("m", testKeyCount, 20, 1<<10)
+		reader, err := m.NewSnapshotReader()
+		require.NoError(t, err)
+		m.setFreeBytes(8 * testFileBytes)
+		time.Sleep(time.Hour + 10*maxRetryDelay)
+		require.Greater(t, m.engine.getFreeBytes(), int64(testMarginBytes*3/4))
+		reader.Close()
+		time.Sleep(2 * maxRetryDelay)
+		require.Len(t, m.getManifest().runs, 1)
+	})
+}
+
+func TestPostponedMergeDoesNotPreventTheMergesOfNewerRuns(t *testing.T) {
+	runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+		m.flushRange("a", testKeyCount/3, 1, 1<<10)
+		m.setFreeBytes(8 * testFileBytes)
+		for range 3 * maxRunCount {
+			m.flushRange("z", 1, 1, 200)
+			time.Sleep(time.Second)
+			require.LessOrEqual(t, len(m.getManifest().runs), maxRunCount)
+		}
+	})
+}
+
+func TestCrashesOfMergesWithLittleSpaceKeepTheContents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := limitedShard{newModelShard(t, nil, 1), faultfs.NewDisk(1)}
+		for range 40 {
+			engine, err := openEngine(m.disk.GetFS(), func(options *Options) { options.fileBytes = targetBlockBytes })
+			require.NoError(t, err)
+			m.Shard = engine.OpenShard(1, 0)
+			m.requireContents(m.Shard)
+			m.writeKeys(100, m.random.IntN(800), 1+m.random.IntN(400))
+			require.NoError(t, m.Flush())
+			m.setFreeBytes(1 << 30)
+			usage, err := m.disk.GetFS().GetDiskUsage("/engine")
+			require.NoError(t, err)
+			m.disk.SetFaults(faultfs.Faults{CapacityBytes: usage.UsedBytes + m.random.Uint64N(6*targetBlockBytes), FailingOperation: 1 + m.random.IntN(600)})
+			_ = m.Purge(t.Context())
+			require.NotErrorIs(t, engine.getFailure(), ErrCorrupt)
+			require.NoError(t, engine.Close())
+			m.disk.SetFaults(faultfs.Faults{})
+			require.NoError(t, m.disk.Crash(faultfs.CrashMode(m.random.IntN(int(faultfs.CrashModeCount))), nil))
+		}
+	})
+}
