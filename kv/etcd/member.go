@@ -61,12 +61,14 @@ type memberState struct {
 	err    error
 	// These are 0 if the member did not report them.
 	term, clusterID                 uint64
-	usedBytes, quotaBytes           int64
 	isLeader, isRefused, lacksLease bool
 	// quorumSeenAt is the time of the probe if that excluded hasOneOtherVoter, and otherwise zero.
 	quorumSeenAt time.Time
-	// writtenBytes is that of the cluster before the probe.
-	writtenBytes int64
+	// These are from the last probe that got a status, which began at usageAt. writtenBytes is that of the cluster at that time.
+	usedBytes, quotaBytes, writtenBytes int64
+	usageAt                             time.Time
+	// isUsageStale is set if that was an earlier probe.
+	isUsageStale bool
 }
 
 // getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
@@ -139,7 +141,8 @@ func (m *member) runMonitor(ctx context.Context) {
 func (m *member) probeMember(ctx context.Context) error {
 	previous, startTime := m.state.Load(), time.Now()
 	state := memberState{client: previous.client, lacksLease: previous.lacksLease}
-	state.writtenBytes = m.cluster.writtenBytes.Load()
+	state.usedBytes, state.quotaBytes, state.writtenBytes = previous.usedBytes, previous.quotaBytes, previous.writtenBytes
+	state.usageAt, state.isUsageStale = previous.usageAt, true
 	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
 		if state.err = m.verifyMember(ctx); state.err == nil {
 			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()
@@ -178,6 +181,7 @@ func (m *member) getTimeout() time.Duration {
 
 // checkHealth sets what the member reports in state.
 func (m *member) checkHealth(ctx context.Context, state *memberState) (err error) {
+	startTime, writtenBytes := time.Now(), m.cluster.writtenBytes.Load()
 	if m.client == nil {
 		m.config.DialTimeout = m.getTimeout()
 		if m.client, err = clientv3.New(m.config); err != nil {
@@ -213,7 +217,11 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	// A user without the root role may get no status. Requests then go to any member.
 	memberStatus, err := etcdserverpb.NewMaintenanceClient(connection).Status(ctx, &etcdserverpb.StatusRequest{})
 	state.term, state.isLeader = response.Header.RaftTerm, err == nil && memberStatus.Leader == memberStatus.Header.MemberId
-	state.clusterID, state.usedBytes, state.quotaBytes = response.Header.ClusterId, memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota()
+	state.clusterID = response.Header.ClusterId
+	if err == nil || isAccessError(err) {
+		state.usedBytes, state.quotaBytes, state.writtenBytes = memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota(), writtenBytes
+		state.usageAt, state.isUsageStale = startTime, false
+	}
 	return nil
 }
 

@@ -3,7 +3,9 @@ package etcd
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"jubilee.example/jubilee/kv"
 )
@@ -30,12 +32,19 @@ var errLowSpace = errors.New("low on space")
 func (c *cluster) verifyUsage(maxPercent, writeWeight int64) error {
 	for _, m := range c.members {
 		state := m.getState()
+		if state.isUsageStale && c.hasUsageAfter(state.usageAt) { // A member that stays down must not stop the writes.
+			continue
+		}
 		if usedBytes := state.usedBytes + writeWeight*(c.writtenBytes.Load()-state.writtenBytes); state.quotaBytes > 0 && usedBytes > state.quotaBytes/100*maxPercent {
 			return fmt.Errorf("%s, member %s: %w: about %d bytes are in use, more than %d%% of the quota of %d; compact the history (--auto-compaction-retention=10s) or raise --quota-backend-bytes",
 				c.name, m.config.Endpoints[0], errLowSpace, usedBytes, maxPercent, state.quotaBytes)
 		}
 	}
 	return nil
+}
+
+func (c *cluster) hasUsageAfter(usageAt time.Time) bool {
+	return slices.ContainsFunc(c.members, func(m *member) bool { return m.getState().usageAt.After(usageAt) })
 }
 
 // verifySpace refuses no read and no deletion.

@@ -1,7 +1,9 @@
 package etcd
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -50,4 +52,22 @@ func TestBurstOfManyAgentNodesStaysBelowTheQuota(t *testing.T) {
 	require.Less(t, getUsageAfterBurst(3), probe.quotaBytes)
 	require.Less(t, getUsageAfterBurst(9), probe.quotaBytes)
 	require.Less(t, getUsageAfterBurst(400), probe.quotaBytes)
+}
+
+func TestFailedProbeKeepsTheUsageUntilAnotherMemberReportsALaterOne(t *testing.T) {
+	c, err := newCluster(&Config{Clusters: []Cluster{{URL: "etcd://127.0.0.1:1,127.0.0.1:2"}}}, 0)
+	require.NoError(t, err)
+	failed, creation, usageAt := c.members[0], kv.Operation{Kind: kv.CompareAndSwap, Key: "data"}, time.Now()
+	failed.config.Endpoints[0] = "unix://" + t.TempDir() + "/absent"
+	failed.state.Store(&memberState{usedBytes: 60, quotaBytes: 100, usageAt: usageAt})
+	c.writtenBytes.Store(5)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	defer failed.runMonitor(ctx) // Closes the client.
+	for range 2 {
+		require.Error(t, failed.probeMember(ctx))
+		require.ErrorIs(t, c.verifySpace(creation), errLowSpace)
+	}
+	c.members[1].state.Store(&memberState{usedBytes: 10, quotaBytes: 100, usageAt: usageAt.Add(time.Second)})
+	require.NoError(t, c.verifySpace(creation))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/kv"
 )
@@ -151,7 +152,25 @@ func (c *Candidate) runPollWithTimeout(ctx context.Context, timeout time.Duratio
 		}
 	})
 	defer timer.Stop()
+	if c.GetStatus().IsHolder {
+		go func() {
+			for wait.ForDuration(ctx, pollInterval) == nil {
+				if c.isSuperseded() {
+					cancelEarly(errSuperseded)
+				}
+			}
+		}()
+	}
 	return c.runPoll(ctx)
+}
+
+var errSuperseded = errors.New("another agent node has acquired the lease")
+
+// isSuperseded reports whether this process runs an agent although a later term is known, as from the report of another candidate.
+func (c *Candidate) isSuperseded() bool {
+	_, floor := c.config.Guard.getPositions(c.config.Shard)
+	status := c.GetStatus()
+	return status.IsHolder && floor.Term > status.Term
 }
 
 func (c *Candidate) runPoll(ctx context.Context) error {
@@ -224,9 +243,12 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 // isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
+	if c.record.IsHalted && c.config.Peers.isFirstReportPending() { // A halted process may run without a store.
+		return false
+	}
 	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)
 	// The holder cannot state a slowdown in WritePolls before its second slow renewal.
-	if slowAt := c.config.Guard.slowRenewalAt.Load(); slowAt != nil && time.Since(*slowAt) < 2*requestTimeout && c.config.Peers.isReporting(c.record.Holder) {
+	if slowAt := c.config.Guard.getSlowRenewalTime(c.config.Shard).Load(); slowAt != nil && time.Since(*slowAt) < 2*requestTimeout && c.config.Peers.isReporting(c.record.Holder) {
 		requiredPolls += int(2*requestTimeout/pollInterval) - 2*int(c.record.WritePolls)
 	}
 	if !c.slowerSince.IsZero() {
@@ -319,7 +341,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	peerCounts := guard.getPeerCounts(c.config.Shard)
 	timer := time.AfterFunc(slowRenewalLatency, func() {
 		if c.GetStatus().IsHolder {
-			guard.slowRenewalAt.Store(new(time.Now()))
+			guard.getSlowRenewalTime(c.config.Shard).Store(new(time.Now()))
 		}
 	})
 	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
@@ -349,11 +371,11 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	return nil
 }
 
-// handleFailure keeps the agent, and its caches, through a short outage. After a longer one it stops
-// the agent, so that clients look for a node that can reach the store.
+// handleFailure keeps the agent, and its caches, through a short outage. After a longer one, or a takeover,
+// it stops the agent, so that clients look for a node that can reach the store.
 func (c *Candidate) handleFailure(err error) {
 	c.version, c.unchangedPolls, c.healthyPolls, c.heldPolls = 0, 0, 0, 0
-	if !c.GetStatus().IsHolder || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || errors.Is(err, errDiverged) || errors.Is(err, errStateFile) {
+	if !c.GetStatus().IsHolder || c.isSuperseded() || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || errors.Is(err, errDiverged) || errors.Is(err, errStateFile) {
 		c.publishStatus(Status{Term: c.record.Term, Err: err})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -22,13 +21,16 @@ type batchCounter struct {
 	index int
 	// count is the highest value that the store is known to have had.
 	count uint64
-	// version is that of count, if isLoaded is set.
+	// gapSize is 0 once this process has incremented the counter.
+	gapSize uint64
+	// gaps and version are those of count, if isLoaded is set.
+	gaps             []countGap
 	version          kv.Version
 	isLoaded, isBusy bool
 }
 
 func (c *batchCounter) newIncrement() kv.Operation {
-	return kv.Operation{Kind: kv.CompareAndSwap, Key: c.key, ExpectedVersion: c.version, Value: strconv.AppendUint(nil, c.count+1, 10)}
+	return kv.Operation{Kind: kv.CompareAndSwap, Key: c.key, ExpectedVersion: c.version, Value: encodeCounter(c.getNextValue())}
 }
 
 // counterID identifies a batchCounter within a shard.
@@ -38,7 +40,9 @@ func newCounterID(node topology.NodeID, index int) counterID {
 	return counterID(node)*batchCounterCount + counterID(index)
 }
 
-func (id counterID) getNode() topology.NodeID { return topology.NodeID(id / batchCounterCount) }
+func (id counterID) getNode() topology.NodeID {
+	return topology.NodeID(id % generationUnit / batchCounterCount)
+}
 
 func (id counterID) getKey() string {
 	return fmt.Sprintf("%sbatches/%d/%d", kv.ControlKeyPrefix, id.getNode(), id%batchCounterCount)
@@ -62,7 +66,7 @@ func (g *GuardedStore) acquireCounter(history *shardHistory, mustBeLoaded bool) 
 }
 
 func (g *GuardedStore) newCounter(index int, count uint64) *batchCounter {
-	return &batchCounter{key: newCounterID(g.stateFile.nodeID, index).getKey(), index: index, count: count}
+	return &batchCounter{key: newCounterID(g.stateFile.nodeID, index).getKey(), index: index, count: count, gapSize: chooseGapSize()}
 }
 
 func isWrite(operation kv.Operation) bool {
@@ -109,7 +113,8 @@ func (g *GuardedStore) releaseCounter(shard int, counter *batchCounter, results 
 	history, isApplied := &g.histories[shard], err == nil && !results[0].Mismatch
 	history.mutex.Lock()
 	if counter.isBusy, counter.isLoaded = false, isApplied; isApplied {
-		counter.count, counter.version = counter.count+1, results[0].Version
+		counter.count, counter.gaps = counter.getNextValue()
+		counter.gapSize, counter.version = 0, results[0].Version
 		history.observedAtMs = getUnixTimeMs()
 	}
 	count := batchCount{uint32(shard), uint8(counter.index), counter.count}
@@ -170,17 +175,17 @@ func (g *GuardedStore) incrementCounter(shard int, counter *batchCounter, done f
 	})
 }
 
-// loadCounter halts if the result of a Get of counter is below its count.
+// loadCounter halts if the result of a Get of counter is below its count, or has skipped it.
 func (g *GuardedStore) loadCounter(shard int, counter *batchCounter, result kv.Result) error {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	storedCount, _ := strconv.ParseUint(string(result.Value), 10, 64) // An absent key counts as 0.
-	if storedCount < counter.count {
-		g.haltService(fmt.Errorf("key %q of shard %d counts %d batches of writes, but counted %d", counter.key, shard, storedCount, counter.count))
+	storedCount, gaps := decodeCounter(result.Value)
+	if storedCount < counter.count || slices.ContainsFunc(gaps, func(gap countGap) bool { return gap.containsCount(counter.count) }) {
+		g.haltService(fmt.Errorf("key %q of shard %d, which counts batches of writes, has lost count %d", counter.key, shard, counter.count))
 		return g.getHaltCause()
 	}
-	counter.count, counter.version, counter.isLoaded = storedCount, result.Version, true
+	counter.count, counter.gaps, counter.version, counter.isLoaded = storedCount, gaps, result.Version, true
 	return nil
 }
 
@@ -204,13 +209,17 @@ func (g *GuardedStore) loadSavedCounters(ctx context.Context, shard int, savedCo
 
 // loadCounters reads counters in one batch, and calls loadCounter for each.
 func (g *GuardedStore) loadCounters(ctx context.Context, shard int, counters []*batchCounter) error {
-	reads := make([]kv.Operation, len(counters))
-	for index, counter := range counters {
-		reads[index] = kv.Operation{Kind: kv.Get, Key: counter.key}
+	var reads []kv.Operation
+	readIndexes := map[string]int{}
+	for _, counter := range counters {
+		if _, isRead := readIndexes[counter.key]; !isRead {
+			readIndexes[counter.key] = len(reads)
+			reads = append(reads, kv.Operation{Kind: kv.Get, Key: counter.key})
+		}
 	}
 	results, err := wait.ForCallback(ctx, func(done func([]kv.Result, error)) { g.store.Submit(shard, kv.Batch{Operations: reads}, done) })
-	for index := 0; err == nil && index < len(results); index++ {
-		err = g.loadCounter(shard, counters[index], results[index])
+	for index := 0; err == nil && index < len(counters); index++ {
+		err = g.loadCounter(shard, counters[index], results[readIndexes[counters[index].key]])
 	}
 	return err
 }

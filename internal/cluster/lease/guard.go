@@ -73,22 +73,30 @@ func getUnixTimeMs() uint64 { return uint64(time.Now().UnixMilli()) }
 // before each reply. Such a batch fails unless the store has the shard, and continues the history that is known.
 // Other batches, and scans, fail if the shard is missing.
 type GuardedStore struct {
-	store     kv.Store
-	cluster   *topology.Config
-	logger    *slog.Logger
-	histories []shardHistory                  // By shard.
-	failures  []atomic.Pointer[failureSeries] // By shard.
-	haltCause atomic.Pointer[error]
-	stateFile *StateFile // May be nil.
-	peers     *Peers     // May be nil.
-	// slowRenewalAt is the last time at which a renewal of any lease exceeded slowRenewalLatency, or nil.
-	slowRenewalAt atomic.Pointer[time.Time]
+	store            kv.Store
+	cluster          *topology.Config
+	logger           *slog.Logger
+	histories        []shardHistory                  // By shard.
+	failures         []atomic.Pointer[failureSeries] // By shard.
+	haltCause        atomic.Pointer[error]
+	stateFile        *StateFile                  // May be nil.
+	peers            *Peers                      // May be nil.
+	slowRenewalTimes []atomic.Pointer[time.Time] // By server.
+}
+
+// getSlowRenewalTime returns the last time at which a renewal of any lease on the server of shard exceeded slowRenewalLatency, or nil.
+func (g *GuardedStore) getSlowRenewalTime(shard int) *atomic.Pointer[time.Time] {
+	return &g.slowRenewalTimes[shard%len(g.slowRenewalTimes)]
 }
 
 // NewGuardedStore returns a GuardedStore that knows no history yet.
 func NewGuardedStore(store kv.Store, cluster *topology.Config, logger *slog.Logger) *GuardedStore {
+	serverCount := 1
+	if cluster.Store != nil {
+		serverCount = max(len(cluster.Store.Servers), 1)
+	}
 	return &GuardedStore{
-		store: store, cluster: cluster, logger: logger,
+		store: store, cluster: cluster, logger: logger, slowRenewalTimes: make([]atomic.Pointer[time.Time], serverCount),
 		histories: make([]shardHistory, cluster.ShardCount), failures: make([]atomic.Pointer[failureSeries], cluster.ShardCount),
 	}
 }

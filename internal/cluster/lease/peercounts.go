@@ -19,7 +19,7 @@ const (
 	maxAwaitedSyncLatency = 25 * time.Millisecond
 )
 
-// countsByID holds values that the store has had in the batchCounters of one shard.
+// countsByID holds values that the store has had in the batchCounters of one shard. mergeCounts keeps the highest of each generation.
 type countsByID map[counterID]uint64
 
 // mergeCounts raises c, which may be nil, to other, and returns it.
@@ -28,6 +28,7 @@ func (c countsByID) mergeCounts(other countsByID) countsByID {
 		if c == nil {
 			c = countsByID{}
 		}
+		id = id.addGeneration(count)
 		c[id] = max(c[id], count)
 	}
 	return c
@@ -166,7 +167,7 @@ func (g *GuardedStore) markCountsCovered(shard int, counts countsByID) {
 	history.coveredCounts = history.coveredCounts.mergeCounts(counts)
 }
 
-// verifyPeerCounts halts if a counter in the store is below its element of counts.
+// verifyPeerCounts halts if a counter in the store has lost its element of counts.
 func (g *GuardedStore) verifyPeerCounts(ctx context.Context, shard int, counts countsByID) error {
 	if len(counts) == 0 {
 		return nil
@@ -177,5 +178,9 @@ func (g *GuardedStore) verifyPeerCounts(ctx context.Context, shard int, counts c
 	}
 	ctx, cancel := renewTimeout(ctx)
 	defer cancel()
-	return g.loadCounters(ctx, shard, counters)
+	err := g.loadCounters(ctx, shard, counters)
+	if err == nil {
+		g.discardSupersededCounts(shard, counts)
+	}
+	return err
 }

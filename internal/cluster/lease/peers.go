@@ -30,6 +30,8 @@ const (
 	acceptsCountsFlag
 	// acceptsRelayFlag is the same for the message of buildRelayMessage.
 	acceptsRelayFlag
+	// haltedFlag is set if the sender knows of errDiverged.
+	haltedFlag
 )
 
 // peer is another candidate of some of this node's shards.
@@ -40,6 +42,8 @@ type peer struct {
 	flagsByShard    map[int]uint8
 	// flags is from the last shardReport of any shard.
 	flags uint8
+	// hasReported is set by the first report. hasSharedHistory is set by one without haltedFlag, once this process has observed a lease.
+	hasReported, hasSharedHistory bool
 	// pendingCounts holds the completions of the counts without a reply. isLate is set if the last one ended by countReplyTimeout.
 	pendingCounts map[batchCount]func()
 	isLate        bool
@@ -106,6 +110,9 @@ func (p *Peers) buildReport(node topology.NodeID) []byte {
 		if p.guard.stateFile.isDiskFast() && !p.guard.histories[shard].hasPollFailed.Load() {
 			report.Flags |= fastDiskFlag
 		}
+		if p.guard.getHaltCause() != nil {
+			report.Flags |= haltedFlag
+		}
 		reports = append(reports, report)
 	}
 	encoded, _ := binary.Append(nil, binary.BigEndian, reports) // Every field has a fixed size.
@@ -134,9 +141,34 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 		}
 		p.guard.raiseFloor(shard, report.Observed)
 		sender.flagsByShard[shard], sender.flags = report.Flags, report.Flags
+		p.inheritHalt(from, report)
 	}
-	sender.silentPolls = 0
+	sender.silentPolls, sender.hasReported = 0, true
 	return nil
+}
+
+// inheritHalt carries a halt through a rolling restart, also while no halted process can mark the store. A process that has used
+// the store beside the sender needs no report: it has its own evidence, and the sender may be alone on another copy. It requires p.mutex.
+func (p *Peers) inheritHalt(from topology.NodeID, report shardReport) {
+	sender := p.peers[from]
+	if report.Flags&haltedFlag == 0 {
+		observed, _ := p.guard.getPositions(int(report.Shard))
+		sender.hasSharedHistory = sender.hasSharedHistory || observed != position{}
+	} else if !sender.hasSharedHistory {
+		p.guard.haltService(fmt.Errorf("the running agent node %d has reported it", from))
+	}
+}
+
+// isFirstReportPending reports whether a peer has neither reported nor become silent since the start of this process.
+func (p *Peers) isFirstReportPending() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, other := range p.peers {
+		if !other.hasReported && !other.isSilent() {
+			return true
+		}
+	}
+	return false
 }
 
 // isSilent accepts nil, which stands for this node or for none.

@@ -1,12 +1,15 @@
 package lease
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 func TestShardKeepsAHolderIfAllStateFilesAreSlow(t *testing.T) {
@@ -61,7 +64,7 @@ func TestHolderWithoutRepliesFromTheStoreWaitsLongerOnlyIfItHasNoSuccessor(t *te
 		silentNodeCount int
 		isPartitioned   bool
 		expectedTimeout time.Duration
-	}{{1, false, requestTimeout}, {1, true, requestTimeout}, {3, false, 2 * requestTimeout}} {
+	}{{1, true, requestTimeout}, {3, false, 2 * requestTimeout}} {
 		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 			for _, node := range nodes[:test.silentNodeCount] {
 				node.writeDelay.Store(int64(time.Minute))
@@ -98,14 +101,14 @@ func TestSlowHolderKeepsItsLeaseIfTheFastCandidateCannotReachTheStore(t *testing
 func TestCandidateWithSlowRenewalsWaitsLongerOnlyForARunningHolder(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		shareSlowRenewal := func() {
-			source := &nodes[0].candidate.config.Guard.slowRenewalAt
+			source := nodes[0].candidate.config.Guard.getSlowRenewalTime(0)
 			source.Store(nil)
 			for deadline := time.Now().Add(2 * slowRenewalLatency); source.Load() == nil; time.Sleep(pollInterval / 10) {
 				require.Less(t, time.Now(), deadline)
 			}
 			slowAt := source.Load()
-			nodes[1].candidate.config.Guard.slowRenewalAt.Store(slowAt)
-			nodes[2].candidate.config.Guard.slowRenewalAt.Store(slowAt)
+			nodes[1].candidate.config.Guard.getSlowRenewalTime(0).Store(slowAt)
+			nodes[2].candidate.config.Guard.getSlowRenewalTime(0).Store(slowAt)
 		}
 		nodes[0].writeDelay.Store(int64(2800 * time.Millisecond))
 		shareSlowRenewal()
@@ -117,4 +120,28 @@ func TestCandidateWithSlowRenewalsWaitsLongerOnlyForARunningHolder(t *testing.T)
 		shareSlowRenewal()
 		requireHolders(t, nodes, expiryPolls*pollInterval, 1, 2)
 	})
+}
+
+func TestSlowRenewalDelaysOnlyTheTakeoversOnItsServer(t *testing.T) {
+	cluster := newCluster()
+	cluster.ShardCount, cluster.Store = 4, &topology.Store{Servers: []string{"first", "second"}}
+	guard := NewGuardedStore(nil, cluster, slog.New(slog.DiscardHandler))
+	peers := NewPeers(guard, 2, nil)
+	guard.getSlowRenewalTime(1).Store(new(time.Now().Add(time.Hour))) // It stays recent however slowly the test runs.
+	for shard, isExpected := range []bool{true, false, true, false} {
+		candidate := NewCandidate(Config{Guard: guard, Peers: peers, Shard: shard, NodeID: 2, Rank: 1})
+		candidate.record.Holder, candidate.unchangedPolls = 1, expiryPolls
+		require.Equal(t, isExpected, candidate.isLeaseAvailable(), "shard %d", shard)
+	}
+}
+
+func TestHolderWithoutAStoreStopsItsAgentWhenItHearsOfItsSuccessor(t *testing.T) {
+	for _, isRefused := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			nodes[0].writeDelay.Store(int64(time.Minute))
+			nodes[0].isCutOff.Store(isRefused)
+			requireHolders(t, nodes, (expiryPolls-1)*pollInterval, 1)
+			requireHolders(t, nodes, 5*pollInterval, 2)
+		})
+	}
 }
