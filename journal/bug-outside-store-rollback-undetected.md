@@ -27,6 +27,7 @@ The lease record, now of format 2, counts its writes. In one history its term an
 - The record lists 16 ended terms. Before one leaves the list, a candidate copies the list to a key of its own, which a node reads only if it is that far behind.
 - A node that knows of a loss stops all its shards, since transactions span them, and keeps marking its leases. Every process that sees a
   new mark stops too. So service resumes only after all agents were stopped together, which also clears their gossip.
+  [Reports carry the halt](bug-rolling-restart-accepts-loss.md) while the store is unreachable.
 
 Restarting only the shard's agent was rejected: it would serve the older state as current.
 
@@ -45,6 +46,7 @@ without its file that acquires more than 16 terms. On real processes the last tw
   This rests on the promise that one agent suffices. Requiring a majority of the candidates would stop the smaller side, but also the survivor of two crashes on a correct store.
 - A loss shorter than one renewal, if the only agent whose writes it includes has ended too, and had reached no other candidate. The others see an execution in which those writes were never sent,
   and must take over. No file on the lost host can tell them.
+- Such a short loss, if [nine processes of its writer](bug-reused-counter-hides-loss.md) write before an agent that knows of it reaches the store. This follows from the bound on a counter's size.
 
 ## A further attempt
 
@@ -92,4 +94,4 @@ A candidate whose reply was late can miss the last counts, since one agent must 
 
 `guard_test.go`, `counter_test.go`, `peercounts_test.go`, `missedcounts_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
 The mutations `lease.*` break each step of the exchange of counts.
-`TestOnlyOneOfTwoPrimariesServesDuringAPartition`, `TestLossThatOnlyItsStoppedWriterKnewOfIsNotServed` and `TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites` are expected to fail.
+`TestOnlyOneOfTwoPrimariesServesDuringAPartition`, `TestLossThatOnlyItsStoppedWriterKnewOfIsNotServed`, `TestLossBeforeTheOldestRecordedGapIsNotServed` and `TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites` are expected to fail.

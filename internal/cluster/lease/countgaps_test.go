@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -48,6 +49,18 @@ func TestWritesOfAProcessWithoutAStateFileHideNoLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLossBeforeTheOldestRecordedGapIsNotServed(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		writeLastBatch(t, nodes, true)
+		setCutOff(nodes, true)
+		restartWriterWithoutFile(t, nodes, maxCountGaps+1)
+		nodes[0].isCutOff.Store(true)
+		nodes[1].isCutOff.Store(false)
+		isServed := isServedWithin(nodes[1], 10*time.Second)
+		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(t require.TestingT) { require.False(t, isServed) })
+	})
 }
 
 func TestRestartsLeaveCountersAndPeerCountsBounded(t *testing.T) {

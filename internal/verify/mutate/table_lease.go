@@ -7,8 +7,18 @@ func newLeaseMutation(name, detector, file, original, replacement string) mutati
 	return m
 }
 
-// leaseMutations break the detection of a store that has lost writes, which docs/own-store.md describes.
+func newEtcdMutation(name, detector, file, original, replacement string) mutation {
+	m := newMutation("etcd."+name, detector, "../kv/etcd/"+file, original, replacement)
+	m.testPackage = "./kv/etcd"
+	return m
+}
+
+// leaseMutations break the takeovers, the limit on space and the detection of lost writes, which docs/own-store.md describes.
 var leaseMutations = []mutation{
+	newEtcdMutation("keepUsage", "TestFailedProbeKeepsTheUsageUntilAnotherMemberReportsALaterOne", "member.go",
+		"previous.quotaBytes", "0"),
+	newEtcdMutation("ignoreStaleUsage", "TestFailedProbeKeepsTheUsageUntilAnotherMemberReportsALaterOne", "space.go",
+		"c.hasUsageAfter(state.usageAt)", "false"),
 	newLeaseMutation("sendCount", "TestLossOfTheLastWriteOfAStoppedAgentIsDetected", "peercounts.go",
 		"if g.peers != nil {", "if false {"),
 	newLeaseMutation("awaitReply", "TestUnreachableCandidateDelaysOnlyOneBatch", "peercounts.go",
