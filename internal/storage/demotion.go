@@ -68,23 +68,40 @@ func (r *replica) needsLearnerReports() bool {
 	return !report.GetIsCaughtUp() && (!areDisksCurrent || r.incarnation.tickCount <= other.startTick+contactTicks)
 }
 
-// holdUnsyncedAppend reports whether an append must wait, because it would give the learner of two voters an entry that the leader has
-// not synced. After a power loss, detectLostCommit would take that entry for proof that both voters have old disks.
-func (r *replica) holdUnsyncedAppend(peer *replicaPeer, message *raftpb.Message) bool {
-	if peer.isVoter || !hasTwoVoters(r.configuration) || message.GetIndex()+uint64(len(message.Entries)) <= r.synced.Index {
+// holdUncommittedAppend reports whether an append must wait, because it would give the learner of two voters an entry that one of them
+// may lack. detectLostCommit would take that entry for proof that both voters have old disks. It sends the committed entries at once.
+func (r *replica) holdUncommittedAppend(peer *replicaPeer, message *raftpb.Message) bool {
+	if peer.isVoter || !hasTwoVoters(r.configuration) || message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex {
 		return false
 	}
-	if len(peer.unsyncedAppends) < maxHeldResponses {
-		peer.unsyncedAppends = append(peer.unsyncedAppends, message)
+	if message.GetIndex() < r.commitIndex {
+		var committed *raftpb.Message
+		committed, message = splitAppend(message, r.commitIndex)
+		r.routeMessage(committed)
+	}
+	if len(peer.uncommittedAppends) < maxHeldResponses {
+		peer.uncommittedAppends = append(peer.uncommittedAppends, message)
 	}
 	return true
 }
 
-// releaseUnsyncedAppends follows each sync. It sends the held appends in order, and holds those again that need a later sync.
-func (r *replica) releaseUnsyncedAppends() {
+// splitAppend returns the appends of the entries up to index and after it. message must have the entry at index.
+func splitAppend(message *raftpb.Message, index uint64) (prefix, suffix *raftpb.Message) {
+	newAppend := func(previous position, entries []*raftpb.Entry) *raftpb.Message {
+		return &raftpb.Message{
+			Type: message.Type, To: message.To, Term: message.Term, Commit: &index, Index: &previous.Index, LogTerm: &previous.Term, Entries: entries,
+		}
+	}
+	entryCount := index - message.GetIndex()
+	return newAppend(position{Index: message.GetIndex(), Term: message.GetLogTerm()}, message.Entries[:entryCount]),
+		newAppend(getEntryPosition(message.Entries[entryCount-1]), message.Entries[entryCount:])
+}
+
+// releaseCommittedAppends follows updateLeadership. It sends the held appends in order, and holds those again that need a later commit.
+func (r *replica) releaseCommittedAppends() {
 	for _, peer := range r.peers {
-		held := peer.unsyncedAppends
-		peer.unsyncedAppends = nil
+		held := peer.uncommittedAppends
+		peer.uncommittedAppends = nil
 		for _, message := range held {
 			if r.leadership != nil && r.leadership.term == message.GetTerm() {
 				r.routeMessage(message)

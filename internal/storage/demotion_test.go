@@ -94,6 +94,70 @@ func TestPowerLossJustBeforeAPromotionNeedsNoOperator(t *testing.T) {
 	})
 }
 
+// returnLearnerAndStopFollower copies the disks during a demotion, starts node 3, and crashes node 2. It returns the leader,
+// which has an entry that node 2 lacks.
+func (s *simulation) returnLearnerAndStopFollower() *simulatedNode {
+	s.demoteThirdNode()
+	s.copyDisks()
+	s.waitForWrite(progressTimeout)
+	leader, follower := s.nodes[0], s.nodes[1]
+	require.Equal(s.t, RoleLeader, leader.getStatus().Role)
+	s.nodes[2].startProcess()
+	s.runUntil("node 3 joins", progressTimeout, func() bool { return s.nodes[2].getReplica().raft != nil })
+	s.crashNodes(follower)
+	leader.runStep(func() { s.startWrite(leader, 0, 0) })
+	s.runForDuration(2 * time.Second)
+	require.Equal(s.t, []NodeID{1, 2}, s.history.latest.Voters)
+	require.Greater(s.t, leader.getReplica().synced.Index, s.history.syncedPositions[follower.id].Index)
+	return leader
+}
+
+func TestUncommittedEntryDoesNotMarkARebootedVoterAsLost(t *testing.T) {
+	for name, imageIndex := range map[string]int{"empty disk": -1, "old disk": 0} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 4, func(s *simulation) {
+				leader, follower := s.returnLearnerAndStopFollower(), s.nodes[1]
+				s.replaceDisk(leader, imageIndex)
+				s.rebootNodes(follower)
+				s.runForDuration(time.Second)
+				require.False(s.t, follower.getStatus().IsIncomplete, "IsIncomplete of the intact voter")
+				s.waitForWrite(5 * time.Second)
+			})
+		})
+	}
+}
+
+// One voter stops at a random time of the demoted replica's return, and later reboots. The other one loses its data.
+func TestSimulationOfOneLostDiskBesideALearner(t *testing.T) {
+	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation) {
+				s.demoteThirdNode()
+				s.copyDisks()
+				s.waitForWrite(progressTimeout)
+				intactIndex := s.random.IntN(2)
+				intact, other := s.nodes[intactIndex], s.nodes[1-intactIndex]
+				s.nodes[s.random.IntN(3)].syncLatency = s.drawDuration(time.Millisecond << s.random.IntN(10))
+				s.nodes[2].startProcess()
+				s.runForDuration(s.drawDuration(time.Millisecond << s.random.IntN(10)))
+				s.crashNodes(intact)
+				s.runForDuration(s.drawDuration(3 * time.Second))
+				s.replaceDisk(other, s.random.IntN(2)-1)
+				s.rebootNodes(intact)
+				s.restartNodes(s.nodes[2 : 2+s.random.IntN(2)]...)
+			})
+		})
+	}
+}
+
+// The leader's first append to node 3 has committed entries and an uncommitted one.
+func TestLearnerReceivesAllCommittedEntriesWhileAVoterIsDown(t *testing.T) {
+	runSimulation(t, 4, func(s *simulation) {
+		leader := s.returnLearnerAndStopFollower()
+		require.Equal(s.t, leader.getReplica().getCommitIndex(), s.nodes[2].getReplica().log.last.Index)
+	})
+}
+
 // Node 1 is an old copy from the demotion. Node 2 can tell that it has lost data, so the pair is not two intact replicas.
 func TestIncompleteVoterAndRestartedVoterWaitForTheThirdReplica(t *testing.T) {
 	for _, imageIndex := range []int{-1, 0} {

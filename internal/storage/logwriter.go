@@ -134,7 +134,6 @@ func (r *replica) handleSyncedWrite() {
 	for _, response := range write.responses {
 		r.routeMessage(response)
 	}
-	r.releaseUnsyncedAppends()
 	r.trimTail()
 	r.updateCaughtUp()
 	r.markDirty()

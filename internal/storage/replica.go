@@ -135,8 +135,8 @@ type replicaPeer struct {
 	confirmedTerm, confirmedRound uint64
 	// deferredAppend is an append without entries, which waits for the next tick.
 	deferredAppend *raftpb.Message
-	// unsyncedAppends wait for the leader's own sync. See demotion.go.
-	unsyncedAppends []*raftpb.Message
+	// uncommittedAppends wait for their commit. See demotion.go.
+	uncommittedAppends []*raftpb.Message
 	// deferredHeartbeatResponse waits for the next heartbeat tick.
 	deferredHeartbeatResponse *raftpb.Message
 	transfer                  *snapshotTransfer
@@ -308,6 +308,7 @@ func (r *replica) handleRaftMessage(peer *replicaPeer, encoded *storagepb.RaftMe
 func (r *replica) processReady() {
 	for r.raft != nil && r.adoptProposedConfiguration() {
 		r.updateLeadership()
+		r.releaseCommittedAppends()
 		r.startConfirmedReads()
 		r.startWaitingRequests()
 		if !r.raft.HasReady() {
@@ -361,7 +362,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgApp:
-		if peer.hasLargeAppend || r.holdUnsyncedAppend(peer, message) {
+		if peer.hasLargeAppend || r.holdUncommittedAppend(peer, message) {
 			return
 		}
 		// An empty append announces a commit index or probes for a lost append. The next one does both.
