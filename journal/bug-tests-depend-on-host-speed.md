@@ -31,7 +31,9 @@ Two more failed at a load average of 250, and the tests were wrong:
 `predecessor.test.ts` counted 264 Settle calls instead of 200, because attempts that timed out were sent again. It now has mock timers, and passes with an injected stall of 3 s.
 
 At a load average of 150, the four `TestQuickSeeds` tests reported 11 hangs in seeds that otherwise pass. Together they ran four workers per processor, beside the scenarios.
-They now run alone, with the same limit. The failure was not reproduced.
+They now run alone, with the same limit. `TestSeedsAreReproducible` later reported two, at a load average of about 80.
+One event may take 5 s, but only 0.5 s if the live heap exceeded 512 MiB, and other tests of the package raise it to 705 MB. That is the likely cause of both.
+The shorter limit now needs a growth of 512 MiB during the event, as an endless loop that allocates causes. `TestLargeHeapOfOtherCodeIsNoHang` fails without that.
 
 These counts are failed runs with the race detector. *Starved* means several processes on two shared cores, at a load average of 200 to 300 that varied between runs.
 

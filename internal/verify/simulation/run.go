@@ -100,18 +100,22 @@ func (r *runner) runSeeds(ctx context.Context) Report {
 	return r.report
 }
 
-// One event may take hangCheckCount times hangCheckInterval, or a tenth of that while the live heap
-// exceeds hangHeapBytes. Counting checks, not elapsed time, tolerates a suspended process.
+// One event may take hangCheckCount times hangCheckInterval, or a tenth of that if the live heap has
+// grown by hangHeapBytes meanwhile. Counting checks, not elapsed time, tolerates a suspended process.
 const (
 	hangCheckInterval = 100 * time.Millisecond
 	hangCheckCount    = 50
 	hangHeapBytes     = 512 << 20
 )
 
-func isHanging(unchangedCount int) bool {
+func getLiveHeapBytes() int64 {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(liveHeap)
-	return unchangedCount >= hangCheckCount || unchangedCount >= hangCheckCount/10 && liveHeap[0].Value.Uint64() > hangHeapBytes
+	return int64(liveHeap[0].Value.Uint64())
+}
+
+func isHanging(unchangedCount int, heapGrowthBytes int64) bool {
+	return unchangedCount >= hangCheckCount || unchangedCount >= hangCheckCount/10 && heapGrowthBytes > hangHeapBytes
 }
 
 // superviseWorker runs a worker until it has ended, or is stuck in one event. An endless loop in
@@ -124,7 +128,8 @@ func (r *runner) superviseWorker(ctx context.Context) {
 	}()
 	ticker := time.NewTicker(hangCheckInterval)
 	defer ticker.Stop()
-	for lastCount, unchangedCount := uint64(0), 0; !isHanging(unchangedCount); unchangedCount++ {
+	lastHeapBytes := getLiveHeapBytes()
+	for lastCount, unchangedCount := uint64(0), 0; !isHanging(unchangedCount, getLiveHeapBytes()-lastHeapBytes); unchangedCount++ {
 		select {
 		case <-ended:
 			r.mutex.Lock()
@@ -137,7 +142,7 @@ func (r *runner) superviseWorker(ctx context.Context) {
 		}
 		// The reader of a trace may block the worker for any time.
 		if count := w.eventCount.Load(); count != lastCount || r.options.Trace != nil {
-			lastCount, unchangedCount = count, 0
+			lastCount, unchangedCount, lastHeapBytes = count, 0, getLiveHeapBytes()
 		}
 	}
 	seed := w.seed.Load()

@@ -3,7 +3,10 @@ package simulation
 import (
 	"bytes"
 	"flag"
+	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -133,6 +136,27 @@ func TestEndlessEventIsViolation(t *testing.T) {
 	report := r.runSeeds(t.Context())
 	require.Len(t, report.Violations, 1)
 	require.Contains(t, report.Violations[0].String(), "seed 7, profile stuck: hang")
+}
+
+// Not parallel, since it changes the heap of the process.
+func TestLargeHeapOfOtherCodeIsNoHang(t *testing.T) {
+	ballast := make([]byte, hangHeapBytes)
+	runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		delayed := profile{"delayed", func(*scheduler, *parameters) {
+			time.Sleep(hangCheckCount / 2 * hangCheckInterval)
+			panic("ended")
+		}}
+		report := (&runner{options: Options{SeedCount: 1}, profiles: []profile{delayed}}).runSeeds(t.Context())
+		time.Sleep(hangCheckCount * hangCheckInterval) // A worker that was taken for hanging ends meanwhile.
+		require.Equal(t, "panic", report.Violations[0].Kind)
+	})
+	runtime.KeepAlive(ballast)
+}
+
+func TestGrowingHeapIsAnEarlyHang(t *testing.T) {
+	require.True(t, isHanging(hangCheckCount/10, hangHeapBytes+1))
+	require.False(t, isHanging(hangCheckCount-1, hangHeapBytes))
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
