@@ -29,22 +29,49 @@ func createItemsBeyondLoadBudget(t *testing.T, shardCount int) (*closureLoad, []
 	return l, keys
 }
 
+// readOwners reads the field "owner" of keys, and returns the finished operation.
+func (l *closureLoad) readOwners(keys []string) *writer.Read {
+	var selections []*message.KeyRead
+	for _, key := range keys {
+		selections = append(selections, &message.KeyRead{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"owner"}})
+	}
+	read, err := writer.NewRead(len(l.agents), &writer.Session{}, selections, nil)
+	require.NoError(l.t, err)
+	l.writers[0].waitForOperation(read, l.now+l.timeout)
+	return read
+}
+
 func TestSmallReadOfItemsBeyondLoadBudgetIsAnswered(t *testing.T) {
 	t.Parallel()
 	for _, shardCount := range []int{1, 2} {
 		l, keys := createItemsBeyondLoadBudget(t, shardCount)
-		var selections []*message.KeyRead
-		for _, key := range keys {
-			selections = append(selections, &message.KeyRead{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"owner"}})
-		}
-		read, err := writer.NewRead(shardCount, &writer.Session{}, selections, nil)
-		require.NoError(t, err)
-		l.writers[0].waitForOperation(read, l.now+l.timeout)
+		read := l.readOwners(keys)
 		require.NoError(t, read.Err)
 		for index, key := range keys {
 			require.Equal(t, key, string(read.Result.States[index].Entries[0].Field))
 		}
 	}
+}
+
+func TestSplitReadEndsBesideWritesOfSmallItems(t *testing.T) {
+	t.Parallel()
+	l, keys := createItemsBeyondLoadBudget(t, 2)
+	smallKeys := []string{"card0", "card1", "card2", "card3"}
+	keys = append(keys, smallKeys...)
+	require.NoError(t, l.readOwners(keys).Err, "read without concurrent writes")
+
+	const writeInterval = 5 * time.Millisecond
+	for index := range int(2 * l.timeout / writeInterval) {
+		l.schedule(time.Duration(index)*writeInterval, func() {
+			l.startCommit(writer.CommitRequest{Writes: []writer.Write{setField(smallKeys[index%len(smallKeys)], "owner")}})
+		})
+	}
+	l.runUntil(l.now + time.Second)
+	require.NoError(t, l.readOwners(smallKeys).Err, "read that is not split")
+	read := l.readOwners(keys)
+	require.Empty(t, l.otherErrors)
+	require.Empty(t, l.refusalLatencies)
+	knownbug.ExpectFailure(t, "split-read-never-ends", func(t require.TestingT) { require.NoError(t, read.Err) })
 }
 
 func TestSmallCommitToItemsBeyondLoadBudgetSucceeds(t *testing.T) {
