@@ -46,23 +46,27 @@ func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
 
 func TestClientsCannotReplaceThePlacementTable(t *testing.T) {
 	t.Parallel()
-	for senderID, expectedTableCount := range map[topology.NodeID]int{0: 0, 2: 1} { // 0 is a client.
+	for identity, expectedTableCount := range map[credentials.Identity]int{
+		{Role: credentials.RoleClient}: 0, {Role: credentials.RoleAgent}: 0, {Role: credentials.RoleAdmin}: 1, {Role: credentials.RoleStorage, NodeID: 2}: 1,
+	} {
 		cluster := transporttest.NewCluster(t, 3, 3)
-		// Neither is started, so the tables that they accept stay in their queues.
-		receiver, sender := newTestFollower(t, cluster, cluster.Config, 1), newTestFollower(t, cluster, cluster.Config, senderID)
+		// It is not started, so a table that it accepts stays in its queue.
+		receiver := newTestFollower(t, cluster, cluster.Config, 1)
+		sender := transport.New(transport.Config{Cluster: cluster.Config, Credentials: cluster.LoadCredentials(t, identity.Role, identity.NodeID)})
+		t.Cleanup(sender.Close)
 		table := proto.CloneOf(receiver.GetPlacement().GetTable())
 		table.Version += 1000
 		newer, err := topology.NewPlacementFromTable(table)
 		require.NoError(t, err)
 		replies := make(chan struct{}, 2)
-		connection, err := sender.config.Transport.Dial(t.Context(), 1, func(*transport.Connection, []transport.Frame) { replies <- struct{}{} })
+		connection, err := sender.Dial(t.Context(), 1, func(*transport.Connection, []transport.Frame) { replies <- struct{}{} })
 		require.NoError(t, err)
 		// The second reply shows that the first message has been handled completely.
-		for _, request := range []*topologypb.Message{{Version: table.Version, Table: newer.Encode(), RequestsTable: true}, sender.NewRequest()} {
+		for _, request := range []*topologypb.Message{{Version: table.Version, Table: newer.Encode(), RequestsTable: true}, receiver.NewRequest()} {
 			require.True(t, connection.Send(transport.ChannelPlacement, request, 0))
 			transporttest.Receive(t, replies)
 		}
-		require.Len(t, receiver.received, expectedTableCount, "sender %d", senderID)
+		require.Len(t, receiver.received, expectedTableCount, "sender %v", identity)
 	}
 }
 

@@ -157,7 +157,7 @@ func (h *harness) replyFailure(request *message.Message, failure *message.Failur
 	h.sendReply(request, &message.Message{Body: &message.Message_Failure{Failure: failure}})
 }
 
-// replyRead answers a read of one key.
+// replyRead answers a read with the same state for each key.
 func (h *harness) replyRead(request *message.Message, version, validUntilTs uint64) {
 	h.sendReply(request, &message.Message{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
 		States: slices.Repeat([]*message.KeyState{{Exists: true, Version: version}}, len(request.GetRead().Keys)), MinSnapshotTs: version, ValidUntilTs: validUntilTs,

@@ -138,6 +138,7 @@ func TestUndoDoesNotCountEmptyNodeAsOriginal(t *testing.T) {
 	c.startNode(1, false)
 	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, nil, []topology.NodeID{1, 2})
 	require.ErrorIs(t, err, admin.ErrRefused)
+	require.ErrorIs(t, err, admin.ErrTooFewOriginals) // Without a table, the stopped node 3 causes a refusal too.
 	require.Empty(t, undoneShards)
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // bootstrapByMistake moves all nodes to empty directories, and returns once their table has the new histories.
@@ -141,4 +143,25 @@ func TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes(t *testing.T) {
 	require.NoError(t, c.admin.SetNodeState(c.ctx, topologypb.Node_DRAINING, 4))
 	require.NoError(t, c.admin.WaitUntilEmpty(c.ctx, []topology.NodeID{4}))
 	c.requireUndoRefused(c.restartOnOriginals(originalDirectory, ids...), ids, "would stop, because two of their replicas are on nodes [1 2]")
+}
+
+// The table is that of a node that has failed between the mistake and the removal of node 4.
+func TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval(t *testing.T) {
+	t.Parallel()
+	c, ids := startClusterOfSize(t, 4, false), []topology.NodeID{1, 2, 3}
+	originalDirectory := c.bootstrapByMistake()
+	outdated := c.admin.GetPlacement()
+	require.NoError(t, c.admin.SetNodeState(c.ctx, topologypb.Node_LEAVING, 4))
+	require.NoError(t, c.admin.WaitUntilEmpty(c.ctx, []topology.NodeID{4}))
+
+	current := c.restartOnOriginals(originalDirectory, ids...)
+	require.Equal(t, topologypb.Node_REMOVED, topology.FindNode(current.GetTable(), 4).State)
+	_, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, outdated, ids)
+	if errors.Is(err, admin.ErrRefused) { // A refusal is correct too.
+		_, err = c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
+	}
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "undo-accepts-outdated-file", func(t require.TestingT) {
+		require.Equal(t, topologypb.Node_REMOVED, topology.FindNode(c.admin.GetPlacement().GetTable(), 4).State)
+	})
 }

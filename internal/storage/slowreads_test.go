@@ -1,0 +1,80 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/kv"
+)
+
+const uncachedKeyCount = 300
+
+// startUncachedCluster starts a cluster with the default RequestTimeout, whose keys are only in table files.
+func startUncachedCluster(t *testing.T) *cluster {
+	c := startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) {
+		config.TickInterval, config.RequestTimeout, config.KeyCacheBytes = simulatedTick, 5*time.Second, 1
+		config.TakeRequestCount, config.MinBalancedRate = func(int) uint64 { return 0 }, 1000
+	}})
+	c.createKeys(0, "key", uncachedKeyCount)
+	for _, id := range c.ids {
+		require.NoError(t, c.getNode(id).Purge(t.Context()))
+	}
+	c.waitUntilBalanced()
+	return c
+}
+
+// throttleTableReads makes the node's disk serve one read of a table file at a time, in readDuration.
+func (c *cluster) throttleTableReads(id NodeID, readDuration time.Duration) {
+	semaphore := make(chan struct{}, 1)
+	c.machines[id].diskHook.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The signature is that of a disk hook.
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
+			semaphore <- struct{}{}
+			time.Sleep(readDuration)
+			<-semaphore
+		}
+		return nil
+	}))
+}
+
+// readUncachedKeys sends the leader a read per interval. It returns the number of failed reads, and of elections.
+func (c *cluster) readUncachedKeys(interval, duration time.Duration) (failureCount int, electionCount uint64) {
+	initialTerm := c.machines[nodeB].getShardStatus(0).Term
+	var completions []<-chan outcome
+	for index := range int(duration / interval) {
+		if leader := c.getNode(nodeB).GetLeader(0); leader != 0 {
+			completions = append(completions, c.machines[leader].startOperation(kv.Operation{Kind: kv.Get, Key: fmt.Sprint("key", index%uncachedKeyCount)}))
+		}
+		time.Sleep(interval)
+	}
+	for _, completion := range completions {
+		if (<-completion).err != nil {
+			failureCount++
+		}
+	}
+	return failureCount, c.machines[nodeB].getShardStatus(0).Term - initialTerm
+}
+
+func TestLeaderWithSlowReadsHandsOverUntilTheyAreFast(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startUncachedCluster(t)
+		require.Equal(t, nodeA, c.getNode(nodeB).GetLeader(0))
+		c.throttleTableReads(nodeA, 250*time.Millisecond)
+		_, initialElectionCount := c.readUncachedKeys(20*time.Millisecond, time.Minute)
+		failureCount, laterElectionCount := c.readUncachedKeys(20*time.Millisecond, time.Minute)
+		knownbug.ExpectFailure(t, "slow-reads-keep-leader", func(t require.TestingT) {
+			require.Zero(t, failureCount)
+			require.EqualValues(t, 1, initialElectionCount)
+			require.Zero(t, laterElectionCount)
+		})
+
+		c.machines[nodeA].diskHook.Store(nil)
+		advanceClock(t, 30*time.Second)
+		require.Equal(t, nodeA, c.getNode(nodeB).GetLeader(0))
+	})
+}
