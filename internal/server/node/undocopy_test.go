@@ -19,7 +19,7 @@ func TestUndoCountsAnEarlierCopyOnlyIfItIsTrusted(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(c.getDataDirectory(2), "birth-time"), []byte("1.000000000"), 0o600))
 	recordPath, err := os.ReadFile(filepath.Join(c.getDataDirectory(2), "sync-record-path"))
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(string(recordPath)))
+	require.NoError(t, os.RemoveAll(string(recordPath)))
 	c.startNode(1, false)
 	c.startNode(2, false)
 	_, err = c.admin.UndoHistories(c.ctx, []int{1}, current, ids)
