@@ -57,13 +57,13 @@ func (n *Node) advanceBirthTime() {
 	}
 }
 
-// markCopiedReplicas follows loadSyncRecords. A sync record is better evidence than a birth time.
+// markCopiedReplicas follows loadSyncRecords. A sync record is better evidence than a birth time, unless it is incomplete.
 // The marks are stored before any other log write, which would create a sync record of the copy.
 func (inc *incarnation) markCopiedReplicas() error {
 	isCopy := inc.node.directory.isCopy()
 	var updates []raftlog.Update
 	for shard, r := range inc.replicas {
-		if _, hasRecord := inc.syncRecords.records[shard]; isCopy && !hasRecord && r.log.last.Index > 0 {
+		if record, hasRecord := inc.syncRecords.records[shard]; isCopy && (!hasRecord || record.isIncomplete) && r.log.last.Index > 0 {
 			r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
 			updates = append(updates, raftlog.Update{Group: uint64(shard), Metadata: r.encodeMetadata()})
 		}

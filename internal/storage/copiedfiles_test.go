@@ -88,6 +88,7 @@ func TestCopiedFilesAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
 				c.startNode(nodeB, oldCopy)
 				c.reconnectNode(nodeC)
 				require.Empty(t, c.listServedValues())
+				require.True(t, c.machines[nodeB].getShardStatus(0).IsUnconfirmedCopy)
 				c.restartNode(c.ids...)
 				require.Empty(t, c.listServedValues())
 				resumeShard(c, current)
@@ -164,4 +165,43 @@ func TestCopyFromBeforeAnUpgradeAndEmptyDiskDoNotHideALostWrite(t *testing.T) {
 		c.forceConfiguration(nodeC, nodeB)
 		c.requireValue("old", c.ids...)
 	})
+}
+
+// Node B starts on a disk that lacks the write, which creates a sync record, before it is restored from a copy.
+func TestSyncRecordFromBeforeACatchUpDoesNotConfirmACopy(t *testing.T) {
+	for name, createDisk := range map[string]func(*cluster) *faultfs.Disk{
+		"empty disk": func(*cluster) *faultfs.Disk { return newDisk() },
+		"same copy":  func(c *cluster) *faultfs.Disk { return c.copyFiles(nodeB) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOldValue(t, enableDemotion)
+				firstDisk, oldCopy := createDisk(c), c.copyFiles(nodeB)
+				c.demoteNodeC()
+				c.reconnectNode(nodeC)
+				advanceClock(t, 20*electionTimeout)
+				c.isolateNode(nodeC)
+				c.writeValue("new", nodeA, nodeB)
+				c.deleteSyncRecords(nodeA, nodeB)
+				c.crashNodes(faultfs.DropUnsynced, nodeA, nodeB)
+				c.startNode(nodeA, newDisk())
+				c.startNode(nodeB, firstDisk)
+				c.reconnectNode(nodeC)
+				require.Empty(t, c.listServedValues())
+				c.crashNode(nodeB)
+				c.startNode(nodeB, oldCopy)
+				require.Empty(t, c.listServedValues())
+			})
+		})
+	}
+}
+
+func TestSyncRecordStaysCompleteWhileItsLogPositionDoesNotDecrease(t *testing.T) {
+	f := &syncRecordFile{records: map[uint32]syncRecord{0: {last: position{Term: 1, Index: 5}}}}
+	f.setRecord(0, syncRecord{term: 2, last: position{Term: 1, Index: 5}, isIncomplete: true})
+	require.False(t, f.records[0].isIncomplete)
+	for _, index := range []uint64{4, 6} {
+		f.setRecord(0, syncRecord{term: 2, last: position{Term: 1, Index: index}, isIncomplete: true})
+		require.True(t, f.records[0].isIncomplete)
+	}
 }

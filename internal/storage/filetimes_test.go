@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // fileTimeGranularity exceeds that of the kernel's file times.
@@ -95,6 +97,17 @@ func TestFileTimesOfAnOriginalAreNoCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { require.False(t, isCopyAfterChange(t, change)) })
 	}
+}
+
+// `tar --atime-preserve` resets the times of each file that it has read, which leaves out the empty ones.
+func TestOriginalIsNoCopyAfterABackupThatPreservesAccessTimes(t *testing.T) {
+	isCopy := isCopyAfterChange(t, func(path string, info fs.FileInfo) error {
+		if info.Size() == 0 {
+			return nil
+		}
+		return os.Chtimes(path, info.ModTime(), info.ModTime())
+	})
+	knownbug.ExpectFailure(t, "changed-ctime-counts-as-copy", func(t require.TestingT) { require.False(t, isCopy) })
 }
 
 // `cp -a` over the directory changes the same file times as `chown -R`.

@@ -49,7 +49,7 @@ type recovery struct {
 	recordedCommitIndex uint64
 	// previousCommitIndex is the commitIndex of a sync record that matches the log.
 	previousCommitIndex uint64
-	// copiedHistoryID is the history of a replica that was opened from copied files without a sync record, and otherwise nil.
+	// copiedHistoryID is the history of a replica that was opened from copied files without a complete sync record, and otherwise nil.
 	copiedHistoryID *uint64
 	// wasCopyStored means that an earlier incarnation had set copiedHistoryID.
 	wasCopyStored bool

@@ -407,6 +407,7 @@ func (r *replica) publishStatus() {
 		CommitIndex: r.getCommitIndex(), AppliedIndex: r.log.applied.Index, FirstIndex: r.log.truncated.Index + 1,
 		Configuration: r.description, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: r.hasLostData(),
 		LacksKnownCommit: r.leader == 0 && r.lacksKnownCommit(), IsLogPartial: r.isLogPartial(), IsEarlierCopy: r.isEarlierCopy(),
+		IsUnconfirmedCopy: r.isUnconfirmedCopy(),
 	}
 	if r.leadership != nil {
 		status.Progress, status.IsQuorumStalled = r.leadership.progress, r.leadership.quorumMonitor.isStalled

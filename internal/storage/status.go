@@ -62,6 +62,8 @@ type ShardStatus struct {
 	IsLogPartial bool
 	// IsEarlierCopy means that the node found the files to be copies before it last opened them, and that the replica has not caught up since.
 	IsEarlierCopy bool
+	// IsUnconfirmedCopy means that the node found the files to be copies at any start, and that the replica has not caught up since.
+	IsUnconfirmedCopy bool
 	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.
 	// The shard waits until one of them has its data again, or for Node.ForceConfiguration.
 	IsQuorumIncomplete bool

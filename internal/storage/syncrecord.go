@@ -27,6 +27,8 @@ type syncRecord struct {
 	commitIndex uint64
 	// isDetectionOnly means that the record can prove a disk old, but never current.
 	isDetectionOnly bool
+	// isIncomplete means that the node may have acknowledged entries beyond last, on another disk and before its first record.
+	isIncomplete bool
 }
 
 // The file has a checksum and the number of records, and then the shard and the fields of each record, all as uint64.
@@ -35,6 +37,8 @@ const (
 	syncRecordBytes = 5 * 8
 	// detectionOnlyFlag is a bit of the field that holds the shard.
 	detectionOnlyFlag = 1 << 32
+	// incompleteFlag is another bit of that field.
+	incompleteFlag = 1 << 33
 	// commitIndexFlag is a bit of the number of records. It means that a commitIndex follows each one, as it does since format version 5.
 	commitIndexFlag = 1 << 32
 )
@@ -48,7 +52,8 @@ func (r *replica) newSyncRecord() syncRecord {
 	record := syncRecord{generation: r.configuration.Generation, term: r.log.term, last: cmp.Or(r.getRollbackFloor(), r.log.last)}
 	record.commitIndex = max(r.getCommitIndex(), r.getLostCommitIndex())
 	hasReachedFloor := r.recovery.isCaughtUp || (r.raft != nil && comparePositions(r.log.last, r.recovery.floor) >= 0)
-	record.isDetectionOnly = !r.isVoter || !hasTwoVoters(r.configuration) || (!hasReachedFloor && !r.recovery.isDiskCurrent)
+	record.isIncomplete = !hasReachedFloor && !r.recovery.isDiskCurrent
+	record.isDetectionOnly = !r.isVoter || !hasTwoVoters(r.configuration) || record.isIncomplete
 	return record
 }
 
@@ -166,7 +171,7 @@ func (f *syncRecordFile) readRecords() map[uint32]syncRecord {
 	for offset := syncHeaderBytes; offset < sizeBytes; offset += recordBytes {
 		record := syncRecord{
 			generation: getField(offset, 1), term: getField(offset, 2), last: position{Term: getField(offset, 3), Index: getField(offset, 4)},
-			isDetectionOnly: getField(offset, 0)&detectionOnlyFlag != 0,
+			isDetectionOnly: getField(offset, 0)&detectionOnlyFlag != 0, isIncomplete: getField(offset, 0)&incompleteFlag != 0,
 		}
 		if hasCommitIndexes {
 			record.commitIndex = getField(offset, 5)
@@ -221,6 +226,9 @@ func (f *syncRecordFile) setRecord(shard uint32, record syncRecord) {
 		record = previous
 		record.isDetectionOnly = true
 	}
+	if hasPrevious && !previous.isIncomplete && comparePositions(record.last, previous.last) >= 0 {
+		record.isIncomplete = false
+	}
 	if record != previous {
 		f.records[shard], f.isModified = record, true
 	}
@@ -256,6 +264,9 @@ func (f *syncRecordFile) writeRecords() (err error) {
 		shardField := uint64(shard)
 		if record.isDetectionOnly {
 			shardField |= detectionOnlyFlag
+		}
+		if record.isIncomplete {
+			shardField |= incompleteFlag
 		}
 		for _, field := range [...]uint64{shardField, record.generation, record.term, record.last.Term, record.last.Index, record.commitIndex} {
 			data = binary.LittleEndian.AppendUint64(data, field)

@@ -130,8 +130,8 @@ func TestRollbackOfBothVotersDuringADemotionIsReported(t *testing.T) {
 func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
 	last := position{Term: 3, Index: 10}
 	for record, expected := range map[syncRecord]bool{
-		{2, 3, last, 0, false}: true, {2, 4, last, 0, false}: false, {3, 3, last, 0, false}: false, {}: false,
-		{2, 3, last, 0, true}: false, {2, 2, position{Term: 2, Index: 9}, 0, false}: false,
+		{2, 3, last, 0, false, false}: true, {2, 4, last, 0, false, false}: false, {3, 3, last, 0, false, false}: false, {}: false,
+		{2, 3, last, 0, true, false}: false, {2, 2, position{Term: 2, Index: 9}, 0, false, false}: false,
 	} {
 		r := &replica{configuration: &configuration{Generation: 2}, log: &replicaLog{term: 3, last: last}}
 		r.verifyDisk(record)

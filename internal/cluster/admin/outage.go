@@ -15,13 +15,15 @@ import (
 type ShardOutage struct {
 	// DownNodes have a replica, and do not answer or have a failed disk.
 	DownNodes []topology.NodeID `json:"down_nodes"`
-	// IncompleteNodes are voters that run, but have lost their data.
+	// IncompleteNodes are voters that run, but have lost their data or may have an old copy of it.
 	IncompleteNodes []topology.NodeID `json:"incomplete_nodes"`
 
 	// connectedNodes lists the DownNodes that do not answer at their addresses, but from which other nodes receive frames.
 	connectedNodes []topology.NodeID
 	// diskErrorNodes lists the DownNodes that answer, and report a disk error.
 	diskErrorNodes []topology.NodeID
+	// copiedNodes lists the IncompleteNodes whose only defect is that their files are unconfirmed copies.
+	copiedNodes []topology.NodeID
 	// survivors lists the running nodes that have a replica or should have one, in the order of sortSurvivors.
 	survivors []topology.NodeID
 	// hasData means that the log of the first survivor is not empty.
@@ -88,7 +90,7 @@ func sortSurvivors(replicas []nodeReplica) {
 	})
 	var completeVoters, others []nodeReplica
 	for _, replica := range replicas {
-		if replica.Generation == replicas[0].Generation && slices.Contains(replica.Voters, replica.node) && !replica.IsIncomplete {
+		if replica.Generation == replicas[0].Generation && slices.Contains(replica.Voters, replica.node) && !replica.IsIncomplete && !replica.IsUnconfirmedCopy {
 			completeVoters = append(completeVoters, replica)
 		} else {
 			others = append(others, replica)
@@ -116,13 +118,19 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 		isBlocked = isBlocked || replica.IsQuorumIncomplete || (replica.IsAwaitingBootstrap && outage.hasData) || slices.ContainsFunc(replica.WaitingFor, isDown)
 		if replica.IsIncomplete {
 			outage.IncompleteNodes = append(outage.IncompleteNodes, replica.node)
+		} else if replica.IsUnconfirmedCopy {
+			outage.copiedNodes = mergeNodes(outage.copiedNodes, []topology.NodeID{replica.node})
 		}
 	}
-	if !isBlocked && !isKnownCommitLost(replicas) {
+	runningVoters := slices.DeleteFunc(slices.Clone(latest.Voters), isDown)
+	isCommitLost := isKnownCommitLost(replicas, runningVoters)
+	if !isBlocked && !isCommitLost {
 		return nil
 	}
-	if !isBlocked && len(outage.IncompleteNodes) == 0 { // Any voter may have had the commit.
-		outage.IncompleteNodes = slices.Clone(latest.Voters)
+	outage.IncompleteNodes = append(outage.IncompleteNodes, outage.copiedNodes...)
+	// A majority had the commit. If the voters that are down or incomplete are fewer, any other voter may have had it.
+	if isCommitLost && len(latest.Voters)-len(runningVoters)+len(outage.IncompleteNodes) <= len(latest.Voters)/2 {
+		outage.IncompleteNodes = runningVoters
 	}
 	slices.Sort(outage.IncompleteNodes)
 	for _, node := range mergeNodes(latest.Voters, latest.Learners, holders) {
@@ -135,9 +143,9 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 	return outage
 }
 
-// isKnownCommitLost reports whether each voter of the first replica's configuration lacks a commit that its node has heard of.
-func isKnownCommitLost(replicas []nodeReplica) bool {
-	return !slices.ContainsFunc(replicas[0].Voters, func(voter topology.NodeID) bool {
+// isKnownCommitLost reports whether each of voters lacks a commit that its node has heard of.
+func isKnownCommitLost(replicas []nodeReplica, voters []topology.NodeID) bool {
+	return !slices.ContainsFunc(voters, func(voter topology.NodeID) bool {
 		return !slices.ContainsFunc(replicas, func(replica nodeReplica) bool { return replica.node == voter && replica.LacksKnownCommit })
 	})
 }
@@ -163,10 +171,15 @@ func (o *ShardOutage) describeOutage() string {
 	if len(o.DownNodes) > 0 {
 		causes = append(causes, fmt.Sprintf("nodes %v are down", o.DownNodes))
 	}
-	if len(o.IncompleteNodes) > 0 && o.hasData {
-		causes = append(causes, fmt.Sprintf("nodes %v have lost their data", o.IncompleteNodes))
+	isCopied := func(node topology.NodeID) bool { return slices.Contains(o.copiedNodes, node) }
+	if lostNodes := slices.DeleteFunc(slices.Clone(o.IncompleteNodes), isCopied); len(lostNodes) > 0 && o.hasData {
+		causes = append(causes, fmt.Sprintf("nodes %v have lost their data", lostNodes))
 	}
 	remedy := "Start them with their data"
+	if len(o.copiedNodes) > 0 {
+		causes = append(causes, fmt.Sprintf("nodes %v run on copied files, which may be old", o.copiedNodes))
+		remedy = "Start them with their original data"
+	}
 	if len(o.diskErrorNodes) > 0 {
 		remedy = fmt.Sprintf("Nodes %v report a disk error: add space or repair their disks, and keep their data", o.diskErrorNodes)
 		if len(o.diskErrorNodes) < len(o.listLostNodes()) {

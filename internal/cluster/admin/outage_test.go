@@ -55,7 +55,34 @@ func TestOutageRequiresThatAllVotersLackAKnownCommit(t *testing.T) {
 	replicas[2].LacksKnownCommit = true
 	require.Contains(t, findOutage(replicas, voters, isRunning).describeOutage(), "`jubilee node accept-loss 1 2 3`")
 	replicas[1].IsIncomplete = true
-	require.Contains(t, findOutage(replicas, voters, isRunning).describeOutage(), "`jubilee node accept-loss 2`")
+	require.Contains(t, findOutage(replicas, voters, isRunning).describeOutage(), "`jubilee node accept-loss 1 2 3`")
+}
+
+// The command for a single node promises that no write is lost.
+func TestOutageNamesAMajorityIfAKnownCommitIsLost(t *testing.T) {
+	voters := []topology.NodeID{1, 2, 3}
+	for isCommitLost, expected := range map[bool][]topology.NodeID{false: {3}, true: {1, 2, 3}} {
+		replicas := []nodeReplica{
+			{1, &adminpb.ReplicaStatus{Voters: voters, LastIndex: 5, LacksKnownCommit: true}},
+			{2, &adminpb.ReplicaStatus{Voters: voters, LastIndex: 6, LacksKnownCommit: isCommitLost}},
+		}
+		require.Equal(t, expected, findOutage(replicas, voters, map[topology.NodeID]bool{1: true, 2: true}).listLostNodes())
+		require.Equal(t, []topology.NodeID{2, 3}, findOutage([]nodeReplica{{1, replicas[0].ReplicaStatus}}, voters, map[topology.NodeID]bool{1: true}).listLostNodes())
+	}
+}
+
+func TestOutageNamesAnUnconfirmedCopy(t *testing.T) {
+	voters, isRunning := []topology.NodeID{1, 2, 3}, map[topology.NodeID]bool{1: true, 2: true, 3: true}
+	original, duplicate := &adminpb.ReplicaStatus{Voters: voters, LastIndex: 5}, &adminpb.ReplicaStatus{Voters: voters, LastIndex: 5, IsUnconfirmedCopy: true}
+	empty := &adminpb.ReplicaStatus{Voters: voters, IsIncomplete: true, IsQuorumIncomplete: true}
+	require.Nil(t, findOutage([]nodeReplica{{1, original}, {2, duplicate}, {3, original}}, voters, isRunning))
+	for _, outage := range []*ShardOutage{
+		findOutage([]nodeReplica{{1, original}, {2, duplicate}, {3, empty}}, voters, isRunning),
+		findOutage([]nodeReplica{{1, original}, {2, duplicate}}, voters, map[topology.NodeID]bool{1: true, 2: true}),
+	} {
+		require.Contains(t, outage.describeOutage(), "nodes [2] run on copied files, which may be old")
+		require.Contains(t, outage.describeOutage(), "`jubilee node accept-loss 2 3`")
+	}
 }
 
 func TestDiskErrorsAreNotReportedAsMissingData(t *testing.T) {

@@ -76,6 +76,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
 			LacksKnownCommit: shard.LacksKnownCommit, IsLogPartial: shard.IsLogPartial, IsEarlierCopy: shard.IsEarlierCopy,
+			IsUnconfirmedCopy: shard.IsUnconfirmedCopy,
 			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
 			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
 		}

@@ -1316,8 +1316,10 @@ type ReplicaStatus struct {
 	IsLogPartial bool `protobuf:"varint,31,opt,name=is_log_partial,json=isLogPartial,proto3" json:"is_log_partial,omitempty"`
 	// Its node found its files to be copies before it last opened them, and it has not caught up since.
 	IsEarlierCopy bool `protobuf:"varint,32,opt,name=is_earlier_copy,json=isEarlierCopy,proto3" json:"is_earlier_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its node found its files to be copies at any start, and it has not caught up since.
+	IsUnconfirmedCopy bool `protobuf:"varint,33,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1500,6 +1502,13 @@ func (x *ReplicaStatus) GetIsLogPartial() bool {
 func (x *ReplicaStatus) GetIsEarlierCopy() bool {
 	if x != nil {
 		return x.IsEarlierCopy
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
 	}
 	return false
 }
@@ -1871,7 +1880,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\x85\x06\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xb5\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1899,7 +1908,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
 	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12$\n" +
 	"\x0eis_log_partial\x18\x1f \x01(\bR\fisLogPartial\x12&\n" +
-	"\x0fis_earlier_copy\x18  \x01(\bR\risEarlierCopy\"\xdf\x06\n" +
+	"\x0fis_earlier_copy\x18  \x01(\bR\risEarlierCopy\x12.\n" +
+	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\"\xdf\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

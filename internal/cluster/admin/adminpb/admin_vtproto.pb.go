@@ -1314,6 +1314,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnconfirmedCopy {
+		i--
+		if m.IsUnconfirmedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsEarlierCopy {
 		i--
 		if m.IsEarlierCopy {
@@ -2374,6 +2386,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsEarlierCopy {
+		n += 3
+	}
+	if m.IsUnconfirmedCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6252,6 +6267,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEarlierCopy = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
