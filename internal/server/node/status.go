@@ -77,7 +77,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
 			LacksKnownCommit: shard.LacksKnownCommit, IsLogPartial: shard.IsLogPartial, IsEarlierCopy: shard.IsEarlierCopy,
 			IsUnconfirmedCopy: shard.IsUnconfirmedCopy,
-			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
+			Generation:        configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
 			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
 		}
 		for _, progress := range shard.Progress {
