@@ -1,11 +1,13 @@
 package main
 
-// recoveryMutations break the rules of "A node that stays down", "Commits that other nodes know" and "Undoing a mistaken command" in docs/recovery.md.
+// recoveryMutations break the rules of "Old disks", "A node that stays down", "Commits that other nodes know" and "Undoing a mistaken command" in docs/recovery.md.
 var recoveryMutations = []mutation{
 	newStorageMutation("learner.uncommittedEntries", "TestSimulationOfOneLostDiskBesideALearner", "storage/demotion.go",
 		"message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex", "message.GetIndex()+uint64(len(message.Entries)) <= r.synced.Index"),
 	newStorageMutation("learner.committedPrefix", "TestLearnerReceivesAllCommittedEntriesWhileAVoterIsDown", "storage/demotion.go",
 		"message.GetIndex() < r.commitIndex", "false"),
+	newStorageMutation("copy.incompleteRecord", "TestSyncRecordFromBeforeACatchUpDoesNotConfirmACopy", "storage/copiedfiles.go",
+		"record.isIncomplete", "record.isIncomplete && false"),
 	newStorageMutation("knownCommit.publish", "TestSimulationOfRollbacksWithKnownCommits", "storage/knowncommit.go",
 		"r.publishCommit()", ""),
 	newStorageMutation("knownCommit.stepDown", "TestLateKnownCommitStopsTwoOldVoters", "storage/knowncommit.go",
