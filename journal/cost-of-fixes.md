@@ -22,5 +22,17 @@ A restarted node caught up in 0.8 s at fd7d9af, against 0.5 to 0.8 s.
 
 At d660450 and `--rate 55000`, the rates per core were 2,384, 2,350 and 2,358, against 2,450, 2,532 and 2,491. The commit p99 was 59, 65 and 80 ms, against 87, 46 and 43.
 
+At f21363e9, in the same way. In the first pair the host was busy, and `boards` had 6.3% of failed calls at 1217076 and 0.8% at f21363e9. No other call failed.
+
+| Run | Figure | 1217076 | f21363e9 |
+|---|---|---|---|
+| `--rate 55000` | Commit p99, ms | 1,180.7, 38.0, 40.3 | 380.7, 59.9, 47.1 |
+| | Transactions/s per core | 2,196, 2,587, 2,547 | 2,347, 2,307, 2,351 |
+| `--workload hot-list` | Commit p99, ms | 13.2, 10.5, 11.8 | 14.7, 19.7, 13.0 |
+| | Read p50, ms | 2.4, 2.1, 2.1 | 3.0, 2.9, 2.8 |
+| | Transactions/s per core | 1,282, 1,381, 1,377 | 1,259, 1,270, 1,274 |
+
+By the medians, both rates per core are 8% lower.
+
 A large cluster was not measured. It probably pays more, since [real-time order without clocks](bug-real-time-order-needs-clocks.md) needs 58% more read requests in the model of 2,000 shards.
 Each bug's entry has its costs in availability.

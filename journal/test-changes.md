@@ -135,3 +135,8 @@ A model that wrote none of them read every changed or removed test line in this 
 | The simulation reports a hang after 0.5 s only if the live heap has grown by 512 MiB during the event (f21363e9) | Looser for an event of 0.5 to 5 s beside a large heap, and the old rule was wrong there: it depended on the memory of other tests. The limit of 5 s is unchanged, so each endless event is still reported. The heap is that of the process, so other tests that grow it during a stall can still cause a false report. |
 | `TestSmallReadOfItemsBeyondLoadBudgetIsAnswered` reads through `readOwners` | Same assertions |
 | Sync times in the client's model, which are 0 by default; `requireStopAfterConflictingCommit`; the time of a slow renewal per server; signatures | Same assertions |
+
+## The change in e5711e6f
+
+`TestOutageRequiresThatAllVotersLackAKnownCommit` expects `accept-loss 1 2 3` instead of `accept-loss 2`. A model that did not write it found the old test wrong: a majority had the lost commit, and the runbook
+calls the command for one node lossless. The new assertion is as exact.
