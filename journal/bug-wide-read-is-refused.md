@@ -18,7 +18,7 @@ A copy of the simulation whose agents refused two thirds of all reads of several
 **Result.** On real nodes with `GOMEMLIMIT=384MiB` and a busy host, a read of one member in each of 120 lists of 90,000 was refused after 0.6 s. It now succeeds in 20 s, and one of 60 lists in about 5 s.
 Resident memory peaked at 506 MiB instead of 427, also with eight such readers of 60 lists.
 
-**Cost.** Each round loads the items again, so such a read needs a long timeout. It has no synchronized round, so continuous writes to its keys can delay it until that ends.
+**Cost.** Each round loads the items again, so such a read needs a long timeout. Continuous writes to its large items [can delay it until that ends](bug-split-read-never-ends.md).
 
 **Tests.** `TestSmallReadOfItemsBeyondLoadBudgetIsAnswered`, `TestRefusedReadContinuesInParts`, `TestPartsOfReadAtKeepItsSnapshot`, `TestPartsOfReadTakeNoLock`, and the mutation `R4.nextPart`.
 The first replaces an expected failure of one agent, which still refuses the whole request, by a test of the call.

@@ -29,6 +29,8 @@ type Read struct {
 	replyBytes, restartCount int
 	// deferredKeys holds, for each part of a split request, the keys of the later parts.
 	deferredKeys map[*request][]*message.KeyRead
+	// wasSplit means that a node has refused a request for the size of its items.
+	wasSplit bool
 	// isValidating means that the current round is a validation (V2).
 	isValidating bool
 	// syncRound is set if the current round is synchronized (V5), and lastSyncRound is the number of the latest such round.
@@ -173,13 +175,15 @@ func (r *Read) wakeUp() { r.startRound() }
 // ReadAt for those whose state is not valid at the snapshot's timestamp. If there are none, the snapshot is consistent.
 // After MaxOrdinaryRounds, a synchronized round replaces the validation or ReadAt.
 func (r *Read) startRound() {
-	s := r.snapshot
+	s, hasOmittedLookups := r.snapshot, r.syncRound != nil && r.syncRound.omitsStableLookups
 	r.retireRequests()
 	r.isFetching, r.isValidating, r.isCheckingToken, r.syncRound = false, false, false, nil
 	isOutdated := func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }
 	switch {
 	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
+	case hasOmittedLookups && r.selectLookups(func(candidate *lookup) bool { return !candidate.isVolatile }):
+		r.sendStableReads()
 	case r.Result.RoundCount-r.lastSyncRound >= r.writer.config.MaxOrdinaryRounds && (s.views.selectStale() || r.selectLookups(isOutdated)):
 		r.sendSyncRound(false)
 	case s.views.selectStale():
@@ -328,6 +332,9 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	}
 	for offset, state := range result.States {
 		target := &s.lookups[r.roundLookups[request.index+offset]]
+		if !r.isFetching && (state.Version != target.state.Version || !state.Exists) {
+			target.isVolatile = true
+		}
 		switch {
 		case r.isFetching:
 			s.timestamp = max(s.timestamp, state.Version)

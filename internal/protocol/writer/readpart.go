@@ -15,6 +15,7 @@ func isLoadRefusal(failure *message.Failure) bool {
 // splitRequest replaces refused, which has several keys, by parts of half its length.
 func (r *Read) splitRequest(refused *request) {
 	r.writer.countPath("R4 request split")
+	r.wasSplit = true
 	refused.retireRequest()
 	keys := refused.message.GetRead().Keys
 	r.sendPart(refused, refused.index, append(keys[:len(keys):len(keys)], r.deferredKeys[refused]...), len(keys)/2)

@@ -63,3 +63,28 @@ func TestPartsOfReadTakeNoLock(t *testing.T) {
 	h.replyFailure(part, newLoadRefusal()) // One key cannot be split.
 	require.ErrorIs(t, read.Err, ErrOverloaded)
 }
+
+func TestSplitReadValidatesStableKeysAfterItsSynchronizedRound(t *testing.T) {
+	h := newHarness(t)
+	read := h.startRead(0, 0)
+	h.replyFailure(h.expectMessages("Read 0")[0], newLoadRefusal())
+	h.replyRead(h.expectMessages("Read 0")[0], 5, 10)
+	h.replyRead(h.expectMessages("Read 0")[0], 20, 20)
+	h.expectMessages("ReadAt 0")
+	read.snapshot.lookups[0].isVolatile = true
+	read.retireRequests()
+	read.sendSyncRound(false)
+
+	member := h.expectMessages("Read 0")[0]
+	require.NotNil(t, member.GetRead().SyncMember)
+	require.Len(t, member.GetRead().Keys, 1)
+	h.replyRead(member, 15, 20)
+	validation := h.expectMessages("Read 0")[0]
+	require.Nil(t, validation.GetRead().SyncMember)
+	h.replyRead(validation, 30, 30)
+	h.replyRead(h.expectMessages("ReadAt 0")[0], 15, 30)
+	require.NoError(t, read.Err)
+	require.EqualValues(t, 15, read.Result.States[0].Version)
+	require.EqualValues(t, 30, read.Result.States[1].Version)
+	h.requireIdle()
+}

@@ -41,6 +41,8 @@ type lookup struct {
 	isRequested bool
 	// isExposed means that a closure has seen state, which therefore must not change (R5).
 	isExposed bool
+	// isVolatile means that a repeated read has found another version, or no item. It is never cleared (V5).
+	isVolatile bool
 	// isBoundedCounter means that selection is a counter whose bounds failed in an earlier run (C10).
 	isBoundedCounter bool
 	// isPagedItem means that selection is a whole item, from which the run's pages of it are derived (R5).

@@ -37,6 +37,11 @@ var realTimeMutations = []mutation{
 		"key.version.OriginTs = a.clock.Tick()", ""),
 	newMutation("V5.round", "TestConcurrentDistantReadsEndInFourRounds", "protocol/writer/read.go",
 		"r.Result.RoundCount-r.lastSyncRound >= r.writer.config.MaxOrdinaryRounds", "false"),
+	newMutation("V5.volatileKeys", "TestSplitReadEndsBesideWritesOfSmallItems", "protocol/writer/readpart.go",
+		"r.wasSplit = true", ""),
+	newMutation("V5.stableKeys", "real-time", "protocol/writer/read.go",
+		"case hasOmittedLookups &&", "case false && hasOmittedLookups &&").
+		addEdit("protocol/writer/syncround.go", "r.wasSplit && ", ""),
 	newMutation("V5.pause", "TestConcurrentDistantReadsEndInFourRounds", "protocol/agent/prepare.go",
 		" || !r.waitForWritePauses()", ""),
 	newMutation("V5.laterPauses", "TestConcurrentDistantReadsEndInFourRounds", "protocol/agent/syncmember.go",

@@ -53,6 +53,16 @@ func TestSmallReadOfItemsBeyondLoadBudgetIsAnswered(t *testing.T) {
 	}
 }
 
+// startWrites sets the field "owner" of each of keys in turn, for longer than a read's timeout.
+func (l *closureLoad) startWrites(keys []string, writeInterval time.Duration) {
+	for index := range int(2 * l.timeout / writeInterval) {
+		l.schedule(time.Duration(index)*writeInterval, func() {
+			l.startCommit(writer.CommitRequest{Writes: []writer.Write{setField(keys[index%len(keys)], "owner")}})
+		})
+	}
+	l.runUntil(l.now + time.Second)
+}
+
 func TestSplitReadEndsBesideWritesOfSmallItems(t *testing.T) {
 	t.Parallel()
 	l, keys := createItemsBeyondLoadBudget(t, 2)
@@ -60,17 +70,22 @@ func TestSplitReadEndsBesideWritesOfSmallItems(t *testing.T) {
 	keys = append(keys, smallKeys...)
 	require.NoError(t, l.readOwners(keys).Err, "read without concurrent writes")
 
-	const writeInterval = 5 * time.Millisecond
-	for index := range int(2 * l.timeout / writeInterval) {
-		l.schedule(time.Duration(index)*writeInterval, func() {
-			l.startCommit(writer.CommitRequest{Writes: []writer.Write{setField(smallKeys[index%len(smallKeys)], "owner")}})
-		})
-	}
-	l.runUntil(l.now + time.Second)
+	l.startWrites(smallKeys, 5*time.Millisecond)
 	require.NoError(t, l.readOwners(smallKeys).Err, "read that is not split")
 	read := l.readOwners(keys)
 	require.Empty(t, l.otherErrors)
 	require.Empty(t, l.refusalLatencies)
+	require.NoError(t, read.Err)
+}
+
+func TestSplitReadEndsBesideWritesOfLargeItems(t *testing.T) {
+	t.Parallel()
+	l, keys := createItemsBeyondLoadBudget(t, 2)
+	smallKeys := []string{"card0", "card1", "card2", "card3"}
+	l.startWrites(smallKeys, 5*time.Millisecond)
+	l.startWrites(keys, 100*time.Millisecond)
+	read := l.readOwners(append(smallKeys, keys...))
+	require.Empty(t, l.otherErrors)
 	knownbug.ExpectFailure(t, "split-read-never-ends", func(t require.TestingT) { require.NoError(t, read.Err) })
 }
 
