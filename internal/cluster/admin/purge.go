@@ -20,6 +20,8 @@ const purgeCatchUpTimeout = 2 * time.Second
 // purgeRetryDelay lets a node that is stopping exit before the next round.
 const purgeRetryDelay = 2 * time.Second
 
+var errNoPurgeReply = errors.New("no reply to the purge request")
+
 // Purger is a Node with the bundled store.
 type Purger interface {
 	// Purge removes the deleted and overwritten values from all files of the node.
@@ -57,7 +59,10 @@ func openStorageCluster(store *topology.Store) (*Client, error) {
 
 func (c *Client) purgeFiles(ctx context.Context) (nodeCount int, err error) {
 	return runPurgeRounds(ctx, func() *ClusterStatus { return c.GetClusterStatus(ctx, nil) }, func(id topology.NodeID) error {
-		_, err := c.sendRequest(ctx, id, &adminpb.Request{Body: &adminpb.Request_Purge{Purge: &adminpb.PurgeOptions{}}})
+		reply, err := c.sendRequest(ctx, id, &adminpb.Request{Body: &adminpb.Request_Purge{Purge: &adminpb.PurgeOptions{}}})
+		if err != nil && reply == nil {
+			return fmt.Errorf("%w: %w", errNoPurgeReply, err)
+		}
 		return err
 	})
 }
@@ -65,7 +70,7 @@ func (c *Client) purgeFiles(ctx context.Context) (nodeCount int, err error) {
 // runPurgeRounds purges every node, and again each whose replicas have changed since, because they may have
 // received deleted data from a node that was not purged yet. For the same reason, the last purge of a node with an empty replica,
 // which may have staged such data, follows that of all others.
-// A failed request may be that of a node that is stopping, so the rounds start again unless the same process has failed before.
+// A failed request may be that of a node that is stopping, so the rounds start again unless one process replies with a second error.
 func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeNode func(topology.NodeID) error) (nodeCount int, err error) {
 	progress := purgeProgress{getStatus: getStatus}
 	var previousStates map[topology.NodeID]nodePurgeState
@@ -100,11 +105,11 @@ func runPurgeRounds(ctx context.Context, getStatus func() *ClusterStatus, purgeN
 			if errs[index] == nil {
 				continue
 			}
-			failed := process{id, states[id].startTimeNs}
-			if hasFailed[failed] {
+			failed, isReply := process{id, states[id].startTimeNs}, !errors.Is(errs[index], errNoPurgeReply)
+			if isReply && hasFailed[failed] {
 				return 0, errors.Join(errs...)
 			}
-			hasFailed[failed], previousStates, roundIndex = true, nil, -1
+			hasFailed[failed], previousStates, roundIndex = hasFailed[failed] || isReply, nil, -1
 		}
 		if previousStates == nil && wait.ForDuration(ctx, purgeRetryDelay) != nil {
 			return 0, errors.Join(errs...)

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -124,4 +126,21 @@ func TestFailedPurgeOfANodeIsRepeatedOncePerProcess(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPurgeOutlastsRepeatedPausesOfANode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var purgeCount atomic.Int64
+		_, err := runPurgeRounds(t.Context(), func() *ClusterStatus {
+			status := &adminpb.NodeStatus{Replicas: []*adminpb.ReplicaStatus{{CommitIndex: 9, AppliedIndex: 9}}}
+			return &ClusterStatus{Nodes: []NodeReport{{ID: 1, Status: status}}}
+		}, func(topology.NodeID) error {
+			if purgeCount.Add(1) <= 3 {
+				return fmt.Errorf("%w: %w", errNoPurgeReply, os.ErrDeadlineExceeded)
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 4, purgeCount.Load())
+	})
 }
