@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -132,6 +133,21 @@ func TestPostponedMergeDoesNotPreventTheMergesOfNewerRuns(t *testing.T) {
 			time.Sleep(time.Second)
 			require.LessOrEqual(t, len(m.getManifest().runs), maxRunCount)
 		}
+	})
+}
+
+func TestOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
+	runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+		m.flushRange("n", testKeyCount/2, 1, 1<<10)
+		m.setFreeBytes(8 * testFileBytes)
+		for count := 0; count < maxRunCount/2 && m.engine.getFreeBytes() > testMarginBytes; count++ {
+			m.flushRange("hot", 8, 1, 1<<10)
+			time.Sleep(time.Second)
+		}
+		knownbug.ExpectFailure(t, "postponed-merge-fills-disk", func(t require.TestingT) {
+			require.Greater(t, m.engine.getFreeBytes(), int64(testMarginBytes))
+		})
+		require.ErrorIs(t, m.Purge(t.Context()), ErrInsufficientSpace)
 	})
 }
 
