@@ -243,7 +243,9 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 // isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
-	if c.record.IsHalted && c.config.Peers.isFirstReportPending() { // A halted process may run without a store.
+	// A halted process may run without a store. A copy that precedes this node's last mark may then have no mark.
+	precedesMark := c.record.HistoryID < c.config.Guard.histories[c.config.Shard].saved.HistoryID
+	if (c.record.IsHalted || precedesMark) && c.config.Peers.isFirstReportPending() {
 		return false
 	}
 	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,6 +27,7 @@ type testNode struct {
 	peers          atomic.Pointer[Peers]
 	candidate      *Candidate
 	stop           context.CancelFunc
+	reporter       sync.WaitGroup
 	// isCutOff separates the node from the store, and isPartitioned from the other nodes.
 	isCutOff, isPartitioned, hasLoss atomic.Bool
 	isReadOnly, hasAtomicBatches     atomic.Bool
@@ -91,7 +93,7 @@ func (n *testNode) startProcess(nodes []*testNode, rank int) {
 		go LoadStateFile(guard, n.stateDirectory, self).Run(ctx)
 	}
 	go n.candidate.Run(ctx)
-	go peers.Run(ctx)
+	n.reporter.Go(func() { peers.Run(ctx) })
 }
 
 func newCluster() *topology.Config {

@@ -3,9 +3,12 @@ package lease
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // haltOnOlderCopy starts all nodes on an older copy, so that they halt at their first read and report no position.
@@ -70,4 +73,60 @@ func TestOneAgentAloneResumesAfterAllHaveStopped(t *testing.T) {
 		restartNode(nodes, 2)
 		requireHolders(t, nodes, (silencePolls+2)*pollInterval, 3)
 	})
+}
+
+func TestAgentThatStartsBesideHaltedOnesNeverServesAnUnmarkedCopy(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		unmarked := copyStore(t, nodes[0])
+		haltOnOlderCopy(t, nodes)
+		setCutOff(nodes[1:], true)
+		nodes[0].stop()
+		time.Sleep(time.Second)
+		nodes[0].store.Store(unmarked)
+		nodes[0].isPartitioned.Store(true)
+		nodes[0].startProcess(nodes, 0)
+		require.False(t, isServedWithin(nodes[0], 2*time.Second))
+		nodes[0].isPartitioned.Store(false)
+		require.False(t, isServedWithin(nodes[0], 10*time.Second))
+		requireHalt(t, nodes...)
+	})
+}
+
+// restartWithoutDelay restarts one node at a time during an outage of the store. With isKilled, a stopped process sends nothing.
+func restartWithoutDelay(nodes []*testNode, isKilled bool) {
+	setCutOff(nodes, true)
+	for rank, n := range nodes {
+		n.isPartitioned.Store(isKilled)
+		n.stop()
+		if !isKilled {
+			n.reporter.Wait()
+		}
+		synctest.Wait()
+		n.startProcess(nodes, rank)
+	}
+	time.Sleep(time.Second)
+	for _, n := range nodes {
+		n.isPartitioned.Store(false)
+	}
+	setCutOff(nodes, false)
+}
+
+func TestRollingRestartWithoutDelayAcceptsNoLoss(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		haltOnOlderCopy(t, nodes)
+		restartWithoutDelay(nodes, false)
+		requireHalt(t, nodes...)
+		restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+		requireHolders(t, nodes, 12*time.Second, 1)
+	})
+}
+
+func TestRollingKillWithoutDelayAcceptsNoLoss(t *testing.T) {
+	var isServed bool
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		haltOnOlderCopy(t, nodes)
+		restartWithoutDelay(nodes, true)
+		isServed = isServedWithin(nodes[0], 20*time.Second)
+	})
+	knownbug.ExpectFailure(t, "fast-rolling-kill-accepts-loss", func(t require.TestingT) { require.False(t, isServed) })
 }

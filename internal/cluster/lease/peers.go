@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -13,6 +14,12 @@ import (
 
 // silencePolls is the number of polls without a report after which an agent node counts as unreachable.
 const silencePolls = 15
+
+// A halted process sends finalReportCount more reports at shutdown. Together they outlast the transport's longest redial delay, 750 ms.
+const (
+	finalReportCount    = 19
+	finalReportInterval = pollInterval / 4
+)
 
 // shardReport is one element of a report, in big-endian order.
 type shardReport struct {
@@ -83,8 +90,9 @@ func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topo
 	return p
 }
 
-// Run sends a report to each peer in every poll, until ctx ends.
+// Run sends a report to each peer in every poll, until ctx ends, and then calls sendFinalReports.
 func (p *Peers) Run(ctx context.Context) {
+	defer p.sendFinalReports()
 	for wait.ForDuration(ctx, pollInterval) == nil {
 		overdueCounts := p.collectOverdueCounts()
 		for node := range p.peers {
@@ -93,6 +101,19 @@ func (p *Peers) Run(ctx context.Context) {
 				p.sendReport(node, message)
 			}
 		}
+	}
+}
+
+// sendFinalReports passes a halt to the peers that have just restarted, since this process may be the last one that knows of it.
+func (p *Peers) sendFinalReports() {
+	if p.guard.getHaltCause() == nil {
+		return
+	}
+	for range finalReportCount {
+		for node := range p.peers {
+			p.sendReport(node, p.buildReport(node))
+		}
+		time.Sleep(finalReportInterval)
 	}
 }
 
