@@ -14,7 +14,7 @@ State: fixed.
 - **A first attempt** only shortened and postponed merges. Under overwrites the disks still filled, twice per node, while the merges paused for requests. They no longer pause below 128 MiB, and are due earlier by the margin.
 - **Tests.** Those in `internal/storage/engine/mergespace_test.go`, `TestPurgeThatDoesNotFitFailsWithoutADiskFailure` and `TestDiskErrorsAreNotReportedAsMissingData`.
 - **Cost.** One `statfs` call per write and per slice of a merge. Below 128 MiB, merges compete with requests; that latency was not measured. A shard whose newer runs hold more live data than
-  the free space stays unmerged, with the replaced values in those runs, until space is added or data is deleted.
+  the free space merges [only its newest runs](bug-postponed-merge-fills-disk.md), until space is added or data is deleted.
 
 One run each, on three processes with ext4 volumes:
 

@@ -24,6 +24,8 @@ const (
 	// repeated by the next merge of all. Each run costs a lookup one probe of a filter.
 	maxRunCount             = 64
 	maxPartialMergeRunCount = 16
+	// newestRunsScore makes a merge of the newest runs due while the merge of all is postponed.
+	newestRunsScore = 1.01
 	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile, times the square of the highest
 	// score. At minMergeRatio, 3 keeps up.
 	mergeSpeedFactor = 3
@@ -91,7 +93,9 @@ func (c mergeCandidate) mergeRuns(job *backgroundJob) error {
 	job.minPause, job.isLate = maxPause, func(job *backgroundJob) bool {
 		return isPurgeLate(job) || float64(job.readBytes) < speedFactor*float64(e.flushedBytes.Load()-initialFlushedBytes)
 	}
-	if !c.isFull {
+	if !c.isFull && len(c.shard.getManifest().runs) <= maxRunCount {
+		return c.shard.mergeNewestRuns(job)
+	} else if !c.isFull {
 		return c.shard.mergeLargestLevel(job)
 	}
 	c.shard.mergeRatio = drawMergeRatio()
@@ -147,6 +151,9 @@ func (e *Engine) selectMerge(postponed *postponedMerges) (selected mergeCandidat
 		countScore := float64(len(runs)) / maxRunCount
 		if postponed.containsMerge(shard, true) {
 			sizeScore = 0
+			if len(e.selectNewestRuns(runs)) > 0 {
+				countScore = max(countScore, newestRunsScore)
+			}
 		}
 		if postponed.containsMerge(shard, false) {
 			countScore = 0

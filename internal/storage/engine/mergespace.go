@@ -85,6 +85,29 @@ func (s *Shard) mergeAllRuns(job *backgroundJob) error {
 	}
 }
 
+// selectNewestRuns returns no runs, or two or more of the newest that fit the free space, without the oldest run of the
+// shard. The last of them has at most twice the size of the others, which limits how often a record is rewritten.
+func (e *Engine) selectNewestRuns(runs []*sortedRun) (inputs []*sortedRun) {
+	maxBytes := e.getFreeBytes() - e.chooseMergeMargin()
+	for count := 2; count < len(runs) && count <= maxPartialMergeRunCount && sumRunBytes(runs[:count]) <= maxBytes; count++ {
+		if runs[count-1].sizeBytes <= 2*sumRunBytes(runs[:count-1]) {
+			inputs = runs[:count]
+		}
+	}
+	return inputs
+}
+
+// mergeNewestRuns frees the values that the newest runs replace in each other, while the merge of all is postponed.
+func (s *Shard) mergeNewestRuns(job *backgroundJob) error {
+	files := s.acquireFiles()
+	defer files.releaseFiles()
+	inputs, err := selectMergeInputs(s.engine.selectNewestRuns(files.runs))
+	if len(inputs) > 0 {
+		_, err = s.mergeAdjacentRuns(job, inputs)
+	}
+	return err
+}
+
 func (s *Shard) getOldestRunBytes() int64 {
 	runs := s.getManifest().runs
 	return sumRunBytes(runs[max(len(runs)-1, 0):])

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -140,13 +139,11 @@ func TestOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
 	runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
 		m.flushRange("n", testKeyCount/2, 1, 1<<10)
 		m.setFreeBytes(8 * testFileBytes)
-		for count := 0; count < maxRunCount/2 && m.engine.getFreeBytes() > testMarginBytes; count++ {
+		for range maxRunCount / 2 {
 			m.flushRange("hot", 8, 1, 1<<10)
 			time.Sleep(time.Second)
-		}
-		knownbug.ExpectFailure(t, "postponed-merge-fills-disk", func(t require.TestingT) {
 			require.Greater(t, m.engine.getFreeBytes(), int64(testMarginBytes))
-		})
+		}
 		require.ErrorIs(t, m.Purge(t.Context()), ErrInsufficientSpace)
 	})
 }
