@@ -55,7 +55,8 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, cached *topolo
 			if len(plans) == 0 {
 				return omissionErr
 			}
-			if err := cmp.Or(c.checkTableCurrent(status, cached, shards), status.checkMovedShards(c.GetPlacement(), plans, originalNodes)); err != nil {
+			if err := cmp.Or(c.checkTableCurrent(status, cached, shards), status.checkMovedShards(c.GetPlacement(), plans, originalNodes),
+				status.checkUnlistedShards(c.GetPlacement(), shards, originalNodes)); err != nil {
 				return err
 			}
 			if err := c.distributeTable(ctx, status); err != nil {

@@ -98,6 +98,30 @@ func (s *ClusterStatus) checkMovedShards(current *topology.Placement, plans map[
 	return nil
 }
 
+// checkUnlistedShards refuses if listedShards omits a shard of which two holders among originalNodes have logs of an earlier history
+// than the table's. The table fences those logs, and the undo takes their replacements out of service.
+func (s *ClusterStatus) checkUnlistedShards(current *topology.Placement, listedShards []int, originalNodes []topology.NodeID) error {
+	var unlistedShards []int
+	_, replicasByShard := s.listRunningReplicas()
+	for shard, replicas := range replicasByShard {
+		var fencedCount int
+		for _, replica := range replicas {
+			isEarlierHistory := max(replica.Generation, replica.LastTerm)+maxHistorySpan <= current.GetGeneration(shard)
+			if isEarlierHistory && replica.LastIndex > 0 && slices.Contains(originalNodes, replica.node) && slices.Contains(current.GetHolders(shard), replica.node) {
+				fencedCount++
+			}
+		}
+		if fencedCount >= 2 && !slices.Contains(listedShards, shard) {
+			unlistedShards = append(unlistedShards, shard)
+		}
+	}
+	if len(unlistedShards) > 0 {
+		return fmt.Errorf("%w: shards %s would stop, because the original directories of nodes %v have an earlier history of them: "+
+			"add them to --shards, which also gives up their writes since the mistake, or start the cluster with its current directories", ErrRefused, formatShards(unlistedShards), originalNodes)
+	}
+	return nil
+}
+
 // distributeTable sends the Client's table to each running node with an older one, and returns an error if there was such a node.
 func (c *Client) distributeTable(ctx context.Context, status *ClusterStatus) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)

@@ -165,3 +165,23 @@ func TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval(t *testing.T) {
 		require.Equal(t, topologypb.Node_REMOVED, topology.FindNode(c.admin.GetPlacement().GetTable(), 4).State)
 	})
 }
+
+func TestUndoRefusesToStopAChangedShardThatIsNotListed(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2}
+	c.commitValue("card", "saved")
+	current := c.restartOnOriginals(c.bootstrapByMistake(), ids...)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{1}, current, ids)
+	require.ErrorIs(t, err, admin.ErrRefused)
+	require.ErrorContains(t, err, "shards [0 2] would stop")
+	require.Empty(t, undoneShards)
+	for _, id := range ids {
+		require.EqualValues(t, topology.InitialVersion, c.nodes[id].GetPlacement().GetVersion())
+	}
+	for _, shards := range [][]int{{0, 1, 2}, {1}} { // A shard that is already undone need not be listed.
+		undoneShards, err = c.admin.UndoHistories(c.ctx, shards, current, ids)
+		require.NoError(t, err)
+		require.Equal(t, shards, undoneShards)
+	}
+	require.Equal(t, "saved", c.readValue("card"))
+}

@@ -29,6 +29,7 @@ var recoveryMutations = []mutation{
 	newUndoMutation("undo.distribution", "TestUndoKeepsNodeAddedAfterTheMistake", "c.distributeTable(ctx, status)", "error(nil)"),
 	newUndoMutation("undo.currentTable", "TestUndoKeepsRemovalAfterTheMistake", "c.checkTableCurrent(status, cached, shards)", "nil"),
 	newUndoMutation("undo.movedShards", "TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes", "status.checkMovedShards(c.GetPlacement(), plans, originalNodes)", "nil"),
+	newUndoMutation("undo.unlistedShards", "TestUndoRefusesToStopAChangedShardThatIsNotListed", "status.checkUnlistedShards(c.GetPlacement(), shards, originalNodes)", "nil"),
 }
 
 func newUndoMutation(name, detector, original, replacement string) mutation {
