@@ -136,7 +136,10 @@ A model that wrote none of them read every changed or removed test line in this 
 | `TestSmallReadOfItemsBeyondLoadBudgetIsAnswered` reads through `readOwners` | Same assertions |
 | Sync times in the client's model, which are 0 by default; `requireStopAfterConflictingCommit`; the time of a slow renewal per server; signatures | Same assertions |
 
-## The change in e5711e6f
+## The changes in e5711e6f and 9e9842f8
 
 `TestOutageRequiresThatAllVotersLackAKnownCommit` expects `accept-loss 1 2 3` instead of `accept-loss 2`. A model that did not write it found the old test wrong: a majority had the lost commit, and the runbook
 calls the command for one node lossless. The new assertion is as exact.
+
+`TestUndoCountsAnEarlierCopyOnlyIfItIsTrusted` lists all shards, because the undo of one is now refused. The same model checked it: the assertions are kept, and its first case is `TestUndoCountsANewCopy`.
+A restart of the copy between two undos is no longer covered.
