@@ -166,10 +166,11 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [short-poll-starves-closure](bug-short-poll-starves-closure.md).
 
 **Not reached:**
-[changed-ctime-counts-as-copy](bug-changed-ctime-counts-as-copy.md), [fast-rolling-kill-accepts-loss](bug-fast-rolling-kill-accepts-loss.md),
-[field-read-waits-for-slow-status-shard](bug-field-read-waits-for-slow-status-shard.md), [large-requests-exceed-memory](bug-large-requests-exceed-memory.md),
-[many-attempts-stop-collection](bug-many-attempts-stop-collection.md), [slow-connections-hold-budget](bug-slow-connections-hold-budget.md),
-[slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md), [wide-commit-is-refused](bug-wide-commit-is-refused.md).
+[backlog-tail-times-out](bug-backlog-tail-times-out.md), [changed-ctime-counts-as-copy](bug-changed-ctime-counts-as-copy.md),
+[fast-rolling-kill-accepts-loss](bug-fast-rolling-kill-accepts-loss.md), [field-read-waits-for-slow-status-shard](bug-field-read-waits-for-slow-status-shard.md),
+[large-requests-exceed-memory](bug-large-requests-exceed-memory.md), [many-attempts-stop-collection](bug-many-attempts-stop-collection.md),
+[slow-connections-hold-budget](bug-slow-connections-hold-budget.md), [slowdown-refuses-light-load](bug-slowdown-refuses-light-load.md),
+[wide-commit-is-refused](bug-wide-commit-is-refused.md).
 
 **Fixed:**
 [abandoned-handover-panic](bug-abandoned-handover-panic.md), [abandoned-history-deleted](bug-abandoned-history-deleted.md),
