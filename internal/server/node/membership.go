@@ -23,6 +23,7 @@ const (
 	minComparisonInterval = 50 * time.Millisecond
 	maxComparisonInterval = time.Second
 	cacheRetryInterval    = 5 * time.Second
+	historyReportInterval = time.Second
 )
 
 // membership is the part of a Node that follows the placement table.
@@ -68,6 +69,7 @@ func (n *Node) startMembership(ctx context.Context) {
 	n.workers.Go(func() { n.bootstrapNewCluster(ctx) })
 	n.workers.Go(func() { n.compareVersions(ctx) })
 	n.workers.Go(func() { n.savePlacements(ctx) })
+	n.workers.Go(func() { n.reportNewHistories(ctx) })
 }
 
 func (m *membership) handleLeaderChange(shard int, isReadyLeader bool) {
@@ -250,6 +252,36 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 	if n.membership.hasAskedSeeds.Load() && probe.Version <= current.GetVersion() {
 		n.membership.isCurrent.Store(true)
 	}
+	return &topologypb.Message{Version: current.GetVersion(), Report: n.buildReport(current), OutageDurationsMs: earlierOutagesMs}
+}
+
+// reportNewHistories sends the node's report to every possible controller while the table lacks the history of a shard
+// that the node leads. After a probe that precedes the election, the next is due only in about 20 s.
+func (n *Node) reportNewHistories(ctx context.Context) {
+	for wait.ForDuration(ctx, historyReportInterval) == nil {
+		current := n.GetPlacement()
+		if !n.leadsUnrecordedHistory(current) {
+			continue
+		}
+		message := &topologypb.Message{Version: current.GetVersion(), Report: n.buildReport(current)}
+		for _, holder := range current.GetHolders(placement.TableShard) {
+			if holder == n.config.NodeID {
+				n.membership.controller.HandleReport(holder, message)
+			} else {
+				n.transport.Send(holder, transport.ChannelPlacement, message, 0)
+			}
+		}
+	}
+}
+
+func (n *Node) leadsUnrecordedHistory(current *topology.Placement) bool {
+	return slices.ContainsFunc(current.GetShards(n.config.NodeID), func(shard int) bool {
+		hosted := storage.Configuration{HistoryID: n.store.Load().GetHistoryID(shard)}
+		return n.leaders[shard].Load() == n.config.NodeID && hosted.HasLaterHistoryThan(current.GetTable().Shards[shard].Configuration)
+	})
+}
+
+func (n *Node) buildReport(current *topology.Placement) *topologypb.Report {
 	status := n.store.Load().GetStatus()
 	report := &topologypb.Report{IsHealthy: status.DiskError == "" && status.RecurringDiskError == "", ConvergedShards: map[uint32][]byte{}, NewHistories: map[uint32][]byte{}}
 	report.OversizedShards = n.store.Load().ListOversizedShards()
@@ -273,7 +305,7 @@ func (n *Node) answerProbe(probe *topologypb.Message) *topologypb.Message {
 			report.AwaitedNodes = append(report.AwaitedNodes, entry.Replicas...) // The leader among them has not reached this node.
 		}
 	}
-	return &topologypb.Message{Version: current.GetVersion(), Report: report, OutageDurationsMs: earlierOutagesMs}
+	return report
 }
 
 func (n *Node) addMembershipStatus(status *adminpb.NodeStatus) {
