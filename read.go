@@ -89,6 +89,9 @@ func convertStates(reads []KeyRead, states []*message.KeyState) []Item {
 	for index, state := range states {
 		item := &items[index]
 		*item = Item{Key: reads[index].Key, Exists: state.Exists, Version: Version(state.Version), Value: state.Value}
+		if state.IsVersionUnknown {
+			item.Version = generateUnknownVersion()
+		}
 		for _, entry := range state.Entries {
 			if entry.HasField {
 				if item.Fields == nil {

@@ -2,9 +2,12 @@ package jubilee
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 
 	"github.com/google/uuid"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 
 // TransactionID is a UUIDv7, from [Client.NewTransactionID] or from any UUID library. An ID commits
@@ -29,6 +32,15 @@ func ParseTransactionID(text string) (TransactionID, error) {
 type Version uint64
 
 const versionTextBytes = 16
+
+// IsUnknown reports whether v is a placeholder, from a read of named fields that could not determine the item's
+// version. A placeholder equals no other version, so a condition on it fails.
+func (v Version) IsUnknown() bool { return uint64(v) > hlc.MaxValid }
+
+// generateUnknownVersion returns a random placeholder, so that a comparison of two does not report an unchanged item.
+func generateUnknownVersion() Version {
+	return Version(hlc.MaxValid + 1 + rand.Uint64N(hlc.Infinity-hlc.MaxValid-1))
+}
 
 // String returns the text that [ParseVersion] accepts.
 func (v Version) String() string { return fmt.Sprintf("%0*x", versionTextBytes, uint64(v)) }
@@ -60,7 +72,7 @@ func (t *Token) UnmarshalText(text []byte) error {
 type KeyRead struct {
 	Key string
 	// Fields, if not empty, selects only the fields and counters with these names, without the
-	// value. Such a read is not affected by concurrent writes to other names.
+	// value. Concurrent writes to other names affect only Item.Version.
 	Fields []string
 	// FieldRange, if not nil, selects one page of fields and counters, without the value. It cannot
 	// be combined with Fields.
@@ -86,8 +98,8 @@ func SelectKeys(keys ...string) []KeyRead {
 type Item struct {
 	Key    string
 	Exists bool
-	// Version changes with every write of the item. After a read of named Fields it can lack a write to other names
-	// whose status shard does not answer, or that commits during a read-only closure.
+	// Version changes with every write of the item. After a read of named Fields beside a write of
+	// another name, it can be a placeholder: see [Version.IsUnknown].
 	// Inside RunTransaction it is 0 unless the whole item was read.
 	Version  Version
 	Value    []byte

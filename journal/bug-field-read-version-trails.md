@@ -1,8 +1,6 @@
 # A read of named fields returns the version from before an acknowledged write
 
-State: open after an attempt.
-
-It is fixed except beside a status shard that does not answer, and in a read-only closure.
+State: fixed.
 
 Found by a model testing the HTTP API. With no fault, a caller set one field and read another on a second coordinator. The read had the previous version, so the next `versionEquals` failed.
 The fields were right, and no update was lost.
@@ -17,28 +15,35 @@ On real processes 480 of 600 reads of one caller were stale before, and 485 of 3
 **Cost.** Beside an undecided write of another field, the read takes a status query, as a read of the whole item does. So on a hot key it waits for the commit CASes in flight.
 In `BenchmarkBoardsModel` with the workload changed to `hot-list` (60 shards, 5,000 commits per second), read p50 / p99 rose from 10 / 31 ms to 34 / 71 ms, and commit p99 from 76 to 84 ms. `boards` gave identical figures.
 In three pairs of runs of `hot-list --ids random` on an overloaded machine, storage CPU per transaction rose by 3 to 30%, and reads in one round fell from 94% to 64%.
-When a status shard is cut off, such reads wait until the first retransmission of the query, which is 100 ms on a fast network. [A slow one delays them more](bug-field-read-waits-for-slow-status-shard.md).
 
 ## Why the first fix was reverted
 
 With 22598a5, seed 2083 of the profile `real-time` reported a stale read. The oracle was wrong. The read was the lookup of a condition on existence, which names no field, and the omitted write set one field of an item that existed
 before and after it. Only pages had carried `ignores_version`, so `getNames` took the lookup for a last page, which depends on every name. For the same request without the flag, it had always required only the existence.
-The oracle now treats the flag as a page only in a RANGE selection, so it checks the lookup as it did before. It is also stricter: a reply without the flag must have the exact version, unless its agent has retransmitted a status query.
+The oracle now treats the flag as a page only in a RANGE selection, so it checks the lookup as it did before. It is also stricter: a reply without the flag must have the exact version, unless it marks that as unknown.
 
 Mutation `R1.wholeUndecided` survived because the new refresh hid it. Its test now reads with and without `ignores_version`.
 
-## Remaining part
+## Blocked writes and closures
 
-Beside a blocked field [no node knows the version](bug-page-blocked-by-other-field.md), and the fields must be served. A slow status shard cannot be told from one that is cut off.
-Version 0 cannot stand for "unknown", because a condition on it requires the key to be absent.
+That fix left an old version in two cases: beside a write whose status shard did not answer, and in a read-only closure during which another field was written.
 
-A read-only closure does not restart for a write of other names, so a version that it has already read can lack a write that commits during the closure.
+**No exact answer exists in the first.** In one execution the status shard commits and acknowledges the write, and is cut off with the writer before a Resolve arrives. In another, both are cut off before the commit.
+The key's shard has the same messages in both, and the versions differ. Failing the read would break the promise that other fields are served (G12). A repeated Resolve or a longer wait only makes the case rarer.
 
-A model that reviewed this accepted that no node knows the version, but not that a wrong one must be returned. Not tried:
+**Fix.** The version is now exact or marked as unknown. The agent marks it if a skipped write may commit above it. The client turns the mark into a random value above every timestamp.
+A program that ignores `Version.IsUnknown` thus sees a changed item and a failed condition. A constant would let two different states compare as equal, and 0 means an absent key.
 
-- A reply that marks its version as uncertain. That needs a new member in each client.
-- A longer wait after one lost message, or after IN_PROGRESS.
-- A repeated Resolve from a reading client that made the write.
-- A restart of the closure when the version changes, as for a page.
+A read-only closure restarts if a later round does not confirm a version that it has seen. Its next runs get that key's version as unknown, since restarting for every write would starve it on a hot list.
+After four such restarts that applies to all keys. They start no barrier (R7) and no round of all shards (V3).
 
-**Tests.** `fieldversion_test.go` of the simulation, and the mutations `R1.otherNames`, `R1.otherNamesAtSnapshot` and `R1.lateVersionCoversKey`. `TestFieldReadWaitsOnceBesideBlockedField` is expected to fail.
+**Safety.** The refresh of the selected names is unchanged. An unmarked reply has refreshed every write that could raise its version, as a read of the whole item has.
+The reader keeps a mark across a ReadAt: that is exact at its timestamp, but the skipped write may be acknowledged and above it.
+
+**Result.** On real processes, 1,025 of 1,025 closures saw a write in one key and not in the version of another. None of 865 did afterwards. Without a fault, none of 1,629 reads after a write had an unknown version, nor did any of 137 with syncs of 120 ms.
+
+**Cost.** A condition on an unknown version fails even if the skipped write aborts. A closure that reads named fields with `GetItems` can run up to four more times. `KeyState` has a new field.
+
+**Tests.** `fieldversion_test.go` of the library and of the simulation, whose oracle now also checks the version that a client returns.
+The mutations are `R1.otherNames`, `R1.otherNamesAtSnapshot`, `R1.lateVersionCoversKey`, `R1.unknownVersion`, `R4.unknownVersion` and `R5.versionConflict`.
+`TestFieldReadWaitsOnceBesideBlockedField` required the version that no reachable node knows, as an expected failure. It now requires the mark.

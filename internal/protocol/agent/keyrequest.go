@@ -14,6 +14,7 @@ type keyRequest struct {
 	// decided or undecided.
 	refreshTs hlc.Timestamp
 	refreshes []*refresh
+	optionalWait
 	// The Prepares with a sequence up to lastOvertakerSequence may overtake the request's locks (Q1). That is 0 until the first does.
 	lastOvertakerSequence uint64
 	// newestAwaitedTs is the largest newestCommitTs of the completed refreshes.

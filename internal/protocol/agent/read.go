@@ -261,19 +261,6 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 	}
 }
 
-// awaitOtherNames refreshes every undecided version of k, because a read of named fields returns the item's version (R1).
-func (r *readRequest) awaitOtherNames(k *keyState, isReadAt bool) {
-	var shared **refresh
-	if !isReadAt {
-		shared = &k.versionRefresh
-	}
-	requiredCount := len(r.refreshes)
-	r.awaitVersions(k, &wholeFootprint, nil, shared)
-	for _, added := range r.refreshes[requiredCount:] {
-		added.isOptional = true
-	}
-}
-
 // isCertainToExist reports whether k exists at snapshotTs, whatever its undecided versions do. If
 // not, a write to any name can change the reply to a read of other names.
 func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
@@ -319,6 +306,9 @@ func (r *readRequest) buildReply() *message.Message {
 		selected := &states[index]
 		if !pin.key.selectDifference(selected, state, r.body.Keys[index], footprint, r.refreshTs) {
 			selectState(selected, state, r.body.Keys[index], footprint)
+		}
+		if read := r.body.Keys[index]; read.Selection == message.KeyRead_NAMES && !read.IgnoresVersion {
+			selected.IsVersionUnknown = r.isVersionUnknown(pin.key, state.Version)
 		}
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
 		reply.OriginTs = pin.key.findOriginTs(r.refreshTs, &wholeFootprint, reply.OriginTs) // The version reveals writes to any name.

@@ -19,7 +19,7 @@ type refresh struct {
 	coversKey bool
 	// isForOrdering reports that the requests need no outcome, only a clock at or above each commitTs (C2).
 	isForOrdering bool
-	// isOptional reports that the requests proceed without the outcomes whose status query is late (R1).
+	// isOptional reports that the requests need the outcomes only for the item's version, and may proceed without them (R1).
 	isOptional bool
 	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
 	// have committed before the requests arrived.
@@ -93,8 +93,8 @@ func (r *keyRequest) waitForRefresh() bool {
 		if f.isForOrdering {
 			r.agent.skipUnreachableVersions(f)
 		}
-		if f.isOptional {
-			f.skipLateVersions()
+		if f.isOptional && r.skipOptionalRefresh(f) {
+			continue
 		}
 		if v := f.findAwaited(); v != nil {
 			r.setBlocker(f.key, v.attempt)
@@ -120,13 +120,6 @@ func (a *Agent) skipUnreachableVersions(f *refresh) {
 	for v := f.findAwaited(); v != nil && v.stored.MaxCommitTs != 0 && a.isStatusUnreachable(v.attempt); v = f.findAwaited() {
 		a.clock.Observe(v.stored.MaxCommitTs)
 		f.awaited = f.awaited[1:]
-	}
-}
-
-// skipLateVersions removes the next versions of f whose status query is late, so that other fields are served (R1).
-func (f *refresh) skipLateVersions() {
-	for v := f.findAwaited(); v != nil && v.attempt.hasLateQuery(); v = f.findAwaited() {
-		f.awaited, f.coversKey = f.awaited[1:], false
 	}
 }
 

@@ -1492,9 +1492,11 @@ type KeyState struct {
 	NextName string `protobuf:"bytes,6,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
 	// The value and the other entries are those at known_ts. An entry with no field and no counter is deleted.
 	// With has_more, the entries from next_name on are no longer in the page.
-	IsDifference  bool `protobuf:"varint,7,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDifference bool `protobuf:"varint,7,opt,name=is_difference,json=isDifference,proto3" json:"is_difference,omitempty"`
+	// For NAMES without ignores_version: version may omit a write of another name (R1).
+	IsVersionUnknown bool `protobuf:"varint,8,opt,name=is_version_unknown,json=isVersionUnknown,proto3" json:"is_version_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *KeyState) Reset() {
@@ -1572,6 +1574,13 @@ func (x *KeyState) GetNextName() string {
 func (x *KeyState) GetIsDifference() bool {
 	if x != nil {
 		return x.IsDifference
+	}
+	return false
+}
+
+func (x *KeyState) GetIsVersionUnknown() bool {
+	if x != nil {
+		return x.IsVersionUnknown
 	}
 	return false
 }
@@ -3122,7 +3131,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x03 \x01(\x06R\n" +
 	"snapshotTs\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\x06R\x05owner\x12!\n" +
-	"\fwatermark_ts\x18\x05 \x01(\x06R\vwatermarkTs\"\xe3\x01\n" +
+	"\fwatermark_ts\x18\x05 \x01(\x06R\vwatermarkTs\"\x91\x02\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -3130,7 +3139,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x18.jubilee.record.v1.EntryR\aentries\x12\x19\n" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tnext_name\x18\x06 \x01(\tR\bnextName\x12#\n" +
-	"\ris_difference\x18\a \x01(\bR\fisDifference\"\xee\x02\n" +
+	"\ris_difference\x18\a \x01(\bR\fisDifference\x12,\n" +
+	"\x12is_version_unknown\x18\b \x01(\bR\x10isVersionUnknown\"\xee\x02\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +

@@ -79,7 +79,11 @@ func (t *Transaction) mustFollowToken(requested *lookup) bool {
 }
 
 // IsBehindSession reports whether a finished call of the session may have seen a newer state of a key than this run has.
+// It reports false after a version conflict, which needs no barrier because it does not recur.
 func (t *Transaction) IsBehindSession() bool {
+	if t.snapshot.hasVersionConflict {
+		return false
+	}
 	for index := range t.snapshot.lookups {
 		if fetched := &t.snapshot.lookups[index]; fetched.state != nil && t.observedKeys.getTimestamp(fetched.selection.Key) > fetched.validUntilTs {
 			return true

@@ -340,13 +340,20 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
 			target.state, target.validUntilTs = state, validUntilTs
+			target.isVersionUnknown = state.IsVersionUnknown
 		case r.isCheckingToken: // Equal fields do not extend validUntilTs, since they may have differed in between.
-			if !target.isUnchanged(state, r.transaction.isReadOnly) {
+			if target.hasVersionConflict(state) || !target.isUnchanged(state, r.transaction.isReadOnly) {
 				s.timestamp = snapshotTs
 			}
 		case !target.isExposed:
 			target.state, target.validUntilTs = target.applyDifference(state), validUntilTs
+			target.isVersionUnknown = target.isVersionUnknown || state.IsVersionUnknown
 		case target.isUnchanged(state, r.transaction.isReadOnly):
+			if target.hasVersionConflict(state) {
+				r.transaction.recordVersionConflict(target.selection.Key)
+				r.finishOperation(ErrRestart)
+				return
+			}
 			target.validUntilTs = validUntilTs
 		default:
 			r.writer.countPath("R5 restart: key changed")
@@ -440,11 +447,15 @@ func (r *Read) collectResult() error {
 		exposed := &s.lookups[lookupIndex]
 		if states[index] = exposed.state; r.transaction != nil {
 			exposed.isExposed = true
+			r.transaction.hideConflictingVersion(exposed)
 			state, err := r.transaction.applyWrites(exposed.selection, exposed.state)
 			if err != nil {
 				return err
 			}
 			states[index] = state
+		}
+		if exposed.isVersionUnknown {
+			states[index].IsVersionUnknown = states[index].Exists // An absent item has version 0.
 		}
 	}
 	r.Result.States = states

@@ -23,6 +23,8 @@ type snapshot struct {
 	// isShardSynchronized is nil, or holds for each shard whether it has completed the round that started the run (V3). timestamp
 	// covers every commitTs that such a shard had issued before one of clockSamples was issued.
 	isShardSynchronized []bool
+	// hasVersionConflict means that the run restarts for a write of an unselected name.
+	hasVersionConflict bool
 }
 
 // lookup is one selection of one key, and its result.
@@ -41,6 +43,8 @@ type lookup struct {
 	isRequested bool
 	// isExposed means that a closure has seen state, which therefore must not change (R5).
 	isExposed bool
+	// isVersionUnknown means that the version of state may omit a write of another name. A ReadAt does not clear it, since that write may be above the snapshot.
+	isVersionUnknown bool
 	// isVolatile means that a repeated read has found another version, or no item. It is never cleared (V5).
 	isVolatile bool
 	// isBoundedCounter means that selection is a counter whose bounds failed in an earlier run (C10).

@@ -52,6 +52,8 @@ type Transaction struct {
 	longestWait  shardWait
 	// failedValidationCount counts the restarts of a read-only transaction that a validation caused (V3).
 	failedValidationCount int
+	// versionConflictKeys has the key of each restart that a write of an unselected name caused (R5).
+	versionConflictKeys []string
 
 	// startTimeUs is the priority (Q1), or 0 before the first operation.
 	startTimeUs uint64

@@ -233,6 +233,9 @@ func newHistoryRead(selector *workload.Selector, item *jubilee.Item) history.Rea
 	switch {
 	case selector.Field != "":
 		read.Selection, read.Entries = history.SelectNames, []history.Entry{{Name: selector.Field}}
+		if item.Version.IsUnknown() {
+			read.Version = 0
+		}
 		if value, exists := item.Fields[selector.Field]; exists {
 			read.Entries[0].Field = history.HashValue(value)
 		}

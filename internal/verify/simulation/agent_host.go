@@ -27,9 +27,6 @@ type agentHost struct {
 	reads              map[requestKey]receivedRead
 	stall              stall
 	hasStopped         bool
-	lastQueryID        uint64
-	// hasRetransmittedQuery permits the agent to omit blocked writes of other names from a version (R1).
-	hasRetransmittedQuery bool
 }
 
 // startAgent starts an agent that takes shard from the existing ones, which keep running.
@@ -182,9 +179,6 @@ func (h *agentHost) SendRequest(request *message.Message, _ bool) {
 		if h.oracle.checkResolve(resolve); resolve.KeepsReservations {
 			h.countPath("agent: G12 outcome forwarded")
 		}
-	}
-	if request.GetStatus() != nil {
-		h.recordStatusQuery(request.RequestId)
 	}
 	if !h.isIsolated() && !h.stallQuery(request) {
 		h.sendMessage(envelope{sender: h.process, message: request})

@@ -110,6 +110,7 @@ func (c *client) collectObservations(call callContext, keys []*message.KeyRead, 
 		state := read.Result.States[index]
 		observations = append(observations, observation{
 			callContext: call, key: key.Key, read: key, state: convertKeyState(state), hasMore: state.HasMore,
+			requiresVersion: !key.IgnoresVersion && !state.IsVersionUnknown,
 		})
 	}
 	return observations

@@ -26,11 +26,6 @@ func (h *agentHost) recordRead(from agent.Address, request *message.Message) {
 	}
 }
 
-func (h *agentHost) recordStatusQuery(requestID uint64) {
-	h.hasRetransmittedQuery = h.hasRetransmittedQuery || requestID <= h.lastQueryID
-	h.lastQueryID = max(h.lastQueryID, requestID)
-}
-
 // checkReadReply requires the states to hold at validUntilTs. A Read that needs no second round must
 // also have every write that was acknowledged before it arrived (R3).
 func (h *agentHost) checkReadReply(to agent.Address, reply *message.Message) {
@@ -47,7 +42,7 @@ func (h *agentHost) checkReadReply(to agent.Address, reply *message.Message) {
 		state := result.States[index]
 		h.oracle.recordObservation(observation{
 			callContext: call, key: key.Key, snapshotTs: result.ValidUntilTs, read: key, state: h.oracle.convertReplyState(key, state), hasMore: state.HasMore,
-			requiresVersion: !key.IgnoresVersion && !h.hasRetransmittedQuery,
+			requiresVersion: !key.IgnoresVersion && !state.IsVersionUnknown,
 		})
 	}
 }

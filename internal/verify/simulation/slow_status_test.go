@@ -56,8 +56,7 @@ func TestSlowStatusShardDoesNotDelayReadsOfOtherFields(t *testing.T) {
 		return l.now - startTime
 	}
 	require.Less(t, measureRead(true), extraLatency/2)
-	latency := measureRead(false)
-	knownbug.ExpectFailure(t, "field-read-waits-for-slow-status-shard", func(t require.TestingT) { require.Less(t, latency, extraLatency/2) })
+	require.Less(t, measureRead(false), extraLatency/2)
 }
 
 func TestSlowShardDoesNotDelayReadsOfStatusShard(t *testing.T) {
