@@ -24,7 +24,7 @@ const bootstrapWarningTicks = 20 * electionTicks
 //   - No leader relies on an earlier acknowledgment, because a replica resets its record of a peer
 //     when it accepts a new incarnation, which precedes its report.
 //
-// A new replica follows the same procedure, since the node may have had one before.
+// A new replica follows the same procedure, since the node may have had one before. isLateForBootstrap is the exception.
 // journal/storage-recovery.md and journal/storage-membership.md have the argument.
 type recovery struct {
 	floor position
@@ -236,6 +236,10 @@ func (r *replica) mayHaveMovedAway() bool {
 // lost in a crash.
 func (r *replica) evaluateReports() {
 	r.recovery.isAwaitingBootstrap, r.recovery.isQuorumIncomplete = false, false
+	if r.isLateForBootstrap() {
+		r.adoptFloor(max(r.log.term, r.configuration.HistoryId), position{})
+		return
+	}
 	if len(r.listMissingReports()) > 0 {
 		return
 	}
@@ -285,6 +289,19 @@ func (r *replica) evaluateReports() {
 	if r.isIncomplete() {
 		r.setRebuildFloor(floor)
 	}
+	r.adoptFloor(term, floor)
+}
+
+// isLateForBootstrap reports whether the other replicas have started a history whose bootstrap names this incarnation,
+// which has not joined yet. It has run since before that history, so it has lost no vote or acknowledgment.
+func (r *replica) isLateForBootstrap() bool {
+	c := r.configuration
+	return r.raft == nil && r.log.last.Index == 0 && c.Position.GetIndex() == 0 && slices.Contains(c.BootstrapIncarnations, r.incarnation.id) &&
+		slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return r.getReport(peer).GetLast().GetIndex() > 0 })
+}
+
+// adoptFloor also enters Raft, with the vote of term spent, unless the replica has done so.
+func (r *replica) adoptFloor(term uint64, floor position) {
 	r.limitRollbackFloor(floor)
 	r.recovery.floor = floor
 	if r.raft == nil {

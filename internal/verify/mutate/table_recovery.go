@@ -2,6 +2,10 @@ package main
 
 // recoveryMutations break the rules of "Old disks", "A node that stays down", "Commits that other nodes know" and "Undoing a mistaken command" in docs/recovery.md.
 var recoveryMutations = []mutation{
+	newStorageMutation("bootstrap.lateReplica", "TestLateReplicaOfABootstrapVotesWhenTheLeaderFails", "storage/recovery.go",
+		"if r.isLateForBootstrap() {", "if false {"),
+	newStorageMutation("bootstrap.lateIncarnation", "TestReplicaThatIsErasedAfterABootstrapDoesNotJoinAsALateOne", "storage/recovery.go",
+		"slices.Contains(c.BootstrapIncarnations, r.incarnation.id)", "true"),
 	newStorageMutation("learner.uncommittedEntries", "TestSimulationOfOneLostDiskBesideALearner", "storage/demotion.go",
 		"message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex", "message.GetIndex()+uint64(len(message.Entries)) <= r.synced.Index"),
 	newStorageMutation("learner.committedPrefix", "TestLearnerReceivesAllCommittedEntriesWhileAVoterIsDown", "storage/demotion.go",
