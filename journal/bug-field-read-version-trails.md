@@ -40,7 +40,9 @@ After four such restarts that applies to all keys. They start no barrier (R7) an
 **Safety.** The refresh of the selected names is unchanged. An unmarked reply has refreshed every write that could raise its version, as a read of the whole item has.
 The reader keeps a mark across a ReadAt: that is exact at its timestamp, but the skipped write may be acknowledged and above it.
 
-**Result.** On real processes, 1,025 of 1,025 closures saw a write in one key and not in the version of another. None of 865 did afterwards. Without a fault, none of 1,629 reads after a write had an unknown version, nor did any of 137 with syncs of 120 ms.
+**Result.** On real processes, 1,025 of 1,025 closures saw a write in one key and not in the version of another. None of 865 did afterwards.
+With 15% of messages delayed by up to 600 ms, 5 of 189 reads after a write had a stale version. Afterwards none of 202 had, and 6 had an unknown one.
+Without a fault, none of 1,629 reads after a write had an unknown version, nor did any of 137 with syncs of 120 ms.
 
 **Cost.** A condition on an unknown version fails even if the skipped write aborts. A closure that reads named fields with `GetItems` can run up to four more times. `KeyState` has a new field.
 

@@ -1,6 +1,6 @@
 # Concurrent large requests take a node beyond 512 MiB
 
-State: not reached.
+State: fixed.
 
 Found by a model checking an earlier measurement of 556 MiB. Three real nodes had `GOMEMLIMIT=384MiB`, the budget that a cgroup of 512 MiB gives, and no cgroup limit.
 They held 60 lists of 90,000 members and 240 values of 1 MB. The loads followed each other on the same processes, for 10 s each.
@@ -17,6 +17,21 @@ Nearly all of those reads were refused as overloaded, in all three runs. The coo
 In a fourth run, with two lists and after a phase of one reader, all 19 succeeded at 422 MiB.
 
 **Cause.** Not fully traced. The caches, the loads and the queue of large replies have independent limits, whose sum exceeds the memory. [Some buffers](memory-limit.md) have fixed limits too.
-In the run with two lists, the live heap was 309 to 357 MiB. Decoded values took up to 108 MiB of it. A fix needs one budget for all of them, or smaller caches.
+In the run with two lists, the live heap was 309 to 357 MiB. Decoded values took up to 108 MiB of it.
 
-**Test.** `TestLoadsAndRepliesFitBesideFullCachesIn512MiB` is expected to fail. It only adds those limits, so a fix also needs the loads above on real processes.
+**Fix.** The default caches leave 288 MiB of the budget to requests, but get at least a quarter of it. A node of 512 MiB thus has 96 MiB of caches instead of 192. From 768 MiB, nothing changes.
+
+**Result.** Each figure is the peak of one run of the loads above, on an overloaded host.
+
+| Node | Peak resident MiB | Peak anonymous MiB |
+|---|---|---|
+| 512 MiB, before | 593, 514, 564 | 551, 470, 523 |
+| 512 MiB, after | 474, 471, 464, 459, 480 | 432, 428, 421, 414, 438 |
+| 768 MiB | 649 | 606 |
+
+This is evidence, not a bound: the limits are still independent. Repeating [a refused wide commit](bug-wide-commit-is-refused.md) reached 473 MiB anonymous, and 514 MiB with the file pages that the kernel can evict.
+Many of the reads of 60 values are refused as overloaded, as before.
+
+**Cost.** Small nodes cache half as much. We did not measure the effect on their throughput. `--cache-mib` restores the former size.
+
+**Tests.** `TestDefaultCacheSizeFollowsMemoryBudget` and `TestLoadsAndRepliesFitBesideFullCachesIn512MiB`. The second only adds the limits, and now takes the caches' size from the code. No test in CI measures resident memory.

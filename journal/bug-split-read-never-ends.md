@@ -21,7 +21,7 @@ A build that treats every read as split passed 3,000 seeds in each of the profil
 **Result.** With 30 lists and 14 to 21 writes per second on a busy host, four reads took 7 to 29 s before the fix, and none timed out. After it, 16 took at most 8.7 s and five rounds, with medians of 3.4 and 3.7 s in two runs.
 
 **Still open.** If the large items themselves keep changing, the volatile keys exceed the budget, and the round is canceled as before. A fix needs a pause of writes that does not keep the item in memory.
-The round of all shards that starts a closure's run (V3) also still has all keys.
+The round of all shards that starts a closure's run (V3) also still has all keys. Lifting the budget for one request at a time [exceeded the node's memory](bug-wide-commit-is-refused.md) when we tried it with a commit.
 
 **Tests.** `TestSplitReadEndsBesideWritesOfSmallItems`, `TestSplitReadValidatesStableKeysAfterItsSynchronizedRound`, and the mutations `V5.volatileKeys` and `V5.stableKeys`.
 `TestSplitReadEndsBesideWritesOfLargeItems` is expected to fail.

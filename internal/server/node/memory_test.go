@@ -7,13 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/server/agenthost"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
-// A node with full caches and this GOMEMLIMIT has 425 MiB resident. A queued reply keeps the values of evicted keys in memory.
+// A node with this GOMEMLIMIT and 192 MiB of full caches has 425 MiB resident. A queued reply keeps the values of evicted keys in memory.
 func TestLoadsAndRepliesFitBesideFullCachesIn512MiB(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(384 << 20))
-	knownbug.ExpectFailure(t, "large-requests-exceed-memory", func(t require.TestingT) {
-		require.LessOrEqual(t, 425<<20+2*agenthost.GetLoadBudgetBytes()+getReplyQueueBytes(), 512<<20)
-	})
+	caches := GetCacheSizes(0)
+	residentBytes := (425-192)<<20 + int(caches.KeyBytes+caches.BlockBytes+caches.AgentBytes)
+	require.LessOrEqual(t, residentBytes+2*agenthost.GetLoadBudgetBytes()+getReplyQueueBytes(), 512<<20)
+}
+
+func TestDefaultCacheSizeFollowsMemoryBudget(t *testing.T) {
+	for budgetMiB, expectedMiB := range map[int64]int64{128: 32, 384: 96, 480: 192, 576: 288, 2048: 1024, 8192: 1536} {
+		require.Equal(t, expectedMiB<<20, getDefaultCacheBytes(budgetMiB<<20), "budget of %d MiB", budgetMiB)
+	}
 }
