@@ -73,6 +73,9 @@ func (scope *requestScope) getSubmissionKey() string {
 // commitSubmission applies request at most once per submission, after everything that the user has seen or
 // done on any application server. It redirects to redirectPath, or a duplicate to the path of the original.
 func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redirectPath string) (response, error) {
+	if err := scope.loadAnnouncements(); err != nil {
+		return response{}, err
+	}
 	ctx, key := scope.request.Context(), scope.getSubmissionKey()
 	request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(key))
 	request.Writes = append(request.Writes, jubilee.PutValue(key, []byte(redirectPath)))

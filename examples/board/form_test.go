@@ -132,3 +132,21 @@ func TestPostDependsOnARemovalWhoseReplyTheBrowserNeverGets(t *testing.T) {
 		require.NotEqual(t, location, navigate(ana, http.StatusTemporaryRedirect, location), "a reload takes a new ID")
 	}
 }
+
+func TestPostDependsOnARemovalWhoseRedirectTheBrowserDrops(t *testing.T) {
+	_, ana, carl, path := startBoard(t)
+	page := ana.getPage(http.StatusOK, "/")
+	sendRemoval := func(user *testUser, expectedStatus int, path string) string {
+		request := newFormRequest(path, fillForm(page, "member", "carl"))
+		request.Header.Set("Sec-Fetch-Mode", "navigate")
+		return user.sendRequest(expectedStatus, request).Header().Get("Location")
+	}
+	closedTab, _ := ana.openTab()
+	sendRemoval(closedTab, http.StatusTemporaryRedirect, path+"/members/remove")
+	errorPage := ana.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", fillForm(page, "text", "confidential"))).Body.String()
+	require.NotContains(t, carl.getPage(http.StatusOK, path), "confidential")
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(errorPage, "text", "public")))
+
+	sendRemoval(ana, http.StatusSeeOther, sendRemoval(ana, http.StatusTemporaryRedirect, path+"/members/remove")) // A second click.
+	carl.getPage(http.StatusForbidden, path)
+}

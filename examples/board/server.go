@@ -35,6 +35,8 @@ type response struct {
 	redirectStatus int
 	templateName   string
 	data           any
+	// afterRedirect, if set, runs once the redirect is sent, even if the browser has disconnected.
+	afterRedirect func()
 }
 
 type action func(*requestScope) (response, error)
@@ -92,7 +94,7 @@ func serveAction(scope *requestScope, run action) {
 	}
 	scope.saveToken() // A failed call extends the token too.
 	if result.redirectPath != "" && err == nil {
-		http.Redirect(scope.writer, scope.request, result.redirectPath, cmp.Or(result.redirectStatus, http.StatusSeeOther))
+		scope.sendRedirect(result)
 		return
 	}
 	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -111,6 +113,17 @@ func serveAction(scope *requestScope, run action) {
 	if err := templates.ExecuteTemplate(scope.writer, result.templateName, page); err != nil {
 		slog.Warn("page not sent", "template", result.templateName, "error", err)
 	}
+}
+
+func (scope *requestScope) sendRedirect(result response) {
+	if result.afterRedirect != nil {
+		scope.writer.Header().Set("Content-Length", "0") // The flush then completes the reply.
+		defer func() {
+			_ = http.NewResponseController(scope.writer).Flush()
+			result.afterRedirect()
+		}()
+	}
+	http.Redirect(scope.writer, scope.request, result.redirectPath, cmp.Or(result.redirectStatus, http.StatusSeeOther))
 }
 
 func describeError(err error, method string) (status int, message string) {

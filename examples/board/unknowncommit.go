@@ -1,6 +1,10 @@
 package main
 
 import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 
@@ -92,8 +96,39 @@ func announceCommit(client *jubilee.Client, run action) action {
 			}
 			scope.saveUnknownCommit(id, unknownCommit{submissionKey: scope.getSubmissionKey()})
 			query.Set("commit", id.String())
-			return response{redirectPath: address.Path + "?" + query.Encode(), redirectStatus: http.StatusTemporaryRedirect}, nil
+			return response{
+				redirectPath: address.Path + "?" + query.Encode(), redirectStatus: http.StatusTemporaryRedirect,
+				afterRedirect: func() { scope.storeAnnouncement(id) }, // A slow shard must not delay the cookie.
+			}, nil
 		}
 		return run(scope)
 	}
+}
+
+// getAnnouncementKey returns the key whose fields map the IDs that the submitted page has announced to their submission keys.
+func (scope *requestScope) getAnnouncementKey() string {
+	return fmt.Sprintf("announcement/%s/%x", scope.user, sha256.Sum256([]byte(scope.getSubmittedFormState().ID)))
+}
+
+// storeAnnouncement records id for the other forms of the page, in case the browser drops the redirect with its cookie.
+func (scope *requestScope) storeAnnouncement(id jubilee.TransactionID) {
+	write := jubilee.SetField(scope.getAnnouncementKey(), id.String(), []byte(scope.getSubmissionKey()))
+	if _, err := scope.session.Commit(context.WithoutCancel(scope.request.Context()), jubilee.CommitRequest{Writes: []jubilee.Write{write}}); err != nil {
+		slog.Warn("announcement not stored", "transaction_id", id, "error", err)
+	}
+}
+
+// loadAnnouncements adds the IDs of storeAnnouncement that have no cookie to unknownCommits, except those of duplicates of this submission.
+func (scope *requestScope) loadAnnouncements() error {
+	result, err := scope.session.Read(scope.request.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(scope.getAnnouncementKey())})
+	if err != nil {
+		return err
+	}
+	for name, submissionKey := range result.Items[0].Fields {
+		id, err := jubilee.ParseTransactionID(name)
+		if _, hasCookie := scope.unknownCommits[id]; err == nil && !hasCookie && string(submissionKey) != scope.getSubmissionKey() {
+			scope.unknownCommits[id] = unknownCommit{submissionKey: string(submissionKey)}
+		}
+	}
+	return nil
 }
