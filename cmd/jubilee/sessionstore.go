@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/token"
@@ -19,7 +20,7 @@ const (
 	tokenFilePrefix, unknownCommitFilePrefix = "token.", "unknown."
 	// nonceSeparator follows the random prefix of a file name. The files of earlier releases have neither.
 	nonceSeparator = "@"
-	// maxTokenFileCount bounds the token files that one command creates.
+	// maxTokenFileCount bounds the token files that one command creates, and the invalid ones that it keeps.
 	maxTokenFileCount = 64
 	// listingBufferBytes holds about 6,000 directory entries.
 	listingBufferBytes = 1 << 20
@@ -34,7 +35,7 @@ type sessionStore struct {
 	directory string
 	// listedNames are the files that listFiles has found, even if another command has removed them since.
 	listedNames []string
-	// loadedNames are the files that loadSession has merged. saveSession removes no others.
+	// loadedNames are the files that loadSession has merged, and those of selectExcessFiles. saveSession removes no others.
 	loadedNames []string
 	// loadedElements are the valid tokens in loadedNames.
 	loadedElements []string
@@ -81,17 +82,37 @@ func readDirectoryNames(path string) (names []string, _ error) {
 // loadSession merges the tokens and unknown commits that are stored, or were at an earlier listFiles, into session.
 func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) error {
 	err := s.listFiles(clusterID)
+	var invalidNames []string
 	for _, name := range s.listedNames {
 		if element, isToken := strings.CutPrefix(trimNonce(name), tokenFilePrefix); isToken {
-			if session.MergeToken(jubilee.Token(element)) == nil { // A token of a retired key is invalid and is replaced.
-				s.loadedElements = append(s.loadedElements, element)
+			if session.MergeToken(jubilee.Token(element)) != nil {
+				invalidNames = append(invalidNames, name)
+				continue
 			}
+			s.loadedElements = append(s.loadedElements, element)
 		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(trimNonce(name), unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
 			continue
 		}
 		s.loadedNames = append(s.loadedNames, name)
 	}
+	s.loadedNames = append(s.loadedNames, s.selectExcessFiles(invalidNames)...)
 	return err
+}
+
+// selectExcessFiles returns all but the newest maxTokenFileCount of invalidNames. The others stay, because
+// a command with outdated credentials cannot distinguish a token of the new key from one of a retired key.
+func (s *sessionStore) selectExcessFiles(invalidNames []string) []string {
+	if len(invalidNames) <= maxTokenFileCount {
+		return nil
+	}
+	modificationTimes := map[string]time.Time{}
+	for _, name := range invalidNames {
+		if info, err := os.Stat(filepath.Join(s.directory, name)); err == nil {
+			modificationTimes[name] = info.ModTime()
+		}
+	}
+	slices.SortFunc(invalidNames, func(a, b string) int { return modificationTimes[b].Compare(modificationTimes[a]) })
+	return invalidNames[maxTokenFileCount:]
 }
 
 func trimNonce(name string) string { return name[strings.Index(name, nonceSeparator)+1:] }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -76,5 +77,29 @@ func TestTokenOfTheMaximumSizeKeepsTheLoadedElements(t *testing.T) {
 		store := sessionStore{loadedElements: elements[:test.loadedCount]}
 		exported := jubilee.Token(strings.Join(elements[:test.exportedCount], "."))
 		require.Equal(t, elements[:test.expectedCount], store.selectTokenElements(exported))
+	}
+}
+
+// A command with outdated credentials finds the tokens of the new key invalid.
+func TestNewestInvalidTokenFilesAreKept(t *testing.T) {
+	client := jubileetest.NewCluster(t, jubileetest.Options{}).Client
+	for _, fileCount := range []int{1, maxTokenFileCount + 3} {
+		t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		var store sessionStore
+		require.NoError(t, store.listFiles("cluster"))
+		var invalidNames []string
+		for index := range fileCount {
+			invalidNames = append(invalidNames, fmt.Sprint(tokenFilePrefix, "invalid", index))
+			path := filepath.Join(store.directory, invalidNames[index])
+			require.NoError(t, os.WriteFile(path, nil, 0o600))
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Duration(index)*time.Hour)))
+		}
+		session, expected := client.NewSession(), invalidNames[:min(fileCount, maxTokenFileCount)]
+		require.NoError(t, store.loadSession("cluster", session))
+		require.NoError(t, store.saveSession(session, nil))
+		names, err := readDirectoryNames(store.directory)
+		require.NoError(t, err)
+		require.Subset(t, names, expected)
+		require.Len(t, names, len(expected)+1)
 	}
 }
