@@ -6,4 +6,4 @@ State: fixed.
 - **Symptom.** On nodes of 512 MiB, nine lines that named existing items of 7 MB timed out, also with `--resume`.
 - **Cause.** A batch was sized by its new content. Its conditions load the existing items, so the node refused it, and the import repeated it unchanged.
 - **Fix.** A commit or read of several items that is refused as overloaded is halved.
-- **Test.** `TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget`.
+- **Test.** `TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget`, `TestLoaderSplitsAnOverloadedRead`.

@@ -10,15 +10,19 @@ State: open after an attempt.
 - **Second fix.** An export consists of pages of ascending keys of one shard, and ends with a newline. If the first 512 keys show that order with 32 bits of evidence, the import
   waits until the file is 10 min 34 s old, which bounds the IDs in it. Other files do not wait. The cost is that wait, for a move from an earlier release by export.
   With an export of 201 items by 1217076 and an ID 20 s ahead, the retry applied again before, and was refused after; the import took 635 s instead of 1 s (one run each).
-- **Open,** for an export that does not show the order because it is small, sorted or of one shard. An exported ID that is still in the future at the import: its clock was fast by more than the time from its commit to the import, which must be under 10 minutes.
+- **Third fix.** An export writes counters as strings. One line with counters and exactly the bytes of an export now causes that wait too, whatever the file's size and order.
+  So no unedited export lets an addition count twice. Counters as numbers, as in the documentation, cause no wait.
+  The cost: a recent dump of another store in that exact form waits, unless it gets an `id_horizon`. The tests' files of that form are now an hour old.
+- **Open,** for an export without counters that does not show the order because it is small, sorted or of one shard. An exported ID that is still in the future at the import: its clock was fast by more than the time from its commit to the import, which must be under 10 minutes.
   Its retry equals a new commit after the import of another store's dump with the same lines, which must succeed. Only a wait of 11 minutes before every import would
   separate them. That was rejected, because a move from another store has its writes stopped meanwhile.
-- **Tests.** `TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain`, `TestImportOfRecognizedExportWithoutIDHorizonWaitsForFutureIDs`. `TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain` is expected to fail.
+- **Tests.** `TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain`, `TestImportOfRecognizedExportWithoutIDHorizonWaitsForFutureIDs`. `TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain` and `TestImportOfHandwrittenCountersDoesNotWait` cover the third fix.
+  `TestRetryOfFutureIDAfterImportWithoutCountersDoesNotApplyAgain` is expected to fail.
 
 ## Why every complete fix delays someone
 
-A second model looked for a fix that neither delays the import of a handwritten file, nor refuses the IDs of live applications. It repeated the bug on real processes:
-release 1217076 committed an addition under an ID that was 20 s ahead, and exported `{"key":"c","counters":{"n":"1"}}`. After the import and a retry 21 s later, the counter was 2.
+A second model looked for a fix that neither delays the import of a handwritten file, nor refuses the IDs of live applications.
+Let an earlier release commit a put of `a` under an ID that is 5 minutes ahead, and then a put of `b`. The target imports `{"key":"k","value":"b"}`.
 
 1. That line is an export. The retry arrives when the cluster time reaches the time in its ID. It must never commit.
 2. The line is handwritten. An application with a correct clock sends a new commit with the same ID and writes, at the same instant. It must commit.

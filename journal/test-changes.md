@@ -123,7 +123,7 @@ A model that wrote none of them read every changed or removed test line in this 
 | Change | Verdict |
 |---|---|
 | `TestUndoDoesNotCountEmptyNodeAsOriginal` passes no table | **Lost coverage.** A stopped node now causes a refusal by itself, so the last check passed although `checkOriginals` counted empty logs. It now requires `ErrTooFewOriginals`, and fails with that mutation. |
-| `TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget` shows the overload with a commit instead of a read | The old precondition was a bug, since such a read is now answered. The test still fails if the import does not split its commit. **Lost coverage:** it passes if `readItems` does not split an overloaded read, because the client now splits it first. |
+| `TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget` shows the overload with a commit instead of a read | The old precondition was a bug, since such a read is now answered. The test still fails if the import does not split its commit. **Lost coverage:** it passes if `readItems` does not split an overloaded read, because the client now splits it first. `TestLoaderSplitsAnOverloadedRead` restores that check. |
 | `TestOnlyStorageNodesCanReplaceThePlacementTable` became `TestClientsCannotReplaceThePlacementTable` | Same assertions. It now also covers the agent's and the admin's certificate. Accepting the admin's table adds little to a role that can change the membership and force configurations: the table must be newer, with the same fingerprint and shard count. Nothing shows whether [it is the latest](bug-undo-accepts-outdated-file.md). |
 | `TestUndoOmitsShardsWithOneRunningNode` and `TestUndoCountsAnEarlierCopyOnlyIfItIsTrusted` first make a mistake | As strict: the same results and causes of refusal. The old setup, an undo without a mistake beside a stopped node, is what an outdated table looks like, and must now be refused. The second test now tolerates a missing sync record, which the mistaken run shares and can delete; either way the node starts without one. |
 | `TestUndoNeedsNoErasureOfTheSurvivor` waits for the table, and passes it | Follows the changed rule, with the same assertions. An undo before the table has the mistaken history is now refused while a node is stopped. |

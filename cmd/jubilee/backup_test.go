@@ -21,6 +21,7 @@ func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
 	require.NoError(t, os.WriteFile(inputPath, []byte(line+"{\n"), 0o600))
 	require.Contains(t, source.runClient(t, exitUsage, "", "import", inputPath).stderr, "line 2")
 	require.NoError(t, os.WriteFile(inputPath, []byte(line), 0o600))
+	require.NoError(t, os.Chtimes(inputPath, time.Time{}, time.Now().Add(-time.Hour))) // The import waits for a recent file with a line of an export.
 	require.Contains(t, source.runClient(t, exitUsage, "", "import", "--batch-size=1000", inputPath).stderr, "--batch-size 1000 is outside 1 to 999")
 	require.EqualValues(t, 1, decodeObject(t, source.runClient(t, exitSuccess, "", "import", "--json", inputPath).stdout)["item_count"])
 

@@ -25,7 +25,7 @@ func compressText(t *testing.T, text string) string {
 func TestImportReadsEveryGzipMember(t *testing.T) {
 	t.Parallel()
 	c, lines := startCluster(t, 3), sampleLines+generateLines(200)
-	require.EqualValues(t, 204, c.importLines(compressText(t, "\ufeff"+lines[:30])+compressText(t, lines[30:])).ItemCount)
+	require.EqualValues(t, 204, c.importOldLines(compressText(t, "\ufeff"+lines[:30])+compressText(t, lines[30:])).ItemCount)
 	require.Equal(t, sortLines(lines), c.exportLines())
 }
 

@@ -61,7 +61,7 @@ func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, exportTime t
 	}
 	if remaining := unlistedIDLookahead - max(time.Since(exportTime), 0); remaining >= time.Millisecond {
 		idHorizonMs = highest.ClusterTimeMs + remaining.Milliseconds()
-		options.Logger.Warn("the file has the key order of an export but no id_horizon, so it may hold transactions whose IDs are still in the future; "+
+		options.Logger.Warn("the file has the key order or the quoted counters of an export but no id_horizon, so it may hold transactions whose IDs are still in the future; "+
 			`to shorten the wait, add "id_horizon" with an RFC 3339 time above every ID of the source to one line, and import again`, "delay", remaining.Round(time.Second))
 	}
 	idHorizonMs = cmp.Or(idHorizonMs, highest.ClusterTimeMs+1) // The file may be an export of an earlier release, or lack its first line.

@@ -32,7 +32,7 @@ type importFile struct {
 	*os.File
 	digest      []byte
 	idHorizonMs int64
-	// exportTime is the modification time of a file that has the order of an export but no id_horizon, and otherwise zero.
+	// exportTime is the modification time of a file that has the key order or a counter line of an export but no id_horizon, and otherwise zero.
 	exportTime time.Time
 }
 
@@ -88,11 +88,13 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	meter := startMeter("validate", Options{Logger: options.Logger})
 	meter.totalSteps.Store(info.Size())
 	var firstKeys []string
+	hasExportedCounter := false
 	endsWithNewline := false // As every export does.
 	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
 		meter.countItems(group.itemCount, int(group.byteCount))
 		f.idHorizonMs = max(f.idHorizonMs, group.idHorizonMs)
 		firstKeys = append(firstKeys, group.firstKeys[:min(len(group.firstKeys), sampledKeyCount-len(firstKeys))]...)
+		hasExportedCounter = hasExportedCounter || group.hasExportedCounter
 		if len(group.text) > 0 {
 			endsWithNewline = bytes.HasSuffix(group.text, []byte{'\n'})
 		}
@@ -100,7 +102,7 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 		meter.completedSteps.Store(offset)
 		return nil
 	})
-	if err == nil && f.idHorizonMs == 0 && endsWithNewline && hasShardOrder(firstKeys) {
+	if err == nil && f.idHorizonMs == 0 && (hasExportedCounter || endsWithNewline && hasShardOrder(firstKeys)) {
 		f.exportTime = info.ModTime()
 	}
 	return meter.finishRun(), err

@@ -30,9 +30,9 @@ func TestExportReturnsWhatWasImported(t *testing.T) {
 	c := startCluster(t, 3)
 	require.Empty(t, c.exportLines())
 	lines := sampleLines + generateLines(200)
-	require.EqualValues(t, 204, c.importLines(lines).ItemCount)
+	require.EqualValues(t, 204, c.importOldLines(lines).ItemCount)
 	require.Equal(t, sortLines(lines), c.exportLines())
-	require.EqualValues(t, 204, c.importLines(lines).UnchangedCount)
+	require.EqualValues(t, 204, c.importOldLines(lines).UnchangedCount)
 }
 
 func TestImportAcceptsFilesAsEditorsSaveThem(t *testing.T) {
@@ -142,7 +142,7 @@ func TestImportOverwritesOnlyOnRequest(t *testing.T) {
 func TestImportAppliesTheLinesOfOneKeyInOrder(t *testing.T) {
 	t.Parallel()
 	c, last := startCluster(t, 2), `{"key":"a","counters":{"n":"2"}}`+"\n"
-	path := writeTemporaryFile(t, `{"key":"a","counters":{"n":1}}`+"\n"+last)
+	path := writeFileWithAge(t, `{"key":"a","counters":{"n":1}}`+"\n"+last, time.Hour)
 	_, err := c.Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, `line 2: key "a"`)
 	_, err = c.Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)

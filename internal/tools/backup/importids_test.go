@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -90,26 +91,45 @@ func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
 	require.ErrorContains(t, err, "ahead of the cluster time")
 }
 
-// retryAfterImportWithoutIDHorizon returns the exported lines, and those after the retry of an ID of idTime.
-func retryAfterImportWithoutIDHorizon(t *testing.T, idTime time.Time) (expected, actual string) {
-	source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(idTime, 0)
-	require.NoError(t, source.commitRequest(increment))
+// retryAfterImportWithoutIDHorizon returns the exported lines, and those after the retry of the first of requests.
+func retryAfterImportWithoutIDHorizon(t *testing.T, fileAge time.Duration, requests ...jubilee.CommitRequest) (expected, actual string) {
+	source, target := startCluster(t, 1), startCluster(t, 1)
+	for _, request := range requests {
+		require.NoError(t, source.commitRequest(request))
+	}
 	expected = source.exportLines()
-	target.importLines(expected)
-	_ = target.commitRequest(increment) // A refusal is right too.
+	target.importPath(writeFileWithAge(t, expected, fileAge))
+	_ = target.commitRequest(requests[0]) // A refusal is right too.
 	return expected, target.exportLines()
 }
 
 func TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
 	t.Parallel()
-	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Now())
+	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Hour, newIncrement(time.Now(), 0))
 	require.Equal(t, expected, actual)
 }
 
 func TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected, actual := retryAfterImportWithoutIDHorizon(t, 0, newIncrement(time.Now().Add(5*time.Minute), 0))
+		require.Equal(t, expected, actual)
+	})
+}
+
+func TestRetryOfFutureIDAfterImportWithoutCountersDoesNotApplyAgain(t *testing.T) {
 	t.Parallel()
-	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Now().Add(5*time.Minute))
+	first := jubilee.CommitRequest{ID: newIncrement(time.Now().Add(5*time.Minute), 0).ID, Writes: []jubilee.Write{jubilee.PutValue("a", []byte("first"))}}
+	expected, actual := retryAfterImportWithoutIDHorizon(t, 0, first, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("a", []byte("second"))}})
 	knownbug.ExpectFailure(t, "retry-after-import-without-horizon", func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
+
+func TestImportOfHandwrittenCountersDoesNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, startTime := startCluster(t, 1), time.Now()
+		c.importLines(`{"key":"a","counters":{"n":1}}` + "\n" + `{"key": "b", "counters": {"n": "1"}}` + "\n" + `{"key":"c","fields":{"n":"1"}}` + "\n")
+		c.importLines(`{"key":"d","counters":{"n":"1"}}` + "\n" + `{"key":"e","value":"","id_horizon":"1999-01-01T00:00:00Z"}` + "\n")
+		require.Less(t, time.Since(startTime), time.Minute)
+	})
 }
 
 func TestResumedImportOfAnEarlierReleaseExpiresTheIDsOfItsFile(t *testing.T) {
@@ -120,7 +140,7 @@ func TestResumedImportOfAnEarlierReleaseExpiresTheIDsOfItsFile(t *testing.T) {
 	digest, err := parseItems(t.Context(), strings.NewReader(content), partitioning{}, func(*lineGroup) error { return nil })
 	require.NoError(t, err)
 	target.commitWrites(newStartedWrite(formatProgressKey("import", digest)))
-	_, err = target.Import(t.Context(), target.client, writeTemporaryFile(t, content), ConflictFail, newResumeOptions().Options)
+	_, err = target.Import(t.Context(), target.client, writeFileWithAge(t, content, time.Hour), ConflictFail, newResumeOptions().Options)
 	require.NoError(t, err)
 	require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange)
 	target.requireCounter(1)

@@ -149,6 +149,16 @@ func (item *jsonItem) parseLine(line []byte) (jubilee.Write, error) {
 	return put, refuseNullMembers(line)
 }
 
+// isExportedCounterLine reports whether line, the source of item, has counters and the bytes that an export writes.
+// Other programs rarely write integers as strings.
+func (item *jsonItem) isExportedCounterLine(line []byte) bool {
+	if len(item.Counters) == 0 || !bytes.HasSuffix(line, []byte(`"}}`)) {
+		return false
+	}
+	exported, err := json.Marshal(item, json.Deterministic(true))
+	return err == nil && bytes.Equal(exported, line)
+}
+
 // refuseNullMembers checks a valid line for the members that a jsonItem decodes as absent.
 func refuseNullMembers(line []byte) error {
 	if !bytes.Contains(line, []byte("null")) {

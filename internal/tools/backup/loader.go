@@ -57,6 +57,8 @@ type loader struct {
 	hasItemAtLockKey bool
 	// initialFields are further fields of a new progress item.
 	initialFields map[string][]byte
+	// sendRead is Session.Read, except in tests.
+	sendRead func(*jubilee.Session, context.Context, jubilee.ReadRequest) (jubilee.ReadResult, error)
 }
 
 type loadItem struct {
@@ -72,6 +74,7 @@ func newLoader(client *jubilee.Client, operation string, digest []byte, policy C
 	return &loader{
 		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
 		progressKey: formatProgressKey(operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)), byteWindow: newByteWindow(options.Concurrency),
+		sendRead: (*jubilee.Session).Read,
 	}
 }
 
@@ -97,7 +100,7 @@ func (l *loader) retryCall(ctx context.Context, itemCount int, call func(context
 // readItems reads keys in order, in several snapshots if their items exceed one reply.
 func (l *loader) readItems(ctx context.Context, keys []jubilee.KeyRead) (items []jubilee.Item, err error) {
 	err = l.retryCall(ctx, len(keys), func(ctx context.Context, session *jubilee.Session) error {
-		result, err := session.Read(ctx, jubilee.ReadRequest{Keys: keys})
+		result, err := l.sendRead(session, ctx, jubilee.ReadRequest{Keys: keys})
 		items = result.Items
 		return err
 	})

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"runtime/debug"
 	"testing"
@@ -31,4 +32,29 @@ func TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget(t *testing.T) {
 	_, err = c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictOverwrite, newOptions().Options)
 	require.NoError(t, err)
 	require.Equal(t, sortLines(lines), c.exportLines())
+}
+
+// The client splits a read that exceeds the load budget, so the test above does not return ErrOverloaded to readItems.
+func TestLoaderSplitsAnOverloadedRead(t *testing.T) {
+	t.Parallel()
+	c, keys := startCluster(t, 1), []string{"a", "b", "c", "d", "e"}
+	for _, key := range keys {
+		c.commitWrites(jubilee.PutValue(key, []byte(key)))
+	}
+	l := newLoader(c.client, "import", make([]byte, 32), ConflictFail, newOptions().Options)
+	defer l.meter.finishRun()
+	var keyCounts []int
+	l.sendRead = func(session *jubilee.Session, ctx context.Context, request jubilee.ReadRequest) (jubilee.ReadResult, error) {
+		if keyCounts = append(keyCounts, len(request.Keys)); len(request.Keys) > 2 {
+			return jubilee.ReadResult{}, jubilee.ErrOverloaded
+		}
+		return session.Read(ctx, request)
+	}
+	items, err := l.readItems(t.Context(), jubilee.SelectKeys(keys...))
+	require.NoError(t, err)
+	require.Equal(t, []int{5, 2, 3, 1, 2}, keyCounts)
+	require.Len(t, items, len(keys))
+	for index, key := range keys {
+		require.Equal(t, key, string(items[index].Value))
+	}
 }

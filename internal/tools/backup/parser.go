@@ -40,6 +40,8 @@ type lineGroup struct {
 	byteCount int64
 	// idHorizonMs is the highest id_horizon, or 0.
 	idHorizonMs int64
+	// hasExportedCounter is set if isExportedCounterLine is true for one line.
+	hasExportedCounter bool
 	// firstKeys has at most sampledKeyCount keys.
 	firstKeys []string
 	err       error
@@ -147,6 +149,7 @@ func (g *lineGroup) parseLines(partitioning partitioning) {
 		}
 		g.itemCount, g.byteCount = g.itemCount+1, g.byteCount+int64(byteCount)
 		g.idHorizonMs = max(g.idHorizonMs, item.IDHorizon.UnixMilli())
+		g.hasExportedCounter = g.hasExportedCounter || item.isExportedCounterLine(line)
 		if len(g.firstKeys) < sampledKeyCount {
 			g.firstKeys = append(g.firstKeys, write.Key)
 		}

@@ -35,7 +35,7 @@ func isClosingRequest(m *message.Message) bool {
 
 func writeBackupOfLines(t *testing.T, lines string) string {
 	source := startCluster(t, 2)
-	source.importLines(lines)
+	source.importOldLines(lines)
 	return source.writeBackup()
 }
 
