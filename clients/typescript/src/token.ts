@@ -42,9 +42,11 @@ export class TokenSet {
   /** `verifyToken` sends a request that has no effect. */
   constructor(private readonly verifyToken: (sessionToken: string, context: CallContext) => Promise<unknown>) {}
 
-  /** Unlike a comma, its separator needs no escaping in a cookie or URL. */
+  /** Unlike a comma, its separator needs no escaping in a cookie or URL. The first is doubled if a merged element may have a retired key, which a parser then omits. */
   exportToken(): string {
-    return joinTokens(this.#entries.slice(0, maxExportedCount), ".");
+    const exported = this.#entries.slice(0, maxExportedCount);
+    const text = joinTokens(exported, ".");
+    return exported.some(({ reply }) => reply === undefined) ? text.replace(".", "..") : text;
   }
 
   /** Adds the comma-separated `tokens`. */

@@ -28,7 +28,7 @@ const (
 
 var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
 
-// FormatToken returns the token of session. Each unverified position that its first element lacks gets a further one, as does that of the last shard.
+// FormatToken returns the token of session. Each unverified position that its first element lacks is in a further one, as is that of the last shard.
 // Unverified evidence does not outlast a rotation of the key that signed it.
 func (h *Host) FormatToken(session *writer.Session) string {
 	codec, timestamp := h.cluster.Tokens, session.GetToken()
@@ -57,19 +57,27 @@ func (h *Host) FormatToken(session *writer.Session) string {
 	if !isRefused { // Otherwise last is a position of the older cluster.
 		requirements = append(requirements, writer.Requirement{SignedEvidence: last})
 	}
-	elements := []string{first}
-	for _, required := range requirements {
-		isIncluded := slices.ContainsFunc(included, func(e token.SignedEvidence) bool { return e.Shard == required.Shard && e.Position == required.Position })
+	requirements = slices.DeleteFunc(requirements, func(r writer.Requirement) bool {
+		isIncluded := slices.ContainsFunc(included, func(e token.SignedEvidence) bool { return e.Shard == r.Shard && e.Position == r.Position })
+		return !isExpiring(r) && (isIncluded || r.Term == 0)
+	})
+	return strings.Join(h.appendElements([]string{first}, timestamp, included[0].Key, requirements, isExpiring), token.ElementSeparator)
+}
+
+// appendElements gives each of pending its own element, or two of them one while they would exceed token.MaxElementCount.
+func (h *Host) appendElements(elements []string, timestamp uint64, key token.Key, pending []writer.Requirement, isExpiring func(writer.Requirement) bool) []string {
+	for codec := h.cluster.Tokens; len(pending) > 0 && len(elements) < token.MaxElementCount; pending = pending[1:] {
+		evidence := token.SignedEvidence{Evidence: pending[0].Evidence, Key: key}
 		switch {
-		case len(elements) == token.MaxElementCount:
-		case isExpiring(required):
-			elements = append(elements, codec.FormatWithExpiringEvidence(timestamp, required.SignedEvidence))
-		case !isIncluded && required.Term != 0:
-			required.Key = included[0].Key
-			elements = append(elements, codec.FormatWithEvidence(timestamp, required.SignedEvidence))
+		case isExpiring(pending[0]):
+			elements = append(elements, codec.FormatWithExpiringEvidence(timestamp, pending[0].SignedEvidence))
+		case len(elements)+len(pending) > token.MaxElementCount && !isExpiring(pending[1]) && token.CanFormatPair(evidence.Evidence, pending[1].Evidence):
+			elements, pending = append(elements, codec.FormatWithEvidencePair(timestamp, evidence, pending[1].Evidence)), pending[1:]
+		default:
+			elements = append(elements, codec.FormatWithEvidence(timestamp, evidence))
 		}
 	}
-	return strings.Join(elements, token.ElementSeparator)
+	return elements
 }
 
 // formatExpiringElements returns a token that has no room for a result of formatFirstElement, which would have no unverified position.

@@ -90,11 +90,26 @@ func TestUnverifiedPositionExpiresWithItsKey(t *testing.T) {
 	}
 }
 
-func TestTokenKeepsNineUnverifiedPositions(t *testing.T) {
-	var unverified []continuity.Evidence
-	for shard := range uint32(9) {
-		unverified = append(unverified, continuity.Evidence{Shard: shard, Position: continuity.Position{Term: 1}})
+func generatePositions(count uint32) (positions []continuity.Evidence) {
+	for shard := range count {
+		positions = append(positions, continuity.Evidence{Shard: shard, Position: continuity.Position{Term: 1}})
 	}
+	return positions
+}
+
+func TestTokenKeepsUpToFifteenUnverifiedPositions(t *testing.T) {
+	for count := range uint32(15) {
+		unverified := generatePositions(count + 1)
+		require.ElementsMatch(t, unverified, exportRequirements(t, unverified))
+		for index := range unverified {
+			unverified[index].IsDeferred = true
+			require.ElementsMatch(t, unverified, exportRequirements(t, unverified))
+		}
+	}
+}
+
+func TestTokenKeepsSixteenUnverifiedPositions(t *testing.T) {
+	unverified := generatePositions(16)
 	exported := exportRequirements(t, unverified)
 	knownbug.ExpectFailure(t, "merged-token-misses-rollback", func(t require.TestingT) { require.ElementsMatch(t, unverified, exported) })
 }

@@ -17,11 +17,21 @@ const (
 // It omits second if the varints of both positions exceed evidenceBytes.
 func (c *Codec) FormatWithEvidencePair(timestamp hlc.Timestamp, first SignedEvidence, second continuity.Evidence) string {
 	first.TableVersion = max(first.TableVersion, second.TableVersion)
-	payload := binary.AppendUvarint(append(newPayload(2, timestamp), pairMarker), first.TableVersion)
-	if payload, fits := padPayload(appendPosition(appendPosition(payload, first.Evidence), second)); fits {
+	if payload, fits := encodePair(timestamp, first.Evidence, second); fits {
 		return c.signPayload(payload, first.Key)
 	}
 	return c.FormatWithEvidence(timestamp, first)
+}
+
+// CanFormatPair reports whether FormatWithEvidencePair includes second.
+func CanFormatPair(first, second continuity.Evidence) bool {
+	_, fits := encodePair(0, first, second)
+	return fits
+}
+
+func encodePair(timestamp hlc.Timestamp, first, second continuity.Evidence) (_ []byte, fits bool) {
+	payload := binary.AppendUvarint(append(newPayload(2, timestamp), pairMarker), max(first.TableVersion, second.TableVersion))
+	return padPayload(appendPosition(appendPosition(payload, first), second))
 }
 
 // FormatWithExpiringEvidence returns a token under the current key, whose evidence Parse ignores once e.Key is retired. e.Key must not be zero.
