@@ -107,8 +107,8 @@ func sortLines(text string) string {
 	return strings.Join(slices.Sorted(strings.Lines(text)), "")
 }
 
-func (c *testCluster) importLines(lines string) Result {
-	return c.importPath(writeTemporaryFile(c.t, lines))
+func (c *testCluster) importLines(lines string) {
+	c.importPath(writeTemporaryFile(c.t, lines))
 }
 
 // importOldLines avoids the wait for a recent file whose lines resemble an export.
