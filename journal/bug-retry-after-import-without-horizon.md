@@ -12,6 +12,7 @@ State: open after an attempt.
   With an export of 201 items by 1217076 and an ID 20 s ahead, the retry applied again before, and was refused after; the import took 635 s instead of 1 s (one run each).
 - **Third fix.** An export writes counters as strings. One line with counters and exactly the bytes of an export now causes that wait too, whatever the file's size and order.
   So no unedited export lets an addition count twice. Counters as numbers, as in the documentation, cause no wait.
+  With a one-line export by 1217076 and an ID 20 s ahead, the counter was 2 before and 1 after; the import took 636 s instead of 1 s (one run each).
   The cost: a recent dump of another store in that exact form waits, unless it gets an `id_horizon`. The tests' files of that form are now an hour old.
 - **Open,** for an export without counters that does not show the order because it is small, sorted or of one shard. An exported ID that is still in the future at the import: its clock was fast by more than the time from its commit to the import, which must be under 10 minutes.
   Its retry equals a new commit after the import of another store's dump with the same lines, which must succeed. Only a wait of 11 minutes before every import would
