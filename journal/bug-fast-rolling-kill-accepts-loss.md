@@ -1,8 +1,14 @@
-# Halted agents that are killed in fast succession accept a loss
+# Halted agents that were killed in fast succession accepted a loss
 
-State: not reached.
+State: fixed.
 
-- **Found** by the model that fixed [the same case with SIGTERM](bug-fast-rolling-restart-accepts-loss.md), as its remainder. It has been shown only in a test with simulated time.
-- **Cause.** While the store is down, only reports carry a halt. If every halted process is killed before a new one has received a report, the new ones cannot tell that from a stop of all agents.
-- **Possible fix.** A new process could delay its readiness until each peer has reported or become silent. That would protect only restarts that wait for readiness.
-- **Test.** `TestRollingKillWithoutDelayAcceptsNoLoss` is expected to fail.
+- **Found** by the model that fixed [the same case with SIGTERM](bug-fast-rolling-restart-accepts-loss.md), as its remainder.
+- **Cause.** While the store was down, only reports carried a halt. Every halted process could be killed before a new one had received a report.
+- **Fix.** The state file records the halt, until the agent marks the store at its shutdown. A new process discards a saved halt if its first read of a lease succeeds,
+  or if a lease shows that another process has resumed. Otherwise it halts when it reads a mark, or before it would acquire a lease.
+- **Safety.** A restart within one outage neither marks the store nor reads it at once, so it keeps the halt. The rule only adds halts.
+  A cluster that has resumed has unmarked, renewed leases, so an old file does not stop it.
+- **Result.** On real processes, 1 of 3 runs served the old value before, and 0 of 3 after. A restart of all agents then accepted the loss, with SIGTERM and with SIGKILL.
+- **Cost.** If the store is unreachable at the start, and the agents were killed or could not reach it at the stop, they report the loss once more.
+- **Remainder.** [A store that answers the first reads](bug-unobserved-rolling-restart-accepts-loss.md).
+- **Tests.** `TestRollingKillWithoutDelayAcceptsNoLoss`, `TestSavedHaltDoesNotStopAClusterThatHasResumed`, and the mutations `lease.saveHalt` and `lease.discardSavedHalt`.

@@ -48,6 +48,14 @@ without its file that acquires more than 16 terms. On real processes the last tw
   and must take over. No file on the lost host can tell them.
 - Such a short loss, if [nine processes of its writer](bug-reused-counter-hides-loss.md) write before an agent that knows of it reaches the store. This follows from the bound on a counter's size.
 
+In the first three cases, the serving agent gets the same inputs in two executions:
+
+| Case | It must serve | It must halt |
+|---|---|---|
+| No file | All agents stop at time T, lose their files, and start. | They write after T, stop, and lose their files. The store returns to T, and they start. |
+| Two primaries | Agents 2 and 3 crash at T. Agent 1 keeps its primary. | They are cut off from agent 1 at T, and write to a promoted copy. Agent 1 keeps its primary. |
+| Only the writer knew | Agent 1 is cut off from the others, and crashes before it sends a batch. | It crashes after the batch is acknowledged, and the store loses only that batch. |
+
 ## A further attempt
 
 An agent used to reply without the sync of its file if that failed or took 1 s. It now fails the batch and stops renewing its leases until the file works again, so other agents take over.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -43,6 +44,54 @@ func TestResultFromAnEarlierPrimaryIsDiscarded(t *testing.T) {
 		return err
 	})
 	require.ErrorIs(t, s.sendBatch(t.Context(), &batch), errReplaced)
+}
+
+// Another session gets its table lock between the commit of a batch and its final read. The standby confirms that commit, but not the
+// other session's, which the primary shows as it would after a canceled wait.
+func TestReadAfterAWriteReturnsNoUnconfirmedCommit(t *testing.T) {
+	t.Parallel()
+	primary := storeserver.StartPostgres(t)
+	standby := primary.StartStandby()
+	s := openServer(t, "127.0.0.1:"+primary.ExecuteSQL("SHOW port"), primary)
+	other, err := s.pool.Acquire(markConnectable(t.Context()))
+	require.NoError(t, err)
+	defer other.Release()
+	const disableTimeoutsSQL = "SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('lock_timeout', 'transaction_timeout')"
+	_, err = s.pool.Exec(markConnectable(t.Context()), disableTimeoutsSQL)
+	require.NoError(t, err)
+	_, err = other.Exec(t.Context(), disableTimeoutsSQL+"; SET synchronous_commit = local")
+	require.NoError(t, err)
+	waitUntilTrue := func(condition string) {
+		require.Eventually(t, func() bool { return primary.ExecuteSQL("SELECT "+condition) == "t" }, time.Minute, 20*time.Millisecond, condition)
+	}
+	primary.ExecuteSQL("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	waitUntilTrue("sync_state = 'sync' FROM pg_stat_replication")
+	primary.ExecuteSQL("CHECKPOINT") // The checkpointer enables the waits.
+	standby.Crash()
+
+	completion, lockCompletion := make(chan error, 1), make(chan error, 1)
+	var results []kv.Result
+	go func() {
+		var err error
+		results, err = s.Execute(t.Context(), []adapter.Operation{
+			{Operation: kv.Operation{Kind: kv.Get, Key: "unconfirmed"}}, {Operation: kv.Operation{Kind: kv.CompareAndSwap, Key: "written"}},
+		}, []adapter.Operation{{Operation: kv.Operation{Kind: kv.Get, Key: "written"}}})
+		completion <- err
+	}()
+	waitUntilTrue("true FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	go func() {
+		_, err := other.Exec(t.Context(), "BEGIN; LOCK TABLE jubilee")
+		lockCompletion <- err
+	}()
+	waitUntilTrue("true FROM pg_stat_activity WHERE wait_event = 'relation'")
+	standby.Start()
+	require.NoError(t, <-lockCompletion)
+	standby.Crash()
+	_, err = other.Exec(t.Context(), "INSERT INTO jubilee (shard, key, value) VALUES (0, 'unconfirmed', ''); COMMIT")
+	require.NoError(t, err)
+	require.NoError(t, <-completion)
+	require.Zero(t, results[0].Version)
+	require.NotZero(t, results[2].Version)
 }
 
 func TestSilentFirstHostIsTriedOnlyOnce(t *testing.T) {

@@ -77,16 +77,23 @@ func newStatements(quotedTable string) statements {
 func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Operation) ([]kv.Result, error) {
 	operations = slices.Concat(operations, finalGets)
 	results := make([]kv.Result, len(operations))
-	var reads, writes []int
+	var reads, writes, finalReads []int
 	for index, operation := range operations {
-		if operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete && operation.ExpectedVersion != 0 {
+		switch {
+		case operation.Kind == kv.CompareAndSwap || operation.Kind == kv.CompareAndDelete && operation.ExpectedVersion != 0:
 			writes = append(writes, index)
-		} else {
+		case len(writes) > 0 && index >= len(operations)-len(finalGets):
+			finalReads = append(finalReads, index)
+		default:
 			reads = append(reads, index)
 		}
 	}
 	batch := beginTransaction(ctx)
 	var barrierShard, commitCount int64
+	if len(reads) > 0 {
+		// A GetRelaxed too must not return a write whose wait for the standby was canceled. The commit replicates it.
+		s.queueReads(batch, operations, reads, results)
+	}
 	if len(writes) > 0 {
 		// With one lock order, the batches of different agents cannot deadlock.
 		slices.SortFunc(writes, func(a, b int) int { return compareKeys(operations[a], operations[b].Shard, operations[b].Key) })
@@ -97,12 +104,10 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 		}
 		batch.Queue(s.statements.barrier).QueryRow(func(row pgx.Row) error { return row.Scan(&barrierShard, &commitCount) })
 		batch.Queue(writeMarker + "COMMIT")
-		if len(reads) > 0 {
-			s.queueReads(batch, operations, reads, results)
+		if len(finalReads) > 0 { // They can see unreplicated commits: see journal/bug-postgres-read-after-write-not-durable.md.
+			s.queueReads(batch, operations, finalReads, results)
 		}
 	} else {
-		s.queueReads(batch, operations, reads, results)
-		// A GetRelaxed too must not return a write whose wait for the standby was canceled. This commit replicates it.
 		s.queueCommit(batch, true)
 	}
 	if err := s.sendBatch(ctx, batch); err != nil {

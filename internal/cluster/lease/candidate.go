@@ -97,6 +97,8 @@ type Candidate struct {
 	markOffset int
 	// archivedTerm is the last term for which archiveTerms has succeeded.
 	archivedTerm uint64
+	// hasPolled is false during the first poll. hasObservedWrite is set once a read has found a higher WriteCount than an earlier one.
+	hasPolled, hasObservedWrite bool
 }
 
 // NewCandidate returns a Candidate that does nothing until Run.
@@ -119,7 +121,7 @@ func (c *Candidate) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := c.runPollWithTimeout(pollContext, requestTimeout+callsPerPoll*min(pollDuration, requestTimeout))
-		pollDuration = time.Since(startTime)
+		pollDuration, c.hasPolled = time.Since(startTime), true
 		c.config.Guard.histories[c.config.Shard].hasPollFailed.Store(err != nil)
 		if err != nil {
 			c.handleFailure(err)
@@ -130,7 +132,7 @@ func (c *Candidate) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	c.releaseLease()
+	c.releaseLease(true)
 }
 
 var processStartTime = time.Now()
@@ -203,16 +205,20 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 	} else if c.slowerSince.IsZero() {
 		c.slowerSince = time.Now()
 	}
+	isAvailable, isPreempting := c.isLeaseAvailable(), isIsolated || c.config.Rank == 0 && c.healthyPolls >= c.failbackPolls
+	if err := c.resolveSavedHalt(isAvailable || isPreempting); err != nil {
+		return err
+	}
 	switch {
 	case c.isHolder() && isSlower && time.Since(c.slowerSince) >= slowDiskReleaseDelay && time.Since(c.slowAcquisitionAt) >= slowDiskTermDuration:
 		c.config.Logger.Warn("releasing the lease, since syncs of the state file are slow", "shard_id", c.config.Shard, "max_latency", slowSyncLatency)
-		c.releaseLease()
+		c.releaseLease(false)
 		c.version, c.heldPolls = 0, 0
 	case c.isHolder():
 		return c.writeLease(ctx, c.record, true)
-	case c.isLeaseAvailable():
+	case isAvailable:
 		return c.writeLease(ctx, c.newAcquisition(), true)
-	case isIsolated || c.config.Rank == 0 && c.healthyPolls >= c.failbackPolls:
+	case isPreempting:
 		// The agent starts at the next poll, when the live holder has noticed. Two agents would depose each other.
 		return c.writeLease(ctx, c.newAcquisition(), false)
 	}
@@ -220,22 +226,22 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 }
 
 // markHalt stops the processes that do not know of the divergence, or that start while this one runs. After an error, the next poll repeats it.
-func (c *Candidate) markHalt(ctx context.Context, shard int) {
+func (c *Candidate) markHalt(ctx context.Context, shard int) (isMarked bool) {
 	for guard := c.config.Guard; ; {
 		current, version, err := readRecord(ctx, guard.store, guard.cluster, shard)
 		if err != nil {
-			return
+			return false
 		}
 		wasHalted := current.IsHalted
 		current.HistoryID = guard.chooseHistoryID(shard, &current)
 		current.Holder, current.IsHalted, current.WriteCount = 0, true, current.WriteCount+1
 		result, err := executeOperation(ctx, guard.store, shard, current.newSwap(version))
 		if err != nil {
-			return
+			return false
 		}
 		if !result.Mismatch || wasHalted {
 			guard.recordMark(ctx, shard, current.HistoryID)
-			return
+			return true
 		}
 	}
 }
@@ -243,9 +249,9 @@ func (c *Candidate) markHalt(ctx context.Context, shard int) {
 // isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
-	// A halted process may run without a store. A copy that precedes this node's last mark may then have no mark.
-	precedesMark := c.record.HistoryID < c.config.Guard.histories[c.config.Shard].saved.HistoryID
-	if (c.record.IsHalted || precedesMark) && c.config.Peers.isFirstReportPending() {
+	// A halted process may run without a store. An older copy may then have no mark, and this node may never have known of one.
+	isIdle := c.record.Term > 0 && !c.hasObservedWrite
+	if (c.record.IsHalted || isIdle) && c.config.Peers.isFirstReportPending() {
 		return false
 	}
 	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)
@@ -305,6 +311,7 @@ func (c *Candidate) readLease(ctx context.Context) error {
 		}
 	}
 	wasHolder := c.isHolder()
+	c.hasObservedWrite = c.hasObservedWrite || c.record != leaseRecord{} && current.WriteCount > c.record.WriteCount
 	c.record, c.version = current, version
 	if c.isHolder() {
 		return nil
@@ -395,12 +402,14 @@ func (c *Candidate) publishStatus(status Status) {
 	}
 }
 
-func (c *Candidate) releaseLease() {
+func (c *Candidate) releaseLease(isShutdown bool) {
 	c.publishStatus(Status{Term: c.record.Term})
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	if c.config.Guard.getHaltCause() != nil { // No poll may have followed the halt.
-		c.markHalt(ctx, c.config.Shard)
+		if c.markHalt(ctx, c.config.Shard) && isShutdown {
+			c.config.Guard.recordFinalMark(ctx, c.config.Shard)
+		}
 	} else if c.version != 0 && c.isHolder() {
 		c.record.Holder = 0
 		_, _ = executeOperation(ctx, c.config.Guard.store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.

@@ -31,6 +31,8 @@ type shardHistory struct {
 	// observed is from this process's own results, if isObserved is set. floor includes those of other agent nodes.
 	observed, floor position
 	isObserved      bool
+	// isObservedUnmarked is set if observed includes a record without IsHalted.
+	isObservedUnmarked bool
 	// observedAtMs is the next savedShard.ObservedAtMs.
 	observedAtMs uint64
 	// saved is the floor of an earlier process.
@@ -64,6 +66,9 @@ func (g *GuardedStore) GetHeldTerm(shard int) HeldTerm {
 
 // mustContinueSaved reports whether the mark with historyID precedes saved, and so cannot accept its loss.
 func (h *shardHistory) mustContinueSaved(historyID uint64) bool {
+	if h.saved.IsMarked {
+		return historyID < h.saved.HistoryID && historyID <= h.saved.ObservedAtMs
+	}
 	return historyID <= max(h.saved.HistoryID, h.saved.ObservedAtMs)
 }
 
@@ -82,6 +87,8 @@ type GuardedStore struct {
 	stateFile        *StateFile                  // May be nil.
 	peers            *Peers                      // May be nil.
 	slowRenewalTimes []atomic.Pointer[time.Time] // By server.
+	// hasSavedHalt is the savedState.IsHalted of an earlier process, until resolveSavedHalt discards it. recordFinalMark sets hasFinalMark.
+	hasSavedHalt, hasFinalMark atomic.Bool
 }
 
 // getSlowRenewalTime returns the last time at which a renewal of any lease on the server of shard exceeded slowRenewalLatency, or nil.
@@ -129,23 +136,28 @@ func (g *GuardedStore) getPositions(shard int) (observed, floor position) {
 }
 
 // getStateToSave returns the floor, unless that would replace a saved position which no record has been compared with.
-// Once the store has this process's mark of a divergence, it returns no position, so that a restart of all agents accepts that.
+// Once the store has this process's mark of a divergence, it returns the state before the halt, which applies only to copies without a mark.
 func (g *GuardedStore) getStateToSave(shard int) savedShard {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	state, saved := savedShard{position: history.floor, ObservedAtMs: history.observedAtMs}, history.saved
 	state.PeerCounts = history.getUncoveredCounts()
-	switch {
-	case history.markedHistoryID > 0:
-		state = savedShard{position: position{HistoryID: history.markedHistoryID}}
-	case history.isObserved:
+	if history.isObserved {
 		for _, counter := range history.counters {
 			state.BatchCounts = append(state.BatchCounts, counter.count)
 		}
+	}
+	switch {
+	case history.markedHistoryID > 0: // A complete copy lacks the writes of marks, which the floor can include.
+		if state.position = history.observed; !history.isObservedUnmarked {
+			state = saved
+		}
+		state.HistoryID, state.IsMarked = history.markedHistoryID, true
+	case history.isObserved:
 	case saved.Term == 0 || !history.mustContinueSaved(state.HistoryID):
 	case state.Incarnation == saved.Incarnation && state.WriteCount >= saved.WriteCount:
-		state.BatchCounts, state.ObservedAtMs = saved.BatchCounts, saved.ObservedAtMs
+		state.BatchCounts, state.ObservedAtMs, state.IsMarked = saved.BatchCounts, saved.ObservedAtMs, saved.IsMarked
 		state.PeerCounts = state.PeerCounts.mergeCounts(saved.PeerCounts)
 	default:
 		saved.PeerCounts = state.PeerCounts.mergeCounts(saved.PeerCounts)
@@ -173,7 +185,14 @@ func (g *GuardedStore) recordMark(ctx context.Context, shard int, historyID uint
 	isNew := historyID > history.markedHistoryID
 	history.markedHistoryID = max(history.markedHistoryID, historyID)
 	history.mutex.Unlock()
-	if isNew && g.stateFile != nil {
+	if isNew {
+		g.awaitSync(ctx, shard)
+	}
+}
+
+// awaitSync waits until the StateFile has the current state of shard, its sync fails, or ctx ends.
+func (g *GuardedStore) awaitSync(ctx context.Context, shard int) {
+	if g.stateFile != nil {
 		ctx, cancel := context.WithCancel(ctx)
 		g.stateFile.syncShard(shard, func(error) { cancel() })
 		<-ctx.Done()
@@ -277,6 +296,7 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	history.floor = nextFloor
 	g.mergePosition(shard, &history.observed, reached)
 	history.isObserved, history.observedAtMs = true, getUnixTimeMs()
+	history.isObservedUnmarked = history.isObservedUnmarked || !current.IsHalted
 	return nil
 }
 

@@ -92,7 +92,7 @@ func TestAgentThatStartsBesideHaltedOnesNeverServesAnUnmarkedCopy(t *testing.T) 
 	})
 }
 
-// restartWithoutDelay restarts one node at a time during an outage of the store. With isKilled, a stopped process sends nothing.
+// restartWithoutDelay begins an outage of the store, and restarts one node at a time. With isKilled, a stopped process sends nothing.
 func restartWithoutDelay(nodes []*testNode, isKilled bool) {
 	setCutOff(nodes, true)
 	for rank, n := range nodes {
@@ -108,25 +108,160 @@ func restartWithoutDelay(nodes []*testNode, isKilled bool) {
 	for _, n := range nodes {
 		n.isPartitioned.Store(false)
 	}
-	setCutOff(nodes, false)
 }
 
 func TestRollingRestartWithoutDelayAcceptsNoLoss(t *testing.T) {
-	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
-		haltOnOlderCopy(t, nodes)
-		restartWithoutDelay(nodes, false)
-		requireHalt(t, nodes...)
-		restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
-		requireHolders(t, nodes, 12*time.Second, 1)
-	})
+	for _, hasStateFiles := range []bool{true, false} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			haltOnOlderCopy(t, nodes)
+			for _, n := range nodes {
+				if !hasStateFiles {
+					n.stateDirectory = ""
+				}
+			}
+			restartWithoutDelay(nodes, false)
+			setCutOff(nodes, false)
+			requireHalt(t, nodes...)
+			restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+			requireHolders(t, nodes, 12*time.Second, 1)
+		})
+	}
 }
 
+// The processes of the second round have never reached the store or a halted process.
 func TestRollingKillWithoutDelayAcceptsNoLoss(t *testing.T) {
+	for _, test := range []struct {
+		roundCount int
+		isUnmarked bool
+	}{{1, false}, {2, false}, {1, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+				unmarked := copyStore(t, nodes[0])
+				haltOnOlderCopy(t, nodes)
+				setCutOff(nodes, true)
+				synctest.Wait()
+				for _, n := range nodes {
+					if test.isUnmarked {
+						n.store.Store(unmarked)
+					}
+				}
+				for range test.roundCount {
+					restartWithoutDelay(nodes, true)
+				}
+				setCutOff(nodes, false)
+				require.False(t, isServedWithin(nodes[0], 20*time.Second))
+				requireHalt(t, nodes...)
+				restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+				requireHolders(t, nodes, 15*time.Second, 1)
+			})
+		})
+	}
+}
+
+// A process that is cut off at its stop leaves the state file of a killed one.
+func TestRestartOfAllAgentsAcceptsALossIfTheStoreIsReachableAtTheStopOrTheStart(t *testing.T) {
+	for _, isCutOffAtStop := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			haltOnOlderCopy(t, nodes)
+			setCutOff(nodes, isCutOffAtStop)
+			stopNodes(nodes)
+			setCutOff(nodes, !isCutOffAtStop)
+			restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+			time.Sleep(5 * time.Second)
+			setCutOff(nodes, false)
+			requireHolders(t, nodes, 15*time.Second, 1)
+		})
+	}
+}
+
+// With isOtherCopy, the last mark of node 3 is later than those of the other nodes, which resume on the complete store.
+func TestSavedHaltDoesNotStopAClusterThatHasResumed(t *testing.T) {
+	for _, isOtherCopy := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			store := nodes[0].store.Load()
+			haltOnOlderCopy(t, nodes)
+			if isOtherCopy {
+				setCutOff(nodes[:2], true)
+				restartNode(nodes, 2)
+				requireHalt(t, nodes...)
+			} else {
+				store = nodes[0].store.Load()
+			}
+			nodes[2].isCutOff.Store(true)
+			stopNodes(nodes)
+			setCutOff(nodes[:2], false)
+			restartNodes(nodes, store, nodes[0].stateDirectory)
+			requireHolders(t, nodes, 15*time.Second, 1)
+			nodes[2].isCutOff.Store(false)
+			requireHolders(t, nodes, 5*time.Second, 1)
+			setCutOff(nodes[:2], true)
+			requireHolders(t, nodes, 5*time.Second, 3)
+		})
+	}
+}
+
+// All processes are replaced between two polls, so no new one gets a report or sees a new mark.
+func TestRollingKillWithinOnePollOnAReachableStoreAcceptsNoLoss(t *testing.T) {
 	var isServed bool
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		haltOnOlderCopy(t, nodes)
-		restartWithoutDelay(nodes, true)
-		isServed = isServedWithin(nodes[0], 20*time.Second)
+		for rank, n := range nodes {
+			synctest.Wait()
+			n.isPartitioned.Store(true)
+			n.isCutOff.Store(true)
+			n.stop()
+			synctest.Wait()
+			n.isCutOff.Store(false)
+			n.startProcess(nodes, rank)
+		}
+		isServed = isServedWithin(nodes[0], 20*time.Second) || nodes[1].candidate.GetStatus().IsHolder || nodes[2].candidate.GetStatus().IsHolder
 	})
-	knownbug.ExpectFailure(t, "fast-rolling-kill-accepts-loss", func(t require.TestingT) { require.False(t, isServed) })
+	knownbug.ExpectFailure(t, "unobserved-rolling-restart-accepts-loss", func(t require.TestingT) { require.False(t, isServed) })
+}
+
+// The copy has a released lease. Node 1 has no state file, or one that is as old as the copy.
+func TestAgentWithoutASavedMarkNeverServesAnUnmarkedCopyBesideHaltedOnes(t *testing.T) {
+	for _, hasStateFile := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			stateDirectory := t.TempDir()
+			if hasStateFile {
+				restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+				requireHolders(t, nodes, 12*time.Second, 1)
+			}
+			stopNodes(nodes)
+			unmarked := copyStore(t, nodes[0])
+			haltOnOlderCopy(t, nodes)
+			setCutOff(nodes[1:], true)
+			stopNodes(nodes[:1])
+			nodes[0].store.Store(unmarked)
+			nodes[0].stateDirectory = stateDirectory
+			nodes[0].isPartitioned.Store(true)
+			nodes[0].startProcess(nodes, 0)
+			require.False(t, isServedWithin(nodes[0], 2*time.Second))
+			nodes[0].isPartitioned.Store(false)
+			require.False(t, isServedWithin(nodes[0], 10*time.Second))
+			requireHalt(t, nodes...)
+		})
+	}
+}
+
+// The compare-and-swap of an ended process reaches the store between the first read of the new processes and their acquisition.
+func TestDelayedMarkDoesNotHaltRestartedAgents(t *testing.T) {
+	var isServed bool
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		haltOnOlderCopy(t, nodes)
+		stopNodes(nodes)
+		store := nodes[0].store.Load()
+		mark, version, err := readRecord(t.Context(), store, nodes[0].cluster, 0)
+		require.NoError(t, err)
+		mark.WriteCount++
+		restartNodes(nodes, store, nodes[0].stateDirectory)
+		time.Sleep(2 * pollInterval)
+		_, err = executeOperation(t.Context(), store, 0, mark.newSwap(version))
+		require.NoError(t, err)
+		isServed = isServedWithin(nodes[0], 20*time.Second)
+		restartNodes(nodes, store, nodes[0].stateDirectory)
+		requireHolders(t, nodes, 15*time.Second, 1)
+	})
+	knownbug.ExpectFailure(t, "delayed-mark-repeats-halt", func(t require.TestingT) { require.True(t, isServed) })
 }

@@ -40,6 +40,8 @@ var errSyncTimeout = fmt.Errorf("%w: a sync takes more than %v", errStateFile, s
 type savedState struct {
 	ClusterID string
 	Positions map[int]savedShard // By shard.
+	// IsHalted is set from a halt until the node marks the store at its shutdown, or a later process discards the halt.
+	IsHalted bool `json:",omitempty"`
 }
 
 // savedShard is a floor, with the highest HistoryID that the node knew, and the count of each of its batchCounters.
@@ -50,6 +52,8 @@ type savedShard struct {
 	PeerCounts countsByID `json:",omitempty"`
 	// ObservedAtMs is the Unix time of the node's last verified or counted result. Only a mark with a higher HistoryID accepts its loss.
 	ObservedAtMs uint64 `json:",omitempty"`
+	// IsMarked means that HistoryID is from the node's own mark, which accepts the loss of the other values.
+	IsMarked bool `json:",omitempty"`
 }
 
 // StateFile keeps the positions that an agent node has observed across its restarts. Any earlier
@@ -89,6 +93,7 @@ func LoadStateFile(guard *GuardedStore, directory string, self topology.NodeID) 
 		if err = json.Unmarshal(line, &saved); err != nil || saved.ClusterID != guard.cluster.ClusterID {
 			break
 		}
+		guard.hasSavedHalt.Store(saved.IsHalted)
 		for shard, state := range saved.Positions {
 			if shard >= 0 && shard < len(guard.histories) && len(state.BatchCounts) <= batchCounterCount {
 				guard.histories[shard].saved = state
@@ -251,6 +256,7 @@ func (f *StateFile) writeShards(shards map[int]bool) error {
 			}
 		}
 	}
+	saved.IsHalted = f.guard.mustSaveHalt()
 	content, _ := json.Marshal(saved) // Strings and integers cannot fail.
 	startTime := time.Now()
 	err := writeFile(f.path, append(content, '\n'))

@@ -14,12 +14,16 @@ import (
 	"jubilee.example/jubilee/kv/memory"
 )
 
-// restartNodes stops all nodes, and then starts them on store.
-func restartNodes(nodes []*testNode, store *memory.Store, stateDirectory string) {
+func stopNodes(nodes []*testNode) {
 	for _, n := range nodes {
 		n.stop()
 	}
 	time.Sleep(time.Second)
+}
+
+// restartNodes stops all nodes, and then starts them on store.
+func restartNodes(nodes []*testNode, store *memory.Store, stateDirectory string) {
+	stopNodes(nodes)
 	for rank, n := range nodes {
 		n.store.Store(store)
 		n.stateDirectory = stateDirectory
@@ -254,4 +258,35 @@ func TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites(t *testing.T) {
 		isServed := isServedWithin(nodes[0], 30*time.Second)
 		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(t require.TestingT) { require.False(t, isServed) })
 	})
+}
+
+// The store is replaced between the stop and the start that would accept the first loss.
+func TestMarkAcceptsNoLossInAnUnmarkedCopy(t *testing.T) {
+	for _, test := range []struct{ isComplete, hasRollingRestart bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+				older, replacement, stateDirectory := copyStore(t, nodes[0]), nodes[0].store.Load(), t.TempDir()
+				restartNodes(nodes, replacement, stateDirectory)
+				requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+				if !test.isComplete {
+					replacement = copyStore(t, nodes[0])
+				}
+				createKeys(t, nodes[0].candidate.config.Guard, "da", 1)
+				for _, n := range nodes {
+					n.store.Store(older)
+				}
+				for rank := range nodes {
+					requireHolders(t, nodes, 5*time.Second)
+					if test.hasRollingRestart {
+						restartNode(nodes, rank)
+					}
+				}
+				requireHolders(t, nodes, 5*time.Second)
+				restartNodes(nodes, replacement, stateDirectory)
+				require.Equal(t, test.isComplete, isServedWithin(nodes[0], 15*time.Second))
+				restartNodes(nodes, replacement, stateDirectory)
+				requireHolders(t, nodes, 15*time.Second, 1)
+			})
+		})
+	}
 }
