@@ -189,3 +189,40 @@ func TestCallInProgressListsTheAbortsOfAllReports(t *testing.T) {
 		require.False(t, readItem(t, session, "card").Exists)
 	}
 }
+
+func TestFailedAfterIDAlsoListsTheOtherAbortedPredecessors(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, attachmentID, removalID := cluster.Client.NewSession(), generateID(t, cluster), generateID(t, cluster)
+	require.NoError(t, session.AddUnknownCommit(attachmentID))
+	require.NoError(t, session.AddUnknownCommit(removalID))
+	post := newIncrement(uuid.Nil, "card")
+	post.AfterTransactionIDs = []jubilee.TransactionID{attachmentID}
+	_, err := session.Commit(t.Context(), post)
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
+	requirePredecessorAborted(t, err, removalID)
+}
+
+func TestRetryFailsForAnAbortThatItsFirstCallCouldNotReport(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for _, cancelDelay := range []time.Duration{0, 100 * time.Millisecond} {
+		session, options := cluster.Client.NewSession(), jubilee.TransactionOptions{ID: generateID(t, cluster, "card")}
+		firstContext, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		var removalID jubilee.TransactionID
+		_, err := session.RunTransaction(firstContext, options, func(ctx context.Context, tx *jubilee.Transaction) error {
+			removalID = commitWithUnknownOutcome(t, cluster, session)
+			_, err := session.Commit(ctx, newIncrement(uuid.Nil, "other"))
+			requirePredecessorAborted(t, err, removalID)
+			cluster.SetShardReachable(cluster.GetKeyShard("card"), false) // The call cannot abort its own ID.
+			time.AfterFunc(cancelDelay, cancel)
+			return tx.AddWrites(jubilee.PutValue("card", nil))
+		})
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		cluster.SetShardReachable(cluster.GetKeyShard("card"), true)
+		_, err = session.Commit(t.Context(), newIncrement(options.ID, "card"))
+		requirePredecessorAborted(t, err, removalID)
+		require.False(t, readItem(t, session, "card").Exists)
+	}
+}

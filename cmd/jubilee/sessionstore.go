@@ -130,11 +130,12 @@ func (s *sessionStore) saveSession(session *jubilee.Session, operationErr error)
 // planSave returns the file operations of saveSession: it creates the new files before it removes those that they replace.
 func (s *sessionStore) planSave(session *jubilee.Session, operationErr error) (steps []func() error) {
 	var createdContents, keptContents []string
-	ownCommit, hasOwnCommit := errors.AsType[*jubilee.OutcomeUnknownError](operationErr)
+	// The retry of an unknown commit needs its predecessors, even if a concurrent command has reported their aborts.
+	hasOwnCommit := errors.Is(operationErr, jubilee.ErrOutcomeUnknown)
 	for _, id := range session.GetUnknownCommits() {
 		content := unknownCommitFilePrefix + id.String()
 		isLoaded := slices.ContainsFunc(s.loadedNames, func(name string) bool { return trimNonce(name) == content })
-		if isLoaded && (!hasOwnCommit || ownCommit.ID != id) { // A copy would undo a concurrent waiver or settlement.
+		if isLoaded && !hasOwnCommit { // A copy would undo a concurrent waiver or settlement.
 			keptContents = append(keptContents, content)
 		} else {
 			createdContents = append(createdContents, content)

@@ -103,3 +103,28 @@ func TestNewestInvalidTokenFilesAreKept(t *testing.T) {
 		require.Len(t, names, len(expected)+1)
 	}
 }
+
+func TestUnknownCommitKeepsAPredecessorThatAnotherCommandHasReported(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	client := jubileetest.NewCluster(t, jubileetest.Options{}).Client
+	startCommand := func() (*sessionStore, *jubilee.Session) {
+		store, session := &sessionStore{}, client.NewSession()
+		require.NoError(t, store.loadSession("cluster", session))
+		return store, session
+	}
+	removalID, postID := uuid.Must(uuid.NewV7()), uuid.Must(uuid.NewV7())
+	store, session := startCommand()
+	require.NoError(t, session.AddUnknownCommit(removalID))
+	require.NoError(t, store.saveSession(session, nil))
+
+	postStore, postSession := startCommand()
+	store, session = startCommand()
+	_, err := session.Settle(t.Context(), removalID)
+	require.NoError(t, err)
+	require.NoError(t, store.saveSession(session, nil))
+	require.NoError(t, postSession.AddUnknownCommit(postID))
+	require.NoError(t, postStore.saveSession(postSession, &jubilee.OutcomeUnknownError{ID: postID, Cause: jubilee.ErrShardUnavailable}))
+
+	_, session = startCommand()
+	require.ElementsMatch(t, []jubilee.TransactionID{removalID, postID}, session.GetUnknownCommits())
+}

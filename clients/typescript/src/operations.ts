@@ -50,7 +50,9 @@ function getOwnEntries<T>(record: Record<string, T>): [string, T][] {
 
 /** The encoder would replace an absent delta by 0. */
 function checkDelta(delta: bigint): bigint {
-  if (delta == null) throw new JubileeError("invalid_argument", `delta is ${delta}; expected a bigint`);
+  if (!["bigint", "number", "string"].includes(typeof delta) || String(delta).trim() === "") {
+    throw new JubileeError("invalid_argument", `delta is "${String(delta)}"; expected a bigint`);
+  }
   return delta;
 }
 

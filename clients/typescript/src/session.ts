@@ -5,7 +5,7 @@ import { type Condition, convertKeyRead, type KeyRead, type Write } from "./oper
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { TokenSet } from "./token.js";
 import type { TransactionIdSource } from "./transactionid.js";
-import { UnknownCommits } from "./unknowncommits.js";
+import { type UnknownCommit, UnknownCommits } from "./unknowncommits.js";
 
 export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[]> {
   /** Evaluated in the same snapshot. If one is false, the read throws `failed_precondition`. */
@@ -47,6 +47,8 @@ interface CommitCall {
   mayBeCommitted: boolean;
   /** Set once the call has aborted its own ID. */
   isAborted: boolean;
+  /** The session's other unknown commits at the start of the call. */
+  readonly predecessors: readonly UnknownCommit[];
 }
 
 /** Whoever sees a session's commit also sees all that the session had read or written before. Its calls may overlap. */
@@ -99,8 +101,9 @@ export class Session {
    * plain `JubileeError` if a call with the caller's `transactionId` was refused.
    */
   async commit(request: CommitRequest, options: CallOptions = {}): Promise<CommitResult> {
+    const transactionId = request.transactionId?.toLowerCase() ?? "";
     const call: CommitCall = {
-      transactionId: request.transactionId?.toLowerCase() ?? "", isGenerated: request.transactionId == null,
+      transactionId, isGenerated: request.transactionId == null, predecessors: this.#unknownCommits.listPredecessors(transactionId),
       isAttempted: false, mayBeCommitted: false, isAborted: false,
     };
     try {
@@ -108,7 +111,7 @@ export class Session {
       const [context, afterTransactionIds] = [this.#pool.newContext(options), [...(request.afterTransactionIds ?? [])]];
       const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
       const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
-      const abortedIds = await this.#unknownCommits.settlePredecessors(call.transactionId, context);
+      const abortedIds = await this.#unknownCommits.settlePredecessors(call.predecessors, context);
       if (abortedIds.length > 0) await this.#abortAfterPredecessor(call, abortedIds, afterTransactionIds, context);
       const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, homeKey, context) : this.#sendCommit(call, content, context));
       this.#unknownCommits.removeId(call.transactionId);
@@ -170,7 +173,7 @@ export class Session {
       this.#unknownCommits.removeId(transactionId);
       return new NotCommittedError(transactionId, error);
     }
-    if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && error.code !== "invalid_argument")) this.#unknownCommits.addId(transactionId);
+    if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && error.code !== "invalid_argument")) this.#unknownCommits.addId(transactionId, call.predecessors);
     if (this.#unknownCommits.hasId(transactionId)) return new OutcomeUnknownError(transactionId, error);
     return call.isGenerated ? new NotCommittedError("", error) : error;
   }
@@ -183,7 +186,7 @@ export class Session {
 
   /**
    * Throws the error that reports `abortedIds`, unless the caller's ID is committed or expired. Its request then writes nothing.
-   * Only the IDs that the error names leave the unknown commits.
+   * If an after ID is aborted, the others stay in the unknown commits, since the caller may test only the code.
    */
   async #abortAfterPredecessor(call: CommitCall, abortedIds: readonly string[], afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
     if (!call.isGenerated && (await this.#abortOwnId(call, context)).outcome !== "aborted") return;
@@ -193,7 +196,9 @@ export class Session {
     for (const id of reportedIds) this.#unknownCommits.removeId(id);
     const message = `commit: each listed earlier transaction of the session, whose outcome was unknown, is aborted: ${reportedIds.join(", ")}`;
     if (afterTransactionId === undefined) throw new JubileeError("predecessor_aborted", message, { abortedTransactionIds: abortedIds });
-    throw new JubileeError("failed_precondition", message, { failedCondition: { index, key: "", field: "", afterTransactionId } });
+    const otherIds = abortedIds.filter((id) => id !== afterTransactionId);
+    const failedCondition = { index, key: "", field: "", afterTransactionId };
+    throw new JubileeError("failed_precondition", message, { failedCondition, abortedTransactionIds: otherIds.length > 0 ? otherIds : undefined });
   }
 
   async #queryOutcome(method: "settle" | "getOutcome", transactionId: string, context: CallContext): Promise<OutcomeResult> {

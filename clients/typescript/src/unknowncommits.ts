@@ -7,8 +7,10 @@ const maxConcurrentSettleCount = 64;
 
 type FinalOutcome = "committed" | "aborted";
 
-interface UnknownCommit {
+export interface UnknownCommit {
   readonly transactionId: string;
+  /** Those of its first call, whose result could name no abort. */
+  predecessors: readonly UnknownCommit[];
   outcome?: FinalOutcome;
   /** The request in progress, which all commits of the session share. */
   settlement?: Promise<void> | undefined;
@@ -30,17 +32,24 @@ export class UnknownCommits {
     return this.#commits.has(transactionId);
   }
 
-  addId(transactionId: string): void {
-    if (!this.hasId(transactionId)) this.#commits.set(transactionId, { transactionId });
+  addId(transactionId: string, predecessors: readonly UnknownCommit[]): void {
+    if (!this.hasId(transactionId)) this.#commits.set(transactionId, { transactionId, predecessors });
   }
 
   removeId(transactionId: string): void {
+    const commit = this.#commits.get(transactionId);
+    if (commit) commit.predecessors = []; // Otherwise successive commits could form an unbounded chain.
     this.#commits.delete(transactionId);
   }
 
-  /** Settles every ID except `ownId`, and returns those that are aborted. It throws `unsettled_commit` if one has no final outcome. */
-  async settlePredecessors(ownId: string, context: CallContext): Promise<string[]> {
-    const commits = [...this.#commits.values()].filter((commit) => commit.transactionId !== ownId);
+  /** Returns every commit except that of `ownId`, and the aborted predecessors of an earlier call with that ID. */
+  listPredecessors(ownId: string): UnknownCommit[] {
+    const aborted = this.#commits.get(ownId)?.predecessors.filter((commit) => commit.outcome === "aborted") ?? [];
+    return [...new Set([...aborted, ...this.#commits.values()])].filter((commit) => commit.transactionId !== ownId);
+  }
+
+  /** Settles `commits`, and returns the IDs of those that are aborted. It throws `unsettled_commit` if one has no final outcome. */
+  async settlePredecessors(commits: readonly UnknownCommit[], context: CallContext): Promise<string[]> {
     if (commits.length === 0) return [];
     const controller = new AbortController();
     const signal = AbortSignal.any([controller.signal, ...(context.signal ? [context.signal] : [])]);

@@ -28,7 +28,7 @@ test("putItem refuses content whose entries it would omit or misread", () => {
 });
 
 test("an addition refuses an absent delta", () => {
-  for (const delta of [undefined, null] as never[]) {
+  for (const delta of [undefined, null, "", false, []] as never[]) {
     assert.throws(() => addCounter("key", "cards", delta), { code: "invalid_argument" });
     assert.throws(() => addCounterWithin("key", "cards", delta, 0n, 9n), { code: "invalid_argument" });
   }

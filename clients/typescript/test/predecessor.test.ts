@@ -64,3 +64,19 @@ test("commits that share a settle request keep their own timeout and signal", as
   await lastCommit;
   assert.deepEqual(session.getUnknownCommits(), []);
 });
+
+test("a failed after ID also lists the other aborted commits", async (t) => {
+  const { session, ids } = await startSession(t, 2, "unauthenticated", () => newOutcome(Outcome.ABORTED));
+  await assert.rejects(session.commit({ ...request, afterTransactionIds: ids.slice(1) }), { code: "failed_precondition", abortedTransactionIds: ids.slice(0, 1) });
+});
+
+test("a retry fails for an abort that its first call could not report", async (t) => {
+  const post = { ...request, transactionId: generateUuidV7() };
+  let postReply = newError("out_of_range");
+  const { session, ids } = await startSession(t, 1, "unauthenticated", (id) => (id === post.transactionId ? postReply : newOutcome(Outcome.ABORTED)));
+  const otherRejection = assert.rejects(session.commit(request), { code: "predecessor_aborted" });
+  await assert.rejects(session.commit(post), OutcomeUnknownError);
+  await otherRejection;
+  postReply = newOutcome(Outcome.ABORTED);
+  await assert.rejects(session.commit(post), { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionIds: ids });
+});

@@ -81,7 +81,7 @@ type Commit struct {
 	isSettlement bool
 	// unknownIDs are the session's unknown commits that phaseSettling settles.
 	unknownIDs []record.ID
-	// firstAbortReport is the session's nextAbortReport at the start of the call.
+	// firstAbortReport is the result of Session.getFirstAbortReport at the start of the call.
 	firstAbortReport *abortReport
 	// abortedIDs are the aborted predecessors that phaseSettling has found. reportedIDs are those that failure names.
 	abortedIDs, reportedIDs []record.ID
@@ -121,7 +121,7 @@ func NewCommit(shardCount int, session *Session, request CommitRequest) (*Commit
 		identity: identity{id: request.ID, isGenerated: request.ID == record.ID{}},
 		afterIDs: slices.Clone(request.AfterIDs),
 
-		firstAbortReport: session.getNextAbortReport(),
+		firstAbortReport: session.getFirstAbortReport(request.ID),
 	}
 	err := validateIDs(request.ID, request.AfterIDs)
 	if err == nil && len(request.Writes)+len(request.Conditions)+len(request.AfterIDs) == 0 {
@@ -204,8 +204,8 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 		id = c.unknownIDs[index]
 	}
 	switch state := c.learnOutcome(id, outcome).State; {
-	case state == message.Outcome_ABORTED && afterIndex >= 0:
-		c.handleAbortedPredecessors([]record.ID{id})
+	case state == message.Outcome_ABORTED && afterIndex >= 0 && len(c.unknownIDs) == 0:
+		c.handleAbortedPredecessors(append(c.abortedIDs, id))
 	case state == message.Outcome_ABORTED:
 		c.session.markAborted(id)
 		if c.abortedIDs = append(c.abortedIDs, id); c.liveCount == 0 {
@@ -222,16 +222,24 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 
 // handleAbortedPredecessors fails the commit, whose caller may rely on the writes of ids (T2).
 func (c *Commit) handleAbortedPredecessors(ids []record.ID) {
-	if index := slices.IndexFunc(c.afterIDs, func(id record.ID) bool { return slices.Contains(ids, id) }); index >= 0 {
-		c.reportedIDs = c.afterIDs[index : index+1]
-		c.abortWithFailure(&ConditionError{Index: index, AfterID: c.afterIDs[index].UUID()})
+	index := slices.IndexFunc(c.afterIDs, func(id record.ID) bool { return slices.Contains(ids, id) })
+	aborted := &PredecessorAbortedError{}
+	for _, id := range ids {
+		if index < 0 || id != c.afterIDs[index] && !slices.Contains(aborted.IDs, id.UUID()) {
+			aborted.IDs = append(aborted.IDs, id.UUID())
+		}
+	}
+	if index < 0 {
+		c.reportedIDs = ids
+		c.abortWithFailure(aborted)
 		return
 	}
-	failure := &PredecessorAbortedError{}
-	for _, id := range ids {
-		failure.IDs = append(failure.IDs, id.UUID())
+	// The other IDs also stay in the session, since the caller may test only for the condition.
+	c.reportedIDs = c.afterIDs[index : index+1]
+	var failure error = &ConditionError{Index: index, AfterID: c.afterIDs[index].UUID()}
+	if len(aborted.IDs) > 0 {
+		failure = fmt.Errorf("%w; %w", failure, aborted)
 	}
-	c.reportedIDs = ids
 	c.abortWithFailure(failure)
 }
 
@@ -381,6 +389,7 @@ func (c *Commit) enterPhase(phase commitPhase) {
 func (c *Commit) finishUnknown(cause error) {
 	c.writer.countPath("C9 outcome unknown")
 	c.session.AddUnknownID(c.id)
+	c.session.saveFirstAbortReport(c.id, c.firstAbortReport)
 	c.finishOperation(newUnknownError(c.id, cause))
 }
 

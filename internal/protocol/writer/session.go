@@ -19,14 +19,16 @@ type Session struct {
 	unknownIDs []record.ID
 	// isAborted has the elements of unknownIDs that are settled as aborted, which no result has reported yet.
 	isAborted map[record.ID]bool
-	// nextAbortReport is the empty last element of the list of reports, or nil before the first getNextAbortReport.
+	// nextAbortReport is the empty last element of the list of reports, or nil before the first getFirstAbortReport.
 	// A commit fails if the list grows between the start of its call and its first attempt.
 	nextAbortReport *abortReport
-	commits         commitLog
+	// firstAbortReports has the start of the first call of each unknown commit, whose result could name no abort.
+	firstAbortReports map[record.ID]*abortReport
+	commits           commitLog
 }
 
 // abortReport has the unknown commits that one result has reported as aborted. Session.mutex guards it.
-// Only the calls in progress refer to past reports, so the list needs no truncation.
+// Only the calls in progress and firstAbortReports refer to past reports, so the list needs no truncation.
 type abortReport struct {
 	ids  []record.ID
 	next *abortReport
@@ -67,6 +69,7 @@ func (s *Session) RemoveUnknownID(id record.ID) {
 	defer s.mutex.Unlock()
 	s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(other record.ID) bool { return other == id })
 	delete(s.isAborted, id)
+	delete(s.firstAbortReports, id)
 }
 
 // markAborted stores the outcome of id if it is an unknown commit, so that it needs no further query and cannot expire.
@@ -108,6 +111,7 @@ func (s *Session) reportAbort(ids ...record.ID) {
 		if index := slices.Index(s.unknownIDs, id); index >= 0 {
 			s.unknownIDs, removedIDs = slices.Delete(s.unknownIDs, index, index+1), append(removedIDs, id)
 			delete(s.isAborted, id)
+			delete(s.firstAbortReports, id)
 		}
 	}
 	if report := s.nextAbortReport; removedIDs != nil && report != nil {
@@ -116,10 +120,26 @@ func (s *Session) reportAbort(ids ...record.ID) {
 	}
 }
 
-// getNextAbortReport returns the element that the next reportAbort fills.
-func (s *Session) getNextAbortReport() *abortReport {
+// saveFirstAbortReport makes a retry of the unknown commit id continue the call that started at first.
+func (s *Session) saveFirstAbortReport(id record.ID, first *abortReport) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.firstAbortReports[id] != nil || !slices.Contains(s.unknownIDs, id) {
+		return
+	}
+	if s.firstAbortReports == nil {
+		s.firstAbortReports = map[record.ID]*abortReport{}
+	}
+	s.firstAbortReports[id] = first
+}
+
+// getFirstAbortReport returns the element that was saved for id, or else the one that the next reportAbort fills.
+func (s *Session) getFirstAbortReport(id record.ID) *abortReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if first := s.firstAbortReports[id]; first != nil {
+		return first
+	}
 	if s.nextAbortReport == nil {
 		s.nextAbortReport = &abortReport{}
 	}

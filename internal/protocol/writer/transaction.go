@@ -30,7 +30,7 @@ type Transaction struct {
 	session    *Session
 	afterIDs   []record.ID
 	isReadOnly bool
-	// firstAbortReport is the session's nextAbortReport at the start of the call.
+	// firstAbortReport is the result of Session.getFirstAbortReport at the start of the call.
 	firstAbortReport *abortReport
 
 	// observedKeys has the keys that the session has written or read since the first read of this run.
@@ -79,7 +79,7 @@ func NewTransaction(shardCount int, session *Session, options TransactionOptions
 		isReadOnly:   options.IsReadOnly,
 		runStartedAt: Never,
 
-		firstAbortReport: session.getNextAbortReport(),
+		firstAbortReport: session.getFirstAbortReport(options.ID),
 	}, nil
 }
 
