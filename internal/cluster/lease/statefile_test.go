@@ -40,10 +40,17 @@ func TestRollbackWhileNoAgentRunsIsReportedOnce(t *testing.T) {
 			restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
 			requireHolders(t, nodes, 12*time.Second, 1)
 		}
+		setWriteDelay := func(delay time.Duration) {
+			for _, n := range nodes {
+				n.writeDelay.Store(int64(delay))
+			}
+		}
+		setWriteDelay(time.Microsecond) // A node whose first read follows the mark of another halts only at its next poll.
 		restartNodes(nodes, older, stateDirectory)
 		for _, n := range nodes {
 			require.ErrorIs(t, checkOwnership(t, n.candidate.config.Guard), errDiverged)
 		}
+		setWriteDelay(0)
 		requireHolders(t, nodes, 3*time.Second)
 		restartNodes(nodes, older, stateDirectory)
 		requireHolders(t, nodes, 12*time.Second, 1)

@@ -41,8 +41,9 @@ func measureSlowdown(t *testing.T) int {
 	}
 }
 
+// The test is not parallel, because the clusters of the other tests would start after measureSlowdown.
 func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
-	t.Parallel()
+	testbinary.GetPath(t) // The build can take long enough for the load of the host to change.
 	// The scenario runs once, and no behavior of the cluster affects its time scale.
 	timeout := time.Duration(min(max(measureSlowdown(t)/4, 1), 16)) * time.Second
 	t.Logf("the timeout is %v", timeout)

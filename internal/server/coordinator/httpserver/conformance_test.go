@@ -22,9 +22,12 @@ var inapplicableCases = map[string]string{
 	"http2/5.3.1/2": "RFC 9113 has no stream dependencies",
 }
 
+// halfClosedCases send DATA on a half-closed stream. Their handler must not reply, since that closes the stream.
+var halfClosedCases = map[string]bool{"http2/5.1/5": true, "http2/6.1/2": true}
+
 func TestHTTP2PassesH2spec(t *testing.T) {
 	address := netip.MustParseAddrPort(startServer(t).address)
-	options := &config.Config{Host: address.Addr().String(), Port: int(address.Port()), Path: "/text", Timeout: testTimeout, MaxHeaderLen: 4000}
+	options := config.Config{Host: address.Addr().String(), Port: int(address.Port()), Path: "/text", Timeout: testTimeout, MaxHeaderLen: 4000}
 	var runGroup func(group *spec.TestGroup)
 	runGroup = func(group *spec.TestGroup) {
 		for index, test := range append(group.Tests, group.StrictTests...) {
@@ -34,10 +37,14 @@ func TestHTTP2PassesH2spec(t *testing.T) {
 					t.Skip(reason)
 				}
 				t.Parallel()
-				connection, err := spec.Dial(options)
+				options := options
+				if halfClosedCases[name] {
+					options.Path = "/wait"
+				}
+				connection, err := spec.Dial(&options)
 				require.NoError(t, err)
 				defer connection.Close()
-				require.NoError(t, test.Run(options, connection), test.Desc)
+				require.NoError(t, test.Run(&options, connection), test.Desc)
 			})
 		}
 		for _, child := range group.Groups {
