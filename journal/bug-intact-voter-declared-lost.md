@@ -17,8 +17,8 @@ Both voters have synced each entry that the learner receives, so R18 holds only 
 
 **Cost.** The learner gets an entry one commit later. If both voters lose their disks and sync records within that time, the learner has neither the entry nor evidence of it, as when it lags. Throughput was not measured.
 
-**What remains, by reasoning.** A replica that returns during the joint configuration of its own demotion is still a voter, and can receive uncommitted entries. So can a learner whose leader runs an earlier release.
-The same faults at that moment still need `accept-loss`, which keeps every write.
+**What remains, by reasoning.** A learner whose leader runs an earlier release can receive uncommitted entries. The [joint configuration of a demotion](bug-joint-demotion-marks-intact-voter.md) had the same gap, which is fixed.
+The same faults under such a leader still need `accept-loss`, which keeps every write.
 
 | Three processes with 30 shards | Before | After |
 |---|---|---|

@@ -135,7 +135,7 @@ On three nodes, any design therefore needs an input that a rollback of the disks
 | R16. After each sync and before its acknowledgments, one of two voters overwrites its *sync record* in the runtime directory: generation, term and end of the log. Any other replica deletes its record then. So does one whose disk is neither proved current nor at its floor. | A record is never behind anything that its replica has acknowledged. |
 | R17. A disk is *proved current* if there is a record, and the disk is behind it in none of the three values. A log that ends before its record is incomplete (R11). | A missing or damaged record proves nothing. |
 | R18. Both voters are incomplete if a learner has applied an entry beyond both logs. If neither voter is proved current or has finished its recovery, any entry of the learner counts. | After its own restart, a learner does not know which of its entries are committed. |
-| R18a. A leader of two voters sends a learner only committed entries. | Otherwise R18 asks for `accept-loss` although a voter is intact: after [a power loss](audit-after-76ff07d.md#findings) just before C's promotion, or [the loss of the leader's disk](bug-intact-voter-declared-lost.md). |
+| R18a. A leader of two voters sends a learner only committed entries, [from the joint configuration](bug-joint-demotion-marks-intact-voter.md) of the demotion. | Otherwise R18 asks for `accept-loss` although a voter is intact: after [a power loss](audit-after-76ff07d.md#findings) just before C's promotion, or [the loss of the leader's disk](bug-intact-voter-declared-lost.md). |
 
 ### Argument
 

@@ -16,6 +16,9 @@ import (
 // birthTimeName is the file of the data directory that holds its own birth time.
 const birthTimeName = "birth-time"
 
+// invalidBirthTime is no prefix of a birth time after 1970.
+const invalidBirthTime = "0"
+
 // readBirthTime returns an empty string if the file system does not state one.
 func (d *dataDirectory) readBirthTime() string {
 	file, err := d.fs.Open(d.getPath(birthTimeName))
@@ -41,12 +44,35 @@ func (d *dataDirectory) isCopy() bool {
 
 // renewBirthTime replaces the file, so that an earlier copy which overwrites it in place is detected too.
 func (d *dataDirectory) renewBirthTime() error {
-	return replaceFile(d.fs, d.getPath(birthTimeName), func(file vfs.File) []byte { return []byte(getBirthTime(file)) })
+	return d.replaceBirthTime(func(file vfs.File) []byte { return []byte(getBirthTime(file)) })
 }
 
 // recordCopy durably makes isCopy true, until markCopiedReplicas has run.
 func (d *dataDirectory) recordCopy() error {
-	return replaceFile(d.fs, d.getPath(birthTimeName), func(vfs.File) []byte { return []byte("0") })
+	return d.replaceBirthTime(func(vfs.File) []byte { return []byte(invalidBirthTime) })
+}
+
+// replaceBirthTime also invalidates the previous file if a hard link to it remains, as in a backup by `cp -al`.
+// A failure of that step loses only the detection of the backup.
+func (d *dataDirectory) replaceBirthTime(buildContent func(vfs.File) []byte) error {
+	path := d.getPath(birthTimeName)
+	if d.readBirthTime() == "" {
+		return replaceFile(d.fs, path, buildContent)
+	}
+	previous, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return replaceFile(d.fs, path, buildContent)
+	}
+	defer func() { _ = previous.Close() }()
+	if err := replaceFile(d.fs, path, buildContent); err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if unix.Fstat(int(previous.Fd()), &status) == nil && status.Nlink > 0 {
+		_, _ = previous.WriteAt([]byte(invalidBirthTime), 0)
+		_ = previous.Sync()
+	}
+	return nil
 }
 
 // advanceBirthTime invalidates the copies of a running node. A failure loses only their detection.

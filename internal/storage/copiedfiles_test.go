@@ -61,6 +61,23 @@ func TestCopyFromTheEndOfARunIsDetected(t *testing.T) {
 	require.True(t, directory.isCopy())
 }
 
+// `cp -al` links each file of the backup to that of the original.
+func TestHardLinkBackupIsACopyOnceTheOriginalHasRun(t *testing.T) {
+	skipWithoutBirthTimes(t)
+	original, backup := &dataDirectory{fs: vfs.Default, path: t.TempDir()}, &dataDirectory{fs: vfs.Default, path: t.TempDir()}
+	runNode := func() {
+		node, err := Open(Config{NodeID: nodeA, ClusterID: "test", DataDirectory: original.path, Replicas: [][]NodeID{{nodeA}}})
+		require.NoError(t, err)
+		require.NoError(t, node.Close())
+	}
+	runNode()
+	require.NoError(t, os.Link(original.getPath(birthTimeName), backup.getPath(birthTimeName)))
+	require.False(t, backup.isCopy())
+	runNode()
+	require.False(t, original.isCopy())
+	require.True(t, backup.isCopy())
+}
+
 // copyFiles returns a copy of a node's disk whose files have other birth times.
 func (c *cluster) copyFiles(id NodeID) *faultfs.Disk {
 	path, disk := c.getNode(id).directory.getPath(birthTimeName), c.copyDisk(id)

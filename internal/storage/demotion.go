@@ -70,8 +70,10 @@ func (r *replica) needsLearnerReports() bool {
 
 // holdUncommittedAppend reports whether an append must wait, because it would give the learner of two voters an entry that one of them
 // may lack. detectLostCommit would take that entry for proof that both voters have old disks. It sends the committed entries at once.
+// The rule starts with the joint configuration of a demotion, whose quorums need no other node than those two either.
 func (r *replica) holdUncommittedAppend(peer *replicaPeer, message *raftpb.Message) bool {
-	if peer.isVoter || !hasTwoVoters(r.configuration) || message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex {
+	voters := r.configuration.Voters
+	if len(voters) != 2 || slices.Contains(voters, peer.session.peer) || message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex {
 		return false
 	}
 	if message.GetIndex() < r.commitIndex {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/kv"
 )
 
 // demoteThirdNode crashes node 3, and waits until the other two have stored its demotion.
@@ -119,6 +121,38 @@ func TestUncommittedEntryDoesNotMarkARebootedVoterAsLost(t *testing.T) {
 				leader, follower := s.returnLearnerAndStopFollower(), s.nodes[1]
 				s.replaceDisk(leader, imageIndex)
 				s.rebootNodes(follower)
+				s.runForDuration(time.Second)
+				require.False(s.t, follower.getStatus().IsIncomplete, "IsIncomplete of the intact voter")
+				s.waitForWrite(5 * time.Second)
+			})
+		})
+	}
+}
+
+// Node 3 returns while it is an outgoing voter. Node 2 crashes once the demotion is committed, and can lack the next entry.
+func TestReturnDuringJointDemotionDoesNotMarkARebootedVoterAsLost(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation) {
+				leader, follower := s.nodes[0], s.nodes[1]
+				s.waitUntilConverged()
+				s.runUntil("node 1 leads", progressTimeout, func() bool { return leader.getStatus().IsReadyLeader })
+				s.register.isClientPaused, follower.syncLatency = true, time.Second
+				r := leader.getReplica()
+				s.partitionNodes(s.nodes[2:3], s.nodes)
+				s.runUntil("the configuration is joint", progressTimeout, func() bool { return isJoint(r.configuration) })
+				s.network.blockedLinks = nil
+				s.runForDuration(50 * time.Millisecond)
+				leader.runStep(func() {
+					leader.submitOperation(kv.Operation{Kind: kv.CompareAndSwap, Key: "other", Value: []byte{1}}, func(kv.Result) {})
+				})
+				s.runUntil("the demotion is committed", progressTimeout, func() bool { return hasTwoVoters(r.configuration) })
+				s.crashNodes(follower)
+				s.runForDuration(2 * time.Second)
+				s.replaceDisk(leader, -1)
+				s.rebootNodes(follower)
+				s.removeFaults()
+				s.register.isClientPaused = false
 				s.runForDuration(time.Second)
 				require.False(s.t, follower.getStatus().IsIncomplete, "IsIncomplete of the intact voter")
 				s.waitForWrite(5 * time.Second)
