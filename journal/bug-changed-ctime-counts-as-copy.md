@@ -10,4 +10,6 @@ The shard waited for `accept-loss` in 4 of 4 runs, and in 0 of 3 with plain `tar
 
 **Why it is open.** Ignoring these traces would turn the stop into a silent loss after such a restore, and we know no other trace that separates the cases. No fix was attempted. `status` [names the node](bug-accept-loss-omits-detected-copy.md).
 
+A second reading found one untried idea: a clean shutdown could store the last segment's modification time in `birth-time`, which would clear an unchanged log. It changes that file's format, and covers neither a crash nor `touch`.
+
 **Test.** `TestOriginalIsNoCopyAfterABackupThatPreservesAccessTimes` is expected to fail.

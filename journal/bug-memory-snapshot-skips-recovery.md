@@ -44,4 +44,11 @@ Privileges would not end the bug. Only the hypervisor can produce an announcemen
 Where there is one, the kernel's log line and the reseed follow an interrupt, which races with the resumed process's next frame. Only the counter in `/dev/vmclock0` precedes that frame.
 It would be an option for hosts that have the device and grant access to it, and could not be tested here.
 
+**Check of the argument.** A model that did not write it found that it holds. In execution 1 only A is lost, so B and C must serve. The pair covers a clock that advances.
+For a stopped clock, execution 1 is instead a suspension of B's machine for under 0.5 s, which again has the same clocks and frames.
+
+The limits of 0.5 s and 6.5 s are chosen, not derived. Lower ones would narrow the case, but a shorter pause followed by one failure would then stop the shard.
+No limit ends it: a write takes less time than an ordinary scheduling delay, and followers exchange a frame only every 0.9 s, so C need not even be cut off.
+To exclude it, every commit would have to wait for C, or B would have to wait for A. Either gives up service with one lost replica.
+
 **Tests.** `TestNodeFromAnOldSnapshotWithAnAdvancedClockFormsNoQuorum`, `TestShardResumesAfterLongPauses`, `TestSimulationOfRollbacks`, `TestOnlyAClockThatHasLostTimeEndsTheIncarnation` and `TestLeaderFromAMemorySnapshotAppendsNothing`. `TestNodeFromAMemorySnapshotDoesNotLoseAWrite` is expected to fail.

@@ -1,6 +1,6 @@
 # One old disk and a second lost one lost writes silently
 
-State: open after an attempt. The fixes that [a review](impossibility-review.md) listed are built.
+State: impossible. The fixes that [a review](impossibility-review.md) listed are built.
 
 What remains needs an image of the disk, and that neither a surviving sync record nor [a reachable node](#second-attempt-gossip-the-commits) knows the commit.
 
@@ -29,6 +29,10 @@ A disk that is lost while another node moves to copied files needs `accept-loss`
 2. As 1, but C stops first, an image of B's disk is taken, and A and B acknowledge a write. B boots from the image. The shard must not resume.
 
 All three have the same disks, and empty memories, in both. Waiting whenever the remaining disks are unproven would make execution 1 need an operator. An agent or client that has seen the write need not survive either.
+
+**Check of the argument.** A model that did not write it found that it holds. Execution 1 is a restart of all nodes with one lost replica, so it must resume by itself.
+It needs no power failure either: a reboot of B while A's disk is lost has the same twin, if C was cut off. The only rule left is to count every rebooted disk as a copy, which gives up execution 1.
+That would not end the loss: if A also returns with an image, the three disks equal those of a plain reboot of all nodes. No further part can be told apart, other than by a wait for [other nodes](#second-attempt-gossip-the-commits).
 
 **Tests.** `TestCopiedFilesAndEmptyDiskDoNotHideALostWrite`, `TestCopiesOfAllDirectoriesServeAndSurviveALaterLoss`, `TestOldDiskAndEmptyDiskDoNotHideALostWrite`, `TestSimulationOfRollbacks` and the scripted tests in its file. `TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite` is expected to fail.
 

@@ -1,6 +1,6 @@
 # Two voters with old disks and old sync records serve old data
 
-State: open after an attempt. The fixes that [a review](impossibility-review.md) listed are built.
+State: impossible. The fixes that [a review](impossibility-review.md) listed are built.
 
 Only the case at the end remains. The two voters [stop once they reach a node that has heard of a lost commit](bug-old-disk-and-second-loss.md#second-attempt-gossip-the-commits), as `TestLateKnownCommitStopsTwoOldVoters` shows.
 That [also holds](bug-old-disk-and-second-loss.md#third-attempt-more-configurations-more-terms-and-a-safer-file) after a change of their configuration.
@@ -21,3 +21,7 @@ The case remains for copies from the instant at which the nodes left records tha
 
 A and B have the same files, clocks and messages in both. Without another node, the only fix left is to give up execution 1, so that with one node down, a restart of the other two needs an operator.
 `TestVotersWithOldDisksAndOldSyncRecordsDoNotServe` is expected to fail.
+
+**Check of the argument.** A model that did not write it found that it holds, with one missing step. Two copies without sync records do not serve by themselves.
+So in execution 2, C must return while the copies run, and fail again. A and B see nothing of that either.
+Execution 1 has one lost replica and a restart of all remaining nodes, which [must resume](../docs/recovery.md#restarts). Nothing that the copies do can reach the stopped machines, so no fix is left that keeps it.

@@ -13,7 +13,7 @@ State: fixed.
   Both voters are members that the controller cannot remove by itself, so the other nodes accept their notices. A fenced replica now also reports that it lacks a known commit, so the table hides no reason to omit a shard.
 - **Rejected.** A check of certificates alone misses removals, drains and rebuilds. Keeping the version of the originals' table low would let a disk of the mistaken history revert later changes.
   Readmitting removed nodes would end the rule that an ID is never used again.
-- **Cost.** One flag. The operator must take the file from a node that was in service; only a file without the mistaken history or without an added node is [recognized as outdated](bug-undo-accepts-outdated-file.md).
+- **Cost.** One flag. It first took one file, which [could be outdated](bug-undo-accepts-outdated-file.md).
   An undo of shard 0 used to readmit removed originals, by reverting the table; it now refuses them.
   If shard 0 has not served since the mistake, the undo needs all nodes running. A node accepts a table from the admin certificate.
 - **Tests.** `undoplacement_test.go`, `TestSupersededReplicaReportsThatItLacksAKnownCommit`, and the mutations `undo.*`. Two earlier tests undid shards without a mistake while a node was stopped, and now make one first.

@@ -302,25 +302,27 @@ func formatChangedShards(shards []int) string {
 // nodeUndoCommand ignores JUBILEE_SHARDS, which is the shard count of `init`.
 type nodeUndoCommand struct {
 	changeFlags
-	Shards      []int             `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
-	Placement   string            `env:"-" placeholder:"FILE" help:"The file 'placement' from the current data directory of a node that was in service until the undo. Required unless all nodes run."`
-	TrustCopies []topology.NodeID `env:"-" placeholder:"ID" help:"Nodes whose directories are copies that have every write of the originals. Needed only if a node has already run on its copy."`
-	IDs         []topology.NodeID `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
+	Shards      []int                      `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
+	Placement   map[topology.NodeID]string `env:"-" mapsep:"none" placeholder:"ID=FILE" help:"The file 'placement' that a node had just before the undo, or ID=lost. Repeat it for each stopped or given-up node with a replica of shard 0. Required unless all nodes run."`
+	TrustCopies []topology.NodeID          `env:"-" placeholder:"ID" help:"Nodes whose directories are copies that have every write of the originals. Needed only if a node has already run on its copy."`
+	IDs         []topology.NodeID          `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
 }
 
 func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
 	if len(c.Shards) == 0 {
 		return withExitCode(exitUsage, errors.New("--shards is empty, expected a list such as 0,3,5"))
 	}
-	var cached *topology.Placement
-	if c.Placement != "" {
+	tables := admin.StoppedTables{}
+	for id, path := range c.Placement {
 		var err error
-		if cached, err = placement.ReadTableFile(c.Placement); err != nil {
-			return withExitCode(exitUsage, fmt.Errorf("read --placement: %w", err))
+		if path == "lost" {
+			tables[id] = nil
+		} else if tables[id], err = placement.ReadTableFile(path); err != nil {
+			return withExitCode(exitUsage, fmt.Errorf("read --placement of node %d: %w", id, err))
 		}
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		undoneShards, err := client.UndoHistories(ctx, c.Shards, cached, c.IDs, c.TrustCopies...)
+		undoneShards, err := client.UndoHistories(ctx, c.Shards, tables, c.IDs, c.TrustCopies...)
 		if err != nil {
 			return fmt.Errorf("return shards to the data of nodes %v: %w", c.IDs, err)
 		}

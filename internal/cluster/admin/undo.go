@@ -21,12 +21,12 @@ var ErrTooFewOriginals = errors.New("fewer than two running nodes have its origi
 // It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
 // It omits each shard with fewer than two original logs, which may lack commits from before the mistake, and refuses if that leaves none.
 // trustedCopies lists the nodes whose copied files the caller knows to be current.
-// cached is the placement table of a node that was in service until the undo. It may be nil if all nodes run.
-func (c *Client) UndoHistories(ctx context.Context, shards []int, cached *topology.Placement, originalNodes []topology.NodeID, trustedCopies ...topology.NodeID) (undoneShards []int, err error) {
+// tables may be empty if all nodes run.
+func (c *Client) UndoHistories(ctx context.Context, shards []int, tables StoppedTables, originalNodes []topology.NodeID, trustedCopies ...topology.NodeID) (undoneShards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore
 	}
-	if err := c.prepareUndo(ctx, cached, originalNodes); err != nil {
+	if err := c.prepareUndo(ctx, tables, originalNodes); err != nil {
 		return nil, err
 	}
 	previousGenerations, minTerm := map[int]uint64{}, uint64(time.Now().UnixMicro())
@@ -55,7 +55,7 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, cached *topolo
 			if len(plans) == 0 {
 				return omissionErr
 			}
-			if err := cmp.Or(c.checkTableCurrent(status, cached, shards), status.checkMovedShards(c.GetPlacement(), plans, originalNodes),
+			if err := cmp.Or(c.checkTableCurrent(status, tables, shards, originalNodes), status.checkMovedShards(c.GetPlacement(), plans, originalNodes),
 				status.checkUnlistedShards(c.GetPlacement(), shards, originalNodes)); err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
@@ -17,13 +18,29 @@ import (
 // maxHistorySpan exceeds the difference between a generation and a term of one history. The IDs of two histories differ by twice as much.
 const maxHistorySpan = 1 << 19
 
-const placementFileAdvice = "pass --placement with the file `placement` from the current data directory of a node that was in service until the undo"
+const placementFileAdvice = "pass --placement ID=FILE with the file `placement` that each stopped or given-up node had just before the undo"
 
-// prepareUndo installs cached in the Client, and waits until originalNodes answer. cached may be nil.
-func (c *Client) prepareUndo(ctx context.Context, cached *topology.Placement, originalNodes []topology.NodeID) error {
-	if cached != nil {
-		if err := c.follower.Install(cached); err != nil {
-			return fmt.Errorf("%w: the file is of another cluster: %w", ErrRefused, err)
+// StoppedTables has the placement table that each node had when it stopped for an undo. A nil table means that the node's file is lost.
+type StoppedTables map[topology.NodeID]*topology.Placement
+
+// findNewest returns nil if there is no table.
+func (t StoppedTables) findNewest() (newest *topology.Placement) {
+	for _, table := range t {
+		if table != nil && (newest == nil || table.GetVersion() > newest.GetVersion()) {
+			newest = table
+		}
+	}
+	return newest
+}
+
+// prepareUndo installs the newest of tables in the Client, and waits until originalNodes answer.
+func (c *Client) prepareUndo(ctx context.Context, tables StoppedTables, originalNodes []topology.NodeID) error {
+	for id, table := range tables {
+		if table == nil {
+			continue
+		}
+		if err := c.follower.Install(table); err != nil {
+			return fmt.Errorf("%w: the file of node %d is of another cluster: %w", ErrRefused, id, err)
 		}
 	}
 	if err := checkMembers(c.GetPlacement(), originalNodes); err != nil {
@@ -48,20 +65,38 @@ func checkMembers(current *topology.Placement, originalNodes []topology.NodeID) 
 	return nil
 }
 
-// checkTableCurrent refuses if a stopped node may have a newer table than the Client. cached is the parameter of UndoHistories.
-func (c *Client) checkTableCurrent(status *ClusterStatus, cached *topology.Placement, shards []int) error {
+// checkTableCurrent refuses if a stopped node may have a newer table than the Client.
+func (c *Client) checkTableCurrent(status *ClusterStatus, tables StoppedTables, shards []int, originalNodes []topology.NodeID) error {
 	if unknownNodes := listUnknownNodes(c.cluster, c.GetPlacement()); len(unknownNodes) > 0 {
 		return fmt.Errorf("%w: nodes %v have certificates, but placement table version %d omits them: %s. If one is not a member, delete its storage-ID.crt and storage-ID.key",
 			ErrRefused, unknownNodes, c.GetPlacement().GetVersion(), placementFileAdvice)
 	}
 	index := slices.IndexFunc(status.Nodes, func(node NodeReport) bool { return node.Status == nil })
-	switch _, replicas := status.listRunningReplicas(); {
+	_, replicas := status.listRunningReplicas()
+	hasMistakenHistory := func(table *topology.Placement) bool {
+		return slices.ContainsFunc(shards, func(shard int) bool { return isOtherHistory(table.GetGeneration(shard), replicas[shard]) })
+	}
+	switch newest := tables.findNewest(); {
 	case index < 0:
 		return nil
-	case cached == nil:
+	case newest == nil:
 		return fmt.Errorf("%w: node %d is stopped, and may have a newer placement table: %s", ErrRefused, status.Nodes[index].ID, placementFileAdvice)
-	case !slices.ContainsFunc(shards, func(shard int) bool { return isOtherHistory(cached.GetGeneration(shard), replicas[shard]) }):
-		return fmt.Errorf("%w: the table in the file, version %d, has no mistaken history of shards %v, so it may be outdated: %s", ErrRefused, cached.GetVersion(), shards, placementFileAdvice)
+	case !hasMistakenHistory(newest):
+		return fmt.Errorf("%w: the newest table in the files, version %d, has no mistaken history of shards %v, so it may be outdated: %s", ErrRefused, newest.GetVersion(), shards, placementFileAdvice)
+	}
+	// Only a holder of placement.TableShard can have stored the successor of the Client's table.
+	uncheckedNodes := slices.DeleteFunc(slices.Sorted(slices.Values(c.GetPlacement().GetHolders(placement.TableShard))), func(id topology.NodeID) bool {
+		table, isListed := tables[id]
+		if slices.Contains(originalNodes, id) { // A file without the mistaken history may be from its original directory.
+			return isListed && (table == nil || hasMistakenHistory(table))
+		}
+		return isListed || slices.ContainsFunc(status.Nodes, func(node NodeReport) bool {
+			return node.ID == id && node.Status != nil && node.Status.PlacementVersion <= c.GetPlacement().GetVersion()
+		})
+	})
+	if len(uncheckedNodes) > 0 {
+		return fmt.Errorf("%w: nodes %v hold shard %d, and may have had a newer placement table than version %d: %s, or ID=lost if that file no longer exists",
+			ErrRefused, uncheckedNodes, placement.TableShard, c.GetPlacement().GetVersion(), placementFileAdvice)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // startOriginalsWithCopy makes a mistaken bootstrap, and starts nodes 1 and 2 on their originals. Node 2 runs on copied files without sync records.
-func startOriginalsWithCopy(t *testing.T) (c *testCluster, current *topology.Placement) {
+func startOriginalsWithCopy(t *testing.T) (c *testCluster, current admin.StoppedTables) {
 	t.Helper()
 	c = startTestCluster(t, false)
 	current = c.restartOnOriginals(c.bootstrapByMistake())

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // bootstrapByMistake moves all nodes to empty directories, and returns once their table has the new histories.
@@ -41,12 +39,20 @@ func (c *testCluster) waitForRecordedHistories() {
 	})
 }
 
-// restartOnOriginals stops all nodes, and starts only ids. It replaces the admin client, and returns the table of the previous one.
-func (c *testCluster) restartOnOriginals(originalDirectory string, ids ...topology.NodeID) (current *topology.Placement) {
-	for id := range c.nodes {
+// restartOnOriginals stops all nodes, and starts only ids. It replaces the admin client, and returns the tables of the stopped nodes.
+func (c *testCluster) restartOnOriginals(originalDirectory string, ids ...topology.NodeID) (current admin.StoppedTables) {
+	transporttest.WaitUntil(c.t, "each member has the table of the admin client", func() bool {
+		table := c.admin.GetPlacement()
+		return !slices.ContainsFunc(table.GetNodes(), func(member topology.Node) bool {
+			return c.nodes[member.ID] != nil && c.nodes[member.ID].GetPlacement().GetVersion() < table.GetVersion()
+		})
+	})
+	current = admin.StoppedTables{}
+	for id, node := range c.nodes {
 		c.stopNode(id)
+		current[id] = node.GetPlacement()
 	}
-	current, c.directory = c.admin.GetPlacement(), originalDirectory
+	c.directory = originalDirectory
 	for _, id := range ids {
 		c.startNode(id, false)
 	}
@@ -61,10 +67,10 @@ func (c *testCluster) replaceAdminClient() {
 	require.NoError(c.t, err)
 }
 
-func (c *testCluster) requireUndoRefused(cached *topology.Placement, ids []topology.NodeID, expectedCause string) {
+func (c *testCluster) requireUndoRefused(tables admin.StoppedTables, ids []topology.NodeID, expectedCause string) {
 	c.t.Helper()
 	c.replaceAdminClient()
-	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, cached, ids)
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, tables, ids)
 	require.ErrorIs(c.t, err, admin.ErrRefused)
 	require.ErrorContains(c.t, err, expectedCause)
 	require.Empty(c.t, undoneShards)
@@ -93,7 +99,7 @@ func TestUndoKeepsNodeAddedAfterTheMistake(t *testing.T) {
 	c.requireUndoRefused(nil, ids, "nodes [4] have certificates")
 	_, err = c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
 	require.NoError(t, err)
-	require.Greater(t, c.admin.GetPlacement().GetVersion(), current.GetVersion())
+	require.Greater(t, c.admin.GetPlacement().GetVersion(), current[1].GetVersion())
 	_, err = c.admin.GetPlacement().GetNode(added.ID)
 	require.NoError(t, err)
 	require.Equal(t, "saved", c.readValue("card"))
@@ -112,7 +118,7 @@ func TestUndoKeepsRemovalAfterTheMistake(t *testing.T) {
 	outdated, err := placement.ReadCache(c.getDataDirectory(1))
 	require.NoError(t, err)
 	c.requireUndoRefused(nil, ids, "node 4 is stopped, and may have a newer placement table")
-	c.requireUndoRefused(outdated, ids, "has no mistaken history of shards [0 1 2]")
+	c.requireUndoRefused(admin.StoppedTables{1: outdated}, ids, "has no mistaken history of shards [0 1 2]")
 	for range 2 { // The command can be repeated.
 		undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
 		require.NoError(t, err)
@@ -132,7 +138,7 @@ func TestUndoRefusesOriginalsOfLeavingAndRemovedNodes(t *testing.T) {
 	require.NoError(t, c.admin.WaitUntilEmpty(c.ctx, ids[:1]))
 
 	removed := c.restartOnOriginals(originalDirectory, ids...)
-	c.requireUndoRefused(leaving, ids, "node 1 is being removed or replaced")
+	c.requireUndoRefused(admin.StoppedTables{3: leaving}, ids, "node 1 is being removed or replaced")
 	c.requireUndoRefused(removed, ids, "node 1 was removed or replaced")
 }
 
@@ -155,15 +161,24 @@ func TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval(t *testing.T) {
 	require.NoError(t, c.admin.WaitUntilEmpty(c.ctx, []topology.NodeID{4}))
 
 	current := c.restartOnOriginals(originalDirectory, ids...)
-	require.Equal(t, topologypb.Node_REMOVED, topology.FindNode(current.GetTable(), 4).State)
-	_, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, outdated, ids)
-	if errors.Is(err, admin.ErrRefused) { // A refusal is correct too.
-		_, err = c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
-	}
+	c.requireUndoRefused(admin.StoppedTables{3: outdated}, ids, "may have had a newer placement table")
+	current[3] = outdated
+	_, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, current, ids)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "undo-accepts-outdated-file", func(t require.TestingT) {
-		require.Equal(t, topologypb.Node_REMOVED, topology.FindNode(c.admin.GetPlacement().GetTable(), 4).State)
-	})
+	require.Equal(t, topologypb.Node_REMOVED, topology.FindNode(c.admin.GetPlacement().GetTable(), 4).State)
+}
+
+func TestUndoRequiresTheTableOfEachHolderOfShardZeroUnlessItIsLost(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2}
+	original := c.nodes[1].GetPlacement()
+	current := c.restartOnOriginals(c.bootstrapByMistake(), ids...)
+	c.requireUndoRefused(admin.StoppedTables{1: current[1], 2: current[2]}, ids, "nodes [3] hold shard 0")
+	c.requireUndoRefused(admin.StoppedTables{1: original, 3: current[3]}, ids, "nodes [1 2] hold shard 0")
+	c.requireUndoRefused(admin.StoppedTables{1: nil, 2: nil, 3: nil}, ids, "node 3 is stopped")
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{0, 1, 2}, admin.StoppedTables{1: nil, 2: nil, 3: current[3]}, ids)
+	require.NoError(t, err)
+	require.Equal(t, []int{0, 1, 2}, undoneShards)
 }
 
 func TestUndoRefusesToStopAChangedShardThatIsNotListed(t *testing.T) {

@@ -8,6 +8,9 @@ var recoveryMutations = []mutation{
 		"slices.Contains(c.BootstrapIncarnations, r.incarnation.id)", "true"),
 	newStorageMutation("learner.uncommittedEntries", "TestSimulationOfOneLostDiskBesideALearner", "storage/demotion.go",
 		"message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex", "message.GetIndex()+uint64(len(message.Entries)) <= r.synced.Index"),
+	newStorageMutation("learner.jointDemotion", "TestReturnDuringJointDemotionDoesNotMarkARebootedVoterAsLost", "storage/demotion.go",
+		"len(voters) != 2", "!hasTwoVoters(r.configuration)"),
+	newStorageMutation("copy.hardLink", "TestHardLinkBackupIsACopyOnceTheOriginalHasRun", "storage/copiedfiles.go", "status.Nlink > 0", "status.Nlink > 1"),
 	newStorageMutation("learner.committedPrefix", "TestLearnerReceivesAllCommittedEntriesWhileAVoterIsDown", "storage/demotion.go",
 		"message.GetIndex() < r.commitIndex", "false"),
 	newStorageMutation("copy.incompleteRecord", "TestSyncRecordFromBeforeACatchUpDoesNotConfirmACopy", "storage/copiedfiles.go",
@@ -31,7 +34,9 @@ var recoveryMutations = []mutation{
 	mutation{name: "knownCommit.storedLeaders", detector: "TestStoredLeadersExposeALostCommitOfAnEarlierTerm", testPackage: "./internal/server/node"}.
 		addEdit("server/node/lostcommits.go", "latest.IsForked = true", ""),
 	newUndoMutation("undo.distribution", "TestUndoKeepsNodeAddedAfterTheMistake", "c.distributeTable(ctx, status)", "error(nil)"),
-	newUndoMutation("undo.currentTable", "TestUndoKeepsRemovalAfterTheMistake", "c.checkTableCurrent(status, cached, shards)", "nil"),
+	newUndoMutation("undo.currentTable", "TestUndoKeepsRemovalAfterTheMistake", "c.checkTableCurrent(status, tables, shards, originalNodes)", "nil"),
+	mutation{name: "undo.holderTables", detector: "TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval", testPackage: "./internal/server/node"}.
+		addEdit("cluster/admin/undoplacement.go", "len(uncheckedNodes) > 0", "false"),
 	newUndoMutation("undo.movedShards", "TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes", "status.checkMovedShards(c.GetPlacement(), plans, originalNodes)", "nil"),
 	newUndoMutation("undo.unlistedShards", "TestUndoRefusesToStopAChangedShardThatIsNotListed", "status.checkUnlistedShards(c.GetPlacement(), shards, originalNodes)", "nil"),
 }
