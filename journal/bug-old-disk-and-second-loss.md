@@ -32,7 +32,8 @@ All three have the same disks, and empty memories, in both. Waiting whenever the
 
 **Check of the argument.** A model that did not write it found that it holds. Execution 1 is a restart of all nodes with one lost replica, so it must resume by itself.
 It needs no power failure either: a reboot of B while A's disk is lost has the same twin, if C was cut off. The only rule left is to count every rebooted disk as a copy, which gives up execution 1.
-That would not end the loss: if A also returns with an image, the three disks equal those of a plain reboot of all nodes. No further part can be told apart, other than by a wait for [other nodes](#second-attempt-gossip-the-commits).
+A prototype of that rule passed this bug's test. But it failed `TestUncommittedEntryDoesNotMarkARebootedVoterAsLost` and 7 of 12 seeds of `TestSimulationOfOneLostDiskBesideALearner`, in which only one disk is lost, so it was not kept.
+Nor would it end the loss: if A also returns with an image, the three disks equal those of a plain reboot of all nodes. No further part can be told apart, other than by a wait for [other nodes](#second-attempt-gossip-the-commits).
 
 **Tests.** `TestCopiedFilesAndEmptyDiskDoNotHideALostWrite`, `TestCopiesOfAllDirectoriesServeAndSurviveALaterLoss`, `TestOldDiskAndEmptyDiskDoNotHideALostWrite`, `TestSimulationOfRollbacks` and the scripted tests in its file. `TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite` is expected to fail.
 
