@@ -218,8 +218,11 @@ func (p *planner) countReplicas() {
 		p.addReplicas(index, 1)
 		// A move of a shard without a quorum transfers nothing, and must not delay other moves.
 		if shard.Move != nil && p.hasQuorum(index) {
-			p.freeMoveCount--
-			p.nodesByID[shard.Move.Target].incomingCount++
+			target := p.nodesByID[shard.Move.Target]
+			target.incomingCount++
+			if !target.lacksSpaceFor(index) { // A refused move delays only the moves to its own target.
+				p.freeMoveCount--
+			}
 		}
 	}
 	retainedCount := 0

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -77,9 +76,7 @@ func (a *Agent) getStatusPause(entries []kv.Entry) time.Duration {
 
 // getStatusLag returns how far the ID of a status key is below the stored idHorizon.
 func (a *Agent) getStatusLag(storeKey string) time.Duration {
-	var high [8]byte
-	copy(high[:], storeKey[len(record.StatusKeyPrefix):])
-	return time.Duration(a.storedShard.IdHorizonMs-int64(binary.BigEndian.Uint64(high[:])>>16)) * time.Millisecond
+	return time.Duration(a.storedShard.IdHorizonMs-record.GetStatusKeyTimeMs(storeKey)) * time.Millisecond
 }
 
 // visitStatusRecord deletes the record of an ID below the stored idHorizon, unless a version needs it.
@@ -91,6 +88,10 @@ func (a *Agent) visitStatusRecord(s *scan, entry kv.Entry) bool {
 	if status.State == record.Status_COMMITTED && !a.isResolvedEverywhere(entry.Key, &status) {
 		a.countPath(pathStatusKept)
 		a.keepStatusRecord(entry.Key)
+		return true
+	}
+	// G13 follows isResolvedEverywhere, so that it reads no older copy. Only the scan of G8 visits the record again.
+	if status.IsRetainedForUndo(entry.Key, a.findResolvedState) {
 		return true
 	}
 	a.countPath(pathStatusDeleted)
@@ -112,13 +113,18 @@ func (a *Agent) isResolvedEverywhere(storeKey string, status *record.Status) boo
 		return attempt.Nonce == status.AttemptNonce && record.GetStatusKey(attempt.ID) == storeKey
 	}
 	for _, shard := range status.WrittenShards {
-		resolvedState := a.GetResolvedState()
-		if int(shard) != a.config.Shard {
-			resolvedState = a.environment.GetResolvedState(int(shard))
-		}
+		resolvedState := a.findResolvedState(int(shard))
 		if resolvedState.GetResolvedTs() < status.CommitTs || slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), isListed) {
 			return false
 		}
 	}
 	return true
+}
+
+// findResolvedState returns the newest known copy for shard, or nil.
+func (a *Agent) findResolvedState(shard int) *record.ResolvedState {
+	if shard == a.config.Shard {
+		return a.GetResolvedState()
+	}
+	return a.environment.GetResolvedState(shard)
 }

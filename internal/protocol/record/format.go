@@ -90,6 +90,13 @@ func GetStatusKey(id ID) string {
 	return StatusKeyPrefix + string(bytes[:])
 }
 
+// GetStatusKeyTimeMs returns the time of the ID in storeKey, which starts with StatusKeyPrefix.
+func GetStatusKeyTimeMs(storeKey string) int64 {
+	var high [8]byte
+	copy(high[:], storeKey[len(StatusKeyPrefix):])
+	return int64(binary.BigEndian.Uint64(high[:]) >> 16)
+}
+
 // ChunkID identifies one immutable chunk of the item Key.
 type ChunkID struct {
 	Key                 string

@@ -122,7 +122,7 @@ func (s *supervisor) publishResolvedState(resolvedState *record.ResolvedState) {
 		s.publishedVersion.Epoch = s.agent.GetStatistics().Epoch // Costly, and constant for a ready agent.
 	}
 	s.publishedVersion.Sequence++
-	withoutKeys := &record.ResolvedState{ResolvedTs: resolvedState.ResolvedTs}
+	withoutKeys := &record.ResolvedState{ResolvedTs: resolvedState.ResolvedTs, RetainedRanges: resolvedState.RetainedRanges}
 	for _, unresolved := range resolvedState.UnresolvedVersions {
 		withoutKeys.UnresolvedVersions = append(withoutKeys.UnresolvedVersions, &record.UnresolvedVersion{Attempt: unresolved.Attempt, PrepareTs: unresolved.PrepareTs})
 	}
@@ -134,10 +134,7 @@ func (s *supervisor) GetElapsed() time.Duration { return s.elapsed }
 func (s *supervisor) GetClusterTimeMs() int64 { return s.host.config.GetClusterTimeMs() }
 
 func (s *supervisor) GetResolvedState(shard int) *record.ResolvedState {
-	if resolvedStateCopy := s.host.resolvedState.Get(shard); resolvedStateCopy != nil {
-		return resolvedStateCopy.ResolvedState
-	}
-	return nil
+	return s.host.resolvedState.GetResolvedState(shard)
 }
 
 func (s *supervisor) SendRequest(request *message.Message, isRetry bool) {

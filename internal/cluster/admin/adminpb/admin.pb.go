@@ -1539,9 +1539,11 @@ type AgentStatus struct {
 	// The timestamps of the snapshots of unfinished backups and exports.
 	PinnedSnapshots []uint64 `protobuf:"fixed64,30,rep,packed,name=pinned_snapshots,json=pinnedSnapshots,proto3" json:"pinned_snapshots,omitempty"`
 	// An unfinished restore has closed the shard.
-	IsRestoring   bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestoring bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	// The part of status_records that is kept for `node undo`.
+	RetainedStatusRecords uint32 `protobuf:"varint,32,opt,name=retained_status_records,json=retainedStatusRecords,proto3" json:"retained_status_records,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -1698,6 +1700,13 @@ func (x *AgentStatus) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
+}
+
+func (x *AgentStatus) GetRetainedStatusRecords() uint32 {
+	if x != nil {
+		return x.RetainedStatusRecords
+	}
+	return 0
 }
 
 type HotKey struct {
@@ -1909,7 +1918,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12$\n" +
 	"\x0eis_log_partial\x18\x1f \x01(\bR\fisLogPartial\x12&\n" +
 	"\x0fis_earlier_copy\x18  \x01(\bR\risEarlierCopy\x12.\n" +
-	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\"\xdf\x06\n" +
+	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\"\x97\a\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1935,7 +1944,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\x10 \x01(\tR\tlastError\x12)\n" +
 	"\x10pinned_snapshots\x18\x1e \x03(\x06R\x0fpinnedSnapshots\x12!\n" +
-	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x1a=\n" +
+	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x126\n" +
+	"\x17retained_status_records\x18  \x01(\rR\x15retainedStatusRecords\x1a=\n" +
 	"\x0fPathCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +

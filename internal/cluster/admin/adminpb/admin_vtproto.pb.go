@@ -1597,6 +1597,13 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainedStatusRecords != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedStatusRecords))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsRestoring {
 		i--
 		if m.IsRestoring {
@@ -2464,6 +2471,9 @@ func (m *AgentStatus) SizeVT() (n int) {
 	}
 	if m.IsRestoring {
 		n += 3
+	}
+	if m.RetainedStatusRecords != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedStatusRecords))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6843,6 +6853,25 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedStatusRecords", wireType)
+			}
+			m.RetainedStatusRecords = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedStatusRecords |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
