@@ -148,3 +148,7 @@ A restart of the copy between two undos is no longer covered.
 
 `TestWholeBacklogResumesOnIdleNodesWithSlowSyncs` is looser at 200 ms: 95% of the commits must succeed, and the assertion of all is an expected failure of [backlog-tail-times-out](bug-backlog-tail-times-out.md).
 A model that did not write it accepted that as the record of an open bug, not as a fix. The case of 120 ms is unchanged.
+
+## The audit's final count of status records
+
+After an `accept-loss`, the audit accepts the records that [rule G13 retains](bug-undo-loses-writes-before-mistake.md), and no others. Runs without that command still require none.
