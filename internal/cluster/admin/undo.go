@@ -37,13 +37,13 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, tables Stopped
 		if err := checkMembers(c.GetPlacement(), originalNodes); err != nil {
 			return err
 		}
-		var omissionErr error
+		omissionErrs := make([]error, len(status.Shards))
 		for _, shard := range shards {
 			if _, isForced := previousGenerations[shard]; !isForced {
 				plan, err := status.planUndo(shard, c.GetPlacement(), originalNodes, trustedCopies)
 				switch {
 				case errors.Is(err, ErrTooFewOriginals):
-					omissionErr = cmp.Or(omissionErr, err)
+					omissionErrs[shard] = err
 				case err != nil:
 					return err
 				default:
@@ -53,10 +53,10 @@ func (c *Client) UndoHistories(ctx context.Context, shards []int, tables Stopped
 		}
 		if len(previousGenerations) == 0 {
 			if len(plans) == 0 {
-				return omissionErr
+				return cmp.Or(omissionErrs...)
 			}
 			if err := cmp.Or(c.checkTableCurrent(status, tables, shards, originalNodes), status.checkMovedShards(c.GetPlacement(), plans, originalNodes),
-				status.checkUnlistedShards(c.GetPlacement(), shards, originalNodes)); err != nil {
+				status.checkUnlistedShards(c.GetPlacement(), plans, omissionErrs, originalNodes)); err != nil {
 				return err
 			}
 			if err := c.distributeTable(ctx, status); err != nil {

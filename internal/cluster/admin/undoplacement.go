@@ -133,22 +133,29 @@ func (s *ClusterStatus) checkMovedShards(current *topology.Placement, plans map[
 	return nil
 }
 
-// checkUnlistedShards refuses if listedShards omits a shard of which two holders among originalNodes have logs of an earlier history
+// checkUnlistedShards refuses if plans omits a shard of which two holders among originalNodes have logs of an earlier history
 // than the table's. The table fences those logs, and the undo takes their replacements out of service.
-func (s *ClusterStatus) checkUnlistedShards(current *topology.Placement, listedShards []int, originalNodes []topology.NodeID) error {
+// omissionErrs has the reason for each listed shard without a plan.
+func (s *ClusterStatus) checkUnlistedShards(current *topology.Placement, plans map[int]*ShardOutage, omissionErrs []error, originalNodes []topology.NodeID) error {
 	var unlistedShards []int
 	_, replicasByShard := s.listRunningReplicas()
 	for shard, replicas := range replicasByShard {
-		var fencedCount int
+		generation, fencedCount := current.GetGeneration(shard), 0
 		for _, replica := range replicas {
-			isEarlierHistory := max(replica.Generation, replica.LastTerm)+maxHistorySpan <= current.GetGeneration(shard)
+			// A superseded replica reports the table's generation. A higher history is that of an undo, and may have no entry yet.
+			isEarlierHistory := replica.LastTerm+maxHistorySpan <= generation && replica.Generation < generation+maxHistorySpan
 			if isEarlierHistory && replica.LastIndex > 0 && slices.Contains(originalNodes, replica.node) && slices.Contains(current.GetHolders(shard), replica.node) {
 				fencedCount++
 			}
 		}
-		if fencedCount >= 2 && !slices.Contains(listedShards, shard) {
-			unlistedShards = append(unlistedShards, shard)
+		if fencedCount < 2 || plans[shard] != nil {
+			continue
 		}
+		if omissionErrs[shard] != nil {
+			return fmt.Errorf("%w; shard %d would stop without an undo: to omit it, start the cluster with its current directories, and drain all but one of nodes %v",
+				omissionErrs[shard], shard, originalNodes)
+		}
+		unlistedShards = append(unlistedShards, shard)
 	}
 	if len(unlistedShards) > 0 {
 		return fmt.Errorf("%w: shards %s would stop, because the original directories of nodes %v have an earlier history of them: "+

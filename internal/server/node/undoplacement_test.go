@@ -200,3 +200,18 @@ func TestUndoRefusesToStopAChangedShardThatIsNotListed(t *testing.T) {
 	}
 	require.Equal(t, "saved", c.readValue("card"))
 }
+
+// The originals have the current table, as they do beside a running node.
+func TestUndoRefusesToStopASupersededShardThatIsNotListed(t *testing.T) {
+	t.Parallel()
+	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2}
+	current := c.restartOnOriginals(c.bootstrapByMistake())
+	for _, id := range ids {
+		require.NoError(t, placement.WriteCache(c.getDataDirectory(id), current[id]))
+		c.startNode(id, false)
+	}
+	undoneShards, err := c.admin.UndoHistories(c.ctx, []int{1}, current, ids)
+	require.ErrorIs(t, err, admin.ErrRefused)
+	require.ErrorContains(t, err, "shards [0 2] would stop")
+	require.Empty(t, undoneShards)
+}

@@ -38,7 +38,7 @@ var recoveryMutations = []mutation{
 	mutation{name: "undo.holderTables", detector: "TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval", testPackage: "./internal/server/node"}.
 		addEdit("cluster/admin/undoplacement.go", "len(uncheckedNodes) > 0", "false"),
 	newUndoMutation("undo.movedShards", "TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes", "status.checkMovedShards(c.GetPlacement(), plans, originalNodes)", "nil"),
-	newUndoMutation("undo.unlistedShards", "TestUndoRefusesToStopAChangedShardThatIsNotListed", "status.checkUnlistedShards(c.GetPlacement(), shards, originalNodes)", "nil"),
+	newUndoMutation("undo.unlistedShards", "TestUndoRefusesToStopAChangedShardThatIsNotListed", "status.checkUnlistedShards(c.GetPlacement(), plans, omissionErrs, originalNodes)", "nil"),
 }
 
 func newUndoMutation(name, detector, original, replacement string) mutation {
