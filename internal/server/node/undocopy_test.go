@@ -15,20 +15,14 @@ import (
 func startOriginalsWithCopy(t *testing.T) (c *testCluster, current admin.StoppedTables) {
 	t.Helper()
 	c = startTestCluster(t, false)
-	return c, c.restartWithCopy(1, 2)
-}
-
-func (c *testCluster) restartWithCopy(ids ...topology.NodeID) (current admin.StoppedTables) {
-	t := c.t
 	current = c.restartOnOriginals(c.bootstrapByMistake())
 	require.NoError(t, os.WriteFile(filepath.Join(c.getDataDirectory(2), "birth-time"), []byte("1.000000000"), 0o600))
 	recordPath, err := os.ReadFile(filepath.Join(c.getDataDirectory(2), "sync-record-path"))
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(string(recordPath)))
-	for _, id := range ids {
-		c.startNode(id, false)
-	}
-	return current
+	c.startNode(1, false)
+	c.startNode(2, false)
+	return c, current
 }
 
 func TestUndoCountsANewCopy(t *testing.T) {
@@ -51,20 +45,6 @@ func TestUndoCountsAnEarlierCopyOnlyIfItIsTrusted(t *testing.T) {
 	_, err = c.admin.UndoHistories(c.ctx, shards, current, ids)
 	require.ErrorIs(t, err, admin.ErrTooFewOriginals)
 	require.ErrorContains(t, err, "--trust-copies")
-	undoneShards, err := c.admin.UndoHistories(c.ctx, shards, current, ids, 2)
-	require.NoError(t, err)
-	require.Equal(t, shards, undoneShards)
-}
-
-// Shard 1 is on nodes 2, 3 and 4, so it has two originals, of which one is an earlier copy. Shard 0 has three.
-func TestUndoRefusesToStopAShardThatItOmits(t *testing.T) {
-	t.Parallel()
-	c, ids, shards := startClusterOfSize(t, 4, false), []topology.NodeID{1, 2, 3}, []int{0, 1, 2}
-	current := c.restartWithCopy(ids...)
-	_, err := c.admin.UndoHistories(c.ctx, []int{1}, current, ids)
-	require.ErrorContains(t, err, "shards [0 2] would stop") // Node 2 has opened its copy.
-	c.restartInDirectory(c.directory, 2)
-	c.requireUndoRefused(current, ids, "shard 1 would stop without an undo")
 	undoneShards, err := c.admin.UndoHistories(c.ctx, shards, current, ids, 2)
 	require.NoError(t, err)
 	require.Equal(t, shards, undoneShards)

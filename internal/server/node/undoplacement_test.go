@@ -26,10 +26,15 @@ func (c *testCluster) bootstrapByMistake() (originalDirectory string) {
 	_, err := c.admin.Bootstrap(c.ctx)
 	require.NoError(c.t, err)
 	c.waitForRecordedHistories()
-	ctx, cancel := context.WithTimeout(c.t.Context(), 2*transporttest.Timeout) // The test's timeout excludes this setup.
+	c.resetTimeout()
+	return originalDirectory
+}
+
+// resetTimeout excludes the preceding setup from the test's timeout.
+func (c *testCluster) resetTimeout() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 2*transporttest.Timeout)
 	c.t.Cleanup(cancel)
 	c.ctx = ctx
-	return originalDirectory
 }
 
 func (c *testCluster) waitForRecordedHistories() {

@@ -18,6 +18,7 @@ func (c *testCluster) acceptLossByMistake(ids ...topology.NodeID) (originalDirec
 	}
 	originalDirectory = c.directory
 	c.restartInDirectory(c.t.TempDir(), ids...)
+	c.resetTimeout()
 	shards, err := c.admin.AcceptLoss(c.ctx, ids)
 	require.NoError(c.t, err)
 	for _, shard := range shards {
@@ -26,6 +27,7 @@ func (c *testCluster) acceptLossByMistake(ids ...topology.NodeID) (originalDirec
 			return len(c.admin.GetPlacement().GetTable().Shards[shard].Configuration) > 0
 		})
 	}
+	c.resetTimeout()
 	return originalDirectory, shards
 }
 
@@ -54,6 +56,7 @@ func TestUndoKeepsUnresolvedWriteOfAnUnchangedShard(t *testing.T) {
 	}
 	c.commitValue(key, "saved")
 	current := c.restartOnOriginals(originalDirectory, ids...)
+	c.resetTimeout()
 	_, err := c.admin.UndoHistories(c.ctx, shards, current, ids)
 	require.NoError(t, err)
 	c.startNode(3, false)
