@@ -16,5 +16,5 @@ State: fixed.
   of the shard, as in an undo with all nodes stopped, they can be those of one whole `id_retention`. `status` counts them.
 - **Limits.** The rule does not cover `--external-agents`. A transaction whose status record the mistake itself gave up can be aborted on an unchanged shard, and no undo restores that.
 - **Tests.** `TestNewHistoryRetainsOnlyStatusRecordsThatGivenUpDisksMayNeed`, `TestRetainedRangeStartsAtOldestUnresolvedVersionOfNewerGossipedCopy`,
-  `TestEveryNodeLearnsTheRetainedRangeOfANewHistory` and the mutation `G13.retention`. On real processes, 2 of 2 runs lost writes before the fix, and 0 of 4 after it.
+  `TestEveryNodeLearnsTheRetainedRangeOfANewHistory` and the mutation `G13.retention`. On real processes, 2 of 2 runs lost writes before the fix, and 0 of 6 after it.
 - **Changed test.** The audit required that no status record remains at its end. After it has run `accept-loss`, it now requires that only retained ones remain. Other runs still require none.
