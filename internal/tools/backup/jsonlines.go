@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -121,7 +122,7 @@ func (item *jsonItem) parseLine(line []byte) (jubilee.Write, error) {
 		}
 		return jubilee.Write{}, explainJSONError(err)
 	}
-	value, fields := item.ValueBase64, item.FieldsBase64
+	value, fields := item.ValueBase64, maps.Clone(item.FieldsBase64) // isExportedCounterLine needs item as it was decoded.
 	switch {
 	case item.Value != nil && value != nil:
 		return jubilee.Write{}, errors.New("value and value_base64 exclude each other")
