@@ -32,6 +32,7 @@ func (f *sessionFlags) recordUnknownCommits() (clusterID string, err error) {
 		return "", err
 	}
 	_ = f.store.listFiles(config.ClusterID) // loadSession reports the error.
+	f.store.nextKeyCodec = loadNextKeyCodec(config)
 	return config.ClusterID, nil
 }
 

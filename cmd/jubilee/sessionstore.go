@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/token"
 )
 
@@ -35,10 +38,33 @@ type sessionStore struct {
 	directory string
 	// listedNames are the files that listFiles has found, even if another command has removed them since.
 	listedNames []string
-	// loadedNames are the files that loadSession has merged, and those of selectExcessFiles. saveSession removes no others.
+	// loadedNames are the files that loadSession has merged, except tokens of the next key, and those of selectExcessFiles. saveSession removes no others.
 	loadedNames []string
 	// loadedElements are the valid tokens in loadedNames.
 	loadedElements []string
+	// nextKeyCodec is the result of loadNextKeyCodec.
+	nextKeyCodec *token.Codec
+}
+
+// loadNextKeyCodec returns the codec of the key that a rotation has begun but not switched to in the credentials of config, or nil.
+func loadNextKeyCodec(config *topology.Config) *token.Codec {
+	source, err := credentials.LoadSessionTokenKeys(config)
+	if err != nil { // jubilee.Open reports it.
+		return nil
+	}
+	secrets := *source.GetCurrent()
+	if next := secrets[len(secrets)-1]; !bytes.Equal(next, secrets[0]) {
+		return token.NewCodec(next, config.ClusterID)
+	}
+	return nil
+}
+
+func (s *sessionStore) hasNextKey(element string) bool {
+	if s.nextKeyCodec == nil {
+		return false
+	}
+	_, err := s.nextKeyCodec.Parse(element)
+	return err == nil
 }
 
 // listFiles adds the present files to listedNames.
@@ -87,6 +113,9 @@ func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) e
 		if element, isToken := strings.CutPrefix(trimNonce(name), tokenFilePrefix); isToken {
 			if session.MergeToken(jubilee.Token(element)) != nil {
 				invalidNames = append(invalidNames, name)
+				continue
+			}
+			if s.hasNextKey(element) { // Its replacement would have the old key, which other credentials may have retired.
 				continue
 			}
 			s.loadedElements = append(s.loadedElements, element)

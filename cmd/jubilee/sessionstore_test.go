@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -127,4 +130,37 @@ func TestUnknownCommitKeepsAPredecessorThatAnotherCommandHasReported(t *testing.
 
 	_, session = startCommand()
 	require.ElementsMatch(t, []jubilee.TransactionID{removalID, postID}, session.GetUnknownCommits())
+}
+
+// Credentials from before `rotate session-token-key switch` would replace the token by one of the old key.
+func TestTokenOfTheNextKeyIsKeptUntilTheSwitch(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	flags := sessionFlags{Timeout: processTimeout}
+	flags.Config = startUp(t, t.TempDir()).Config
+	config, err := flags.loadConfig()
+	require.NoError(t, err)
+	_, err = credentials.RotateSessionTokenKey(config, credentials.StepBegin)
+	require.NoError(t, err)
+	source, err := credentials.LoadSessionTokenKeys(config)
+	require.NoError(t, err)
+	secrets := *source.GetCurrent()
+	name := tokenFilePrefix + token.NewCodec(secrets[len(secrets)-1], config.ClusterID).Format(1)
+	var store sessionStore
+	require.NoError(t, store.listFiles(config.ClusterID))
+	require.NoError(t, os.WriteFile(filepath.Join(store.directory, name), nil, 0o600))
+	runTwoCommands := func() (fileNames []string) {
+		for _, command := range []sessionFlags{flags, flags} {
+			require.NoError(t, command.runInSession(t.Context(), &environment{}, func(context.Context, *jubilee.Session) error { return nil }))
+		}
+		fileNames, err := readDirectoryNames(store.directory)
+		require.NoError(t, err)
+		return fileNames
+	}
+	names := runTwoCommands()
+	require.Contains(t, names, name)
+	require.Len(t, names, 2)
+
+	_, err = credentials.RotateSessionTokenKey(config, credentials.StepSwitch)
+	require.NoError(t, err)
+	require.Len(t, runTwoCommands(), 1)
 }
