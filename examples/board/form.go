@@ -73,12 +73,13 @@ func (scope *requestScope) getSubmissionKey() string {
 // commitSubmission applies request at most once per submission, after everything that the user has seen or
 // done on any application server. It redirects to redirectPath, or a duplicate to the path of the original.
 func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redirectPath string) (response, error) {
-	if err := scope.loadAnnouncements(); err != nil {
+	deletions, err := scope.loadAnnouncements()
+	if err != nil {
 		return response{}, err
 	}
 	ctx, key := scope.request.Context(), scope.getSubmissionKey()
 	request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(key))
-	request.Writes = append(request.Writes, jubilee.PutValue(key, []byte(redirectPath)))
+	request.Writes = append(append(request.Writes, jubilee.PutValue(key, []byte(redirectPath))), deletions...)
 	// A post must not commit if a removal before it, whose reply was lost, did not.
 	request.ID, request.AfterTransactionIDs = scope.announcedID, scope.listRequiredCommitIDs()
 	result, err := scope.session.Commit(ctx, request)
@@ -93,6 +94,7 @@ func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redir
 	}
 	if scope.announcedID != (jubilee.TransactionID{}) { // This reply reports its outcome.
 		scope.setCookie(scope.getUnknownCommitCookieName(scope.announcedID.String()), "")
+		scope.updateAnnouncements(jubilee.DeleteField(scope.getAnnouncementKey(), scope.announcedID.String()))
 	}
 	// The error names only one false condition, so it does not exclude a duplicate.
 	switch original, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)}); {

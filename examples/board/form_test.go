@@ -3,11 +3,14 @@ package main
 import (
 	"maps"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
 )
 
 // openTab returns a user whose replies change the cookies of u only when deliverReplies is called.
@@ -120,9 +123,7 @@ func TestPostDependsOnARemovalWhoseReplyTheBrowserNeverGets(t *testing.T) {
 		_, ana, _, path := startBoard(t)
 		form := ana.loadForm("member", "carl")
 		navigate := func(user *testUser, expectedStatus int, path string) string {
-			request := newFormRequest(path, form)
-			request.Header.Set("Sec-Fetch-Mode", "navigate")
-			return user.sendRequest(expectedStatus, request).Header().Get("Location")
+			return sendNavigation(user, expectedStatus, path, form)
 		}
 		location := navigate(ana, http.StatusTemporaryRedirect, path+"/members/remove")
 		if closedTab, _ := ana.openTab(); isSent {
@@ -137,9 +138,7 @@ func TestPostDependsOnARemovalWhoseRedirectTheBrowserDrops(t *testing.T) {
 	_, ana, carl, path := startBoard(t)
 	page := ana.getPage(http.StatusOK, "/")
 	sendRemoval := func(user *testUser, expectedStatus int, path string) string {
-		request := newFormRequest(path, fillForm(page, "member", "carl"))
-		request.Header.Set("Sec-Fetch-Mode", "navigate")
-		return user.sendRequest(expectedStatus, request).Header().Get("Location")
+		return sendNavigation(user, expectedStatus, path, fillForm(page, "member", "carl"))
 	}
 	closedTab, _ := ana.openTab()
 	sendRemoval(closedTab, http.StatusTemporaryRedirect, path+"/members/remove")
@@ -149,4 +148,47 @@ func TestPostDependsOnARemovalWhoseRedirectTheBrowserDrops(t *testing.T) {
 
 	sendRemoval(ana, http.StatusSeeOther, sendRemoval(ana, http.StatusTemporaryRedirect, path+"/members/remove")) // A second click.
 	carl.getPage(http.StatusForbidden, path)
+}
+
+// sendNavigation submits form as a browser does, and returns the target of the redirect.
+func sendNavigation(user *testUser, expectedStatus int, path string, form url.Values) string {
+	request := newFormRequest(path, form)
+	request.Header.Set("Sec-Fetch-Mode", "navigate")
+	return user.sendRequest(expectedStatus, request).Header().Get("Location")
+}
+
+func TestPostDependsOnARemovalFromAnotherPage(t *testing.T) {
+	_, ana, carl, path := startBoard(t)
+	post := ana.loadForm("text", "confidential")
+	closedTab, _ := ana.openTab()
+	sendNavigation(closedTab, http.StatusTemporaryRedirect, path+"/members/remove", closedTab.loadForm("member", "carl"))
+	errorPage := ana.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", post)).Body.String()
+	require.NotContains(t, carl.getPage(http.StatusOK, path), "confidential")
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(errorPage, "text", "public")))
+	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "the removal is reported only once")
+}
+
+func TestRepeatedOrRefusedRemovalDoesNotFailTheNextChange(t *testing.T) {
+	_, ana, carl, path := startBoard(t)
+	removalPath, form := path+"/members/remove", carl.loadForm("member", "ana")
+	sendNavigation(carl, http.StatusForbidden, sendNavigation(carl, http.StatusTemporaryRedirect, removalPath, form), form)
+	carl.postForm(http.StatusSeeOther, "/boards", "title", "after a refusal")
+
+	form = ana.loadForm("member", "carl")
+	for range 2 {
+		sendNavigation(ana, http.StatusSeeOther, sendNavigation(ana, http.StatusTemporaryRedirect, removalPath, form), form)
+	}
+	closedTab, _ := ana.openTab()
+	sendNavigation(closedTab, http.StatusTemporaryRedirect, removalPath, form)
+	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "after duplicates")
+}
+
+func TestExpiredAnnouncementIsReportedOnce(t *testing.T) {
+	cluster, ana, _, path := startBoard(t)
+	write := jubilee.SetField("announcement/ana", "00000000-0001-7000-8000-000000000000", []byte("submission/ana/absent"))
+	_, err := cluster.Client.NewSession().Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{write}})
+	require.NoError(t, err)
+	errorPage := ana.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", ana.loadForm("text", "first"))).Body.String()
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(errorPage, "text", "first")))
+	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "second")
 }

@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"jubilee.example/jubilee"
@@ -18,6 +18,8 @@ const (
 	unknownCommitCookiePrefix = "board_unknown_commit_"
 	// reportedSuffix ends the value of that cookie if isReported is set.
 	reportedSuffix = ".reported"
+	// maxAnnouncementCount bounds the stored IDs that one change loads, so that its commit stays within the request limits.
+	maxAnnouncementCount = 100
 )
 
 type unknownCommit struct {
@@ -105,30 +107,44 @@ func announceCommit(client *jubilee.Client, run action) action {
 	}
 }
 
-// getAnnouncementKey returns the key whose fields map the IDs that the submitted page has announced to their submission keys.
-func (scope *requestScope) getAnnouncementKey() string {
-	return fmt.Sprintf("announcement/%s/%x", scope.user, sha256.Sum256([]byte(scope.getSubmittedFormState().ID)))
-}
+// getAnnouncementKey returns the key whose fields map the user's announced IDs to their submission keys.
+func (scope *requestScope) getAnnouncementKey() string { return "announcement/" + scope.user }
 
-// storeAnnouncement records id for the other forms of the page, in case the browser drops the redirect with its cookie.
+// storeAnnouncement records id for the user's next change, in case the browser drops the redirect with its cookie.
 func (scope *requestScope) storeAnnouncement(id jubilee.TransactionID) {
-	write := jubilee.SetField(scope.getAnnouncementKey(), id.String(), []byte(scope.getSubmissionKey()))
+	scope.updateAnnouncements(jubilee.SetField(scope.getAnnouncementKey(), id.String(), []byte(scope.getSubmissionKey())))
+}
+
+func (scope *requestScope) updateAnnouncements(write jubilee.Write) {
 	if _, err := scope.session.Commit(context.WithoutCancel(scope.request.Context()), jubilee.CommitRequest{Writes: []jubilee.Write{write}}); err != nil {
-		slog.Warn("announcement not stored", "transaction_id", id, "error", err)
+		slog.Warn("announcements not updated", "key", write.Key, "error", err)
 	}
 }
 
-// loadAnnouncements adds the IDs of storeAnnouncement that have no cookie to unknownCommits, except those of duplicates of this submission.
-func (scope *requestScope) loadAnnouncements() error {
-	result, err := scope.session.Read(scope.request.Context(), jubilee.ReadRequest{Keys: jubilee.SelectKeys(scope.getAnnouncementKey())})
+// loadAnnouncements adds the IDs of storeAnnouncement that have no cookie to unknownCommits, except those of duplicates of
+// this submission or of a committed one. It returns the writes that delete all IDs that it has read.
+func (scope *requestScope) loadAnnouncements() (deletions []jubilee.Write, _ error) {
+	ctx, key := scope.request.Context(), scope.getAnnouncementKey()
+	result, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for name, submissionKey := range result.Items[0].Fields {
+	fields := result.Items[0].Fields
+	names := slices.Sorted(maps.Keys(fields)) // An ID starts with its time.
+	for _, name := range names[max(len(names)-maxAnnouncementCount, 0):] {
+		deletions = append(deletions, jubilee.DeleteField(key, name))
+		submissionKey := string(fields[name])
 		id, err := jubilee.ParseTransactionID(name)
-		if _, hasCookie := scope.unknownCommits[id]; err == nil && !hasCookie && string(submissionKey) != scope.getSubmissionKey() {
-			scope.unknownCommits[id] = unknownCommit{submissionKey: string(submissionKey)}
+		if _, hasCookie := scope.unknownCommits[id]; err != nil || hasCookie || submissionKey == scope.getSubmissionKey() {
+			continue
+		}
+		submission, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(submissionKey)})
+		if err != nil {
+			return nil, err
+		}
+		if !submission.Items[0].Exists {
+			scope.unknownCommits[id] = unknownCommit{submissionKey: submissionKey}
 		}
 	}
-	return nil
+	return deletions, nil
 }
