@@ -54,7 +54,7 @@ func ParseVersion(text string) (Version, error) {
 	return Version(value), nil
 }
 
-// Token is the portable form of a session's causal history: opaque, authenticated, of at most 808
+// Token is the portable form of a session's causal history: opaque, authenticated, of at most 807
 // characters, and safe in a header, cookie or URL. Tokens joined by commas are a Token too, with the history
 // of all. The empty Token has no history.
 type Token string

@@ -23,7 +23,7 @@ so their tokens must differ. That takes 32 KiB. An export cannot verify the posi
 A token that is marked as incomplete would be refused by a healthy cluster. A higher limit only moves the threshold.
 A model that reviewed this accepted that some limit must exist, but 8 is a choice: a cookie of 4 KiB holds 40 elements. Such a token would nearly fill the 4 KiB that a proxy may allow for all headers of a reply, so the size stays. An export that reports an omission, or verifies first, is not tried.
 
-**Cost.** Until its positions are verified, a token has up to 808 characters. Overlapping calls of a TypeScript session send up to 8 tokens each. The time was not measured.
+**Cost.** Until its positions are verified, a token has up to 807 characters. Overlapping calls of a TypeScript session send up to 8 tokens each. The time was not measured.
 
 **Tests.** `TestTokenKeepsUnverifiedPositions`, `TestMergeWithADeferredPositionDefersNoOtherCheck`, `TestTokenKeepsItsOwnPositionBesideAnUnverifiedOne` and `clients/typescript/test/token.test.ts`.
 `TestTokenKeepsUpToFifteenUnverifiedPositions` covers the pairs. `TestTokenKeepsSixteenUnverifiedPositions` is expected to fail. The TypeScript test "merging tokens keeps the newest" required the bug. It now requires the newest token first, and a single one after a call.

@@ -63,7 +63,7 @@ export class Session {
     this.#idSource = idSource;
   }
 
-  /** Returns the session's history: at most 808 characters, safe in a cookie, URL or header. A failed call can extend it too. It omits unknown commits. */
+  /** Returns the session's history: at most 807 characters, safe in a cookie, URL or header. A failed call can extend it too. It omits unknown commits. */
   getToken(): string {
     return this.#tokens.exportToken();
   }

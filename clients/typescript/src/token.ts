@@ -42,11 +42,9 @@ export class TokenSet {
   /** `verifyToken` sends a request that has no effect. */
   constructor(private readonly verifyToken: (sessionToken: string, context: CallContext) => Promise<unknown>) {}
 
-  /** Unlike a comma, its separator needs no escaping in a cookie or URL. The first is doubled if a merged element may have a retired key, which a parser then omits. */
+  /** Unlike a comma, its separator needs no escaping in a cookie or URL. */
   exportToken(): string {
-    const exported = this.#entries.slice(0, maxExportedCount);
-    const text = joinTokens(exported, ".");
-    return exported.some(({ reply }) => reply === undefined) ? text.replace(".", "..") : text;
+    return joinTokens(this.#entries.slice(0, maxExportedCount), ".");
   }
 
   /** Adds the comma-separated `tokens`. */

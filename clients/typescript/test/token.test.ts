@@ -27,7 +27,7 @@ async function startSession(t: TestContext, answerRead: (tokens: string[]) => Mo
 test("merged tokens are kept until a reply covers them", async (t) => {
   const { session, sentTokens } = await startSession(t, () => createReply(createToken(9)));
   session.mergeToken(`${createToken(1)},${createToken(3)}`);
-  assert.equal(session.getToken(), `${createToken(3)}..${createToken(1)}`);
+  assert.equal(session.getToken(), `${createToken(3)}.${createToken(1)}`);
   const read = session.read({ keys: [] });
   session.mergeToken(createToken(2));
   await read;
@@ -110,7 +110,7 @@ test("overlapping calls leave a bounded number of tokens", async (t) => {
 test("tokens above the limit of one request are sent with the next", async (t) => {
   const { session, sentTokens } = await startSession(t, () => createReply(createToken(999)));
   session.mergeToken(Array.from({ length: 1000 }, (_, index) => createToken(index)).join(","));
-  assert.match(session.getToken(), /^[\w-]{100}\.(\.[\w-]{100}){7}$/);
+  assert.equal(session.getToken().split(".").length, 8);
   await session.read({ keys: [] });
   await session.read({ keys: [] });
   assert.ok(sentTokens.every((tokens) => tokens.join(",").length <= 64 << 10));

@@ -38,8 +38,6 @@ const (
 	MaxJoinedBytes = 64 << 10
 	// ElementSeparator joins the elements of one exported token. Unlike a comma, it needs no escaping in a cookie or URL.
 	ElementSeparator = "."
-	// unverifiedMarker replaces the first ElementSeparator if a client without keys has joined the elements. The first has their highest timestamp.
-	unverifiedMarker = ElementSeparator + ElementSeparator
 	// MaxElementCount bounds the elements of one exported token.
 	MaxElementCount = 8
 )
@@ -160,23 +158,7 @@ func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merge
 	if len(text) > MaxJoinedBytes {
 		return 0, nil, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
-	for exported := range strings.SplitSeq(text, ",") {
-		timestamp, extended, err := c.parseElements(evidence, exported)
-		if err != nil {
-			return 0, nil, err
-		}
-		merged, evidence = max(merged, timestamp), extended
-	}
-	return merged, evidence, nil
-}
-
-// parseElements is ParseWithEvidence for a text without commas. With unverifiedMarker, it omits the elements that no key authenticates,
-// provided that the timestamp of the first is the highest, and that an authentic element has it.
-func (c *Codec) parseElements(evidence []SignedEvidence, text string) (merged hlc.Timestamp, _ []SignedEvidence, _ error) {
-	var firstTimestamp, highestTimestamp hlc.Timestamp
-	var macErr error
-	hasAuthenticElement := false
-	for element := range strings.SplitSeq(text, ElementSeparator) {
+	for element := range strings.SplitSeq(strings.ReplaceAll(text, ElementSeparator, ","), ",") {
 		if element = strings.Trim(element, " "); element == "" {
 			continue
 		}
@@ -184,30 +166,15 @@ func (c *Codec) parseElements(evidence []SignedEvidence, text string) (merged hl
 		if err != nil {
 			return 0, nil, err
 		}
-		timestamp := binary.BigEndian.Uint64(decoded[1:])
-		if highestTimestamp = max(highestTimestamp, timestamp); !hasAuthenticElement && macErr == nil {
-			firstTimestamp = timestamp
-		}
 		payload, key, err := c.verifyMAC(decoded)
 		if err != nil {
-			if macErr = err; !isUnverifiedExport(text) {
-				return 0, nil, err
-			}
-			continue
+			return 0, nil, err
 		}
-		if merged, hasAuthenticElement = max(merged, timestamp), true; len(payload) > headerBytes {
+		if merged = max(merged, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
 			evidence = c.appendDecodedEvidence(evidence, payload[headerBytes:], key)
 		}
 	}
-	if macErr != nil && (!hasAuthenticElement || merged != firstTimestamp || merged != highestTimestamp) {
-		return 0, nil, macErr
-	}
 	return merged, evidence, nil
-}
-
-// isUnverifiedExport also bounds the elements of text, since each invalid one causes a call of ReadLatestSecrets.
-func isUnverifiedExport(text string) bool {
-	return strings.Contains(text, unverifiedMarker) && strings.Count(text, ElementSeparator) <= MaxElementCount
 }
 
 // decodeElement returns the bytes of one token, with the capacity for appendMAC.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -146,6 +147,22 @@ func TestOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
 		}
 		require.ErrorIs(t, m.Purge(t.Context()), ErrInsufficientSpace)
 	})
+}
+
+// The overwritten values take a quarter of the free space, so their merged run would fit beside two inputs.
+func TestLargerOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
+	var freeBytes int64
+	runWithLimitedShard(t, func(_ *testing.T, m limitedShard) {
+		m.flushRange("n", testKeyCount/2, 1, 1<<10)
+		m.setFreeBytes(8 * testFileBytes)
+		for range 3 {
+			m.flushRange("hot", 32, 1, 1<<10)
+			time.Sleep(time.Hour)
+		}
+		synctest.Wait()
+		freeBytes = m.engine.getFreeBytes()
+	})
+	knownbug.ExpectFailure(t, "larger-overwrite-set-fills-disk", func(t require.TestingT) { require.Greater(t, freeBytes, int64(testMarginBytes)) })
 }
 
 func TestCrashesOfMergesWithLittleSpaceKeepTheContents(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -85,6 +86,27 @@ func TestSplitReadEndsBesideWritesOfLargeItems(t *testing.T) {
 	l.startWrites(smallKeys, 5*time.Millisecond)
 	l.startWrites(keys, 100*time.Millisecond)
 	read := l.readOwners(append(smallKeys, keys...))
+	require.Empty(t, l.otherErrors)
+	knownbug.ExpectFailure(t, "split-read-never-ends", func(t require.TestingT) { require.NoError(t, read.Err) })
+}
+
+func TestSplitReadEndsBesideWritesOfManySmallItems(t *testing.T) {
+	t.Parallel()
+	l, keys := createItemsBeyondLoadBudget(t, 2)
+	var smallKeys []string
+	var creation writer.CommitRequest
+	for index := range 500 {
+		smallKeys = append(smallKeys, fmt.Sprint("card", index))
+		creation.Writes = append(creation.Writes, setField(smallKeys[index], "owner"))
+	}
+	l.startCommit(creation)
+	l.runUntil(l.now + time.Second)
+	keys = append(keys, smallKeys...)
+	require.NoError(t, l.readOwners(keys).Err, "read without concurrent writes")
+
+	l.startWrites(smallKeys, 5*time.Millisecond)
+	require.NoError(t, l.readOwners(smallKeys).Err, "read without large items")
+	read := l.readOwners(keys)
 	require.Empty(t, l.otherErrors)
 	knownbug.ExpectFailure(t, "split-read-never-ends", func(t require.TestingT) { require.NoError(t, read.Err) })
 }
