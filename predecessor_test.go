@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -203,26 +204,45 @@ func TestFailedAfterIDAlsoListsTheOtherAbortedPredecessors(t *testing.T) {
 	requirePredecessorAborted(t, err, removalID)
 }
 
+// postWithUnknownOutcome runs a closure that overlaps the report of an aborted removal, and cannot abort its own ID.
+func postWithUnknownOutcome(t *testing.T, cluster *jubileetest.Cluster, session *jubilee.Session, cancelDelay time.Duration) (removalID, postID jubilee.TransactionID) {
+	t.Helper()
+	postID = generateID(t, cluster, "card")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := session.RunTransaction(ctx, jubilee.TransactionOptions{ID: postID}, func(ctx context.Context, tx *jubilee.Transaction) error {
+		removalID = commitWithUnknownOutcome(t, cluster, session)
+		_, err := session.Commit(ctx, newIncrement(uuid.Nil, "other"))
+		requirePredecessorAborted(t, err, removalID)
+		cluster.SetShardReachable(cluster.GetKeyShard("card"), false)
+		time.AfterFunc(cancelDelay, cancel)
+		return tx.AddWrites(jubilee.PutValue("card", nil))
+	})
+	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+	cluster.SetShardReachable(cluster.GetKeyShard("card"), true)
+	return removalID, postID
+}
+
 func TestRetryFailsForAnAbortThatItsFirstCallCouldNotReport(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	for _, cancelDelay := range []time.Duration{0, 100 * time.Millisecond} {
-		session, options := cluster.Client.NewSession(), jubilee.TransactionOptions{ID: generateID(t, cluster, "card")}
-		firstContext, cancel := context.WithCancel(t.Context())
-		t.Cleanup(cancel)
-		var removalID jubilee.TransactionID
-		_, err := session.RunTransaction(firstContext, options, func(ctx context.Context, tx *jubilee.Transaction) error {
-			removalID = commitWithUnknownOutcome(t, cluster, session)
-			_, err := session.Commit(ctx, newIncrement(uuid.Nil, "other"))
-			requirePredecessorAborted(t, err, removalID)
-			cluster.SetShardReachable(cluster.GetKeyShard("card"), false) // The call cannot abort its own ID.
-			time.AfterFunc(cancelDelay, cancel)
-			return tx.AddWrites(jubilee.PutValue("card", nil))
-		})
-		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
-		cluster.SetShardReachable(cluster.GetKeyShard("card"), true)
-		_, err = session.Commit(t.Context(), newIncrement(options.ID, "card"))
+		session := cluster.Client.NewSession()
+		removalID, postID := postWithUnknownOutcome(t, cluster, session, cancelDelay)
+		_, err := session.Commit(t.Context(), newIncrement(postID, "card"))
 		requirePredecessorAborted(t, err, removalID)
 		require.False(t, readItem(t, session, "card").Exists)
 	}
+}
+
+func TestRetryOfAnIDThatAnotherCommitHasSettledNamesItsAbortedPredecessor(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session := cluster.Client.NewSession()
+	removalID, postID := postWithUnknownOutcome(t, cluster, session, 0)
+	_, err := session.Commit(t.Context(), newIncrement(uuid.Nil, "other"))
+	requirePredecessorAborted(t, err, postID)
+	_, err = session.Commit(t.Context(), newIncrement(postID, "card"))
+	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
+	knownbug.ExpectFailure(t, "settled-post-retry-omits-predecessor", func(t require.TestingT) { require.ErrorContains(t, err, removalID.String()) })
 }

@@ -189,6 +189,7 @@ export class Session {
    * If an after ID is aborted, the others stay in the unknown commits, since the caller may test only the code.
    */
   async #abortAfterPredecessor(call: CommitCall, abortedIds: readonly string[], afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
+    call.isAttempted = !call.isGenerated; // If the abort fails, the ID becomes unknown, and its retry has the same predecessors.
     if (!call.isGenerated && (await this.#abortOwnId(call, context)).outcome !== "aborted") return;
     const index = afterTransactionIds.findIndex((id) => abortedIds.includes(id.toLowerCase()));
     const afterTransactionId = afterTransactionIds[index]?.toLowerCase();

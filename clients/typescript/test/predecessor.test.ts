@@ -80,3 +80,17 @@ test("a retry fails for an abort that its first call could not report", async (t
   postReply = newOutcome(Outcome.ABORTED);
   await assert.rejects(session.commit(post), { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionIds: ids });
 });
+
+test("a commit that is canceled while it aborts its own ID is unknown, and its retry fails", async (t) => {
+  const post = { ...request, transactionId: generateUuidV7() };
+  const controller = new AbortController();
+  const { session, ids } = await startSession(t, 1, "unauthenticated", (id) => {
+    if (id !== post.transactionId || controller.signal.aborted) return newOutcome(Outcome.ABORTED);
+    controller.abort();
+    return newError("unavailable");
+  });
+  const otherRejection = assert.rejects(session.commit(request), { code: "predecessor_aborted" });
+  await assert.rejects(session.commit(post, { signal: controller.signal }), OutcomeUnknownError);
+  await otherRejection;
+  await assert.rejects(session.commit(post), { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionIds: ids });
+});
