@@ -1,6 +1,6 @@
 # The last calls of a backlog can time out on slow disks
 
-State: not reached.
+State: open after an attempt.
 
 - **Found by** a model running the test of [the earlier fix](bug-parked-backlog-times-out-on-idle-cluster.md), which failed in about 1 of 150 runs.
 - **Symptom.** 400 commits with a timeout of 10 s wait 4 s for their shards, which return with syncs of 200 ms. Rarely, 1 or 2 time out on an otherwise idle cluster.
@@ -15,6 +15,14 @@ It then needed about 0.7 s. In 628 runs, the last commit ended after 7.1 to 9.7 
 | Syncs of 200 ms: any commit failed | 763 of 1,136 | 0 of 2,271, but 1 or 2 commits in two other runs |
 | Syncs of 200 ms: more than 20 failed | 671 of 1,136 | 0 of 2,271 |
 
-**Left to try.** A shorter delay, or one that reserves the measured latency of a commit. The delay protects other calls from the backlog, so a change needs measurements under load.
+**Attempt.** A limit of a third of the remaining time, instead of half, moved the end of the last commit by only about 0.4 s. It also sends the backlog's status queries up to 1.5 times as fast, outside the window.
+Those are [suspected of refusing healthy calls](bug-replay-refuses-healthy-calls.md), and the host was too busy to measure that, so the change was not kept.
+
+| End of the last commit: median, maximum | Half, 170 runs | A third, 185 runs |
+|---|---|---|
+| Syncs of 120 ms | 8.6, 9.4 s | 8.2, 8.8 s |
+| Syncs of 200 ms | 8.9, 9.5 s | 8.5, 9.1 s |
+
+**Left to try.** A delay that reserves the measured latency of a commit. The delay protects other calls from the backlog, so a change needs measurements under load.
 
 **Test.** `TestWholeBacklogResumesOnIdleNodesWithSlowSyncs` requires all commits at 120 ms, and 95% at 200 ms. Its assertion of all commits at 200 ms may fail.

@@ -50,4 +50,13 @@ These counts are failed runs with the race detector. *Starved* means several pro
 
 The write of 32 MiB in `LargestRequests` can still time out: it did in 4 of 4 starved runs beside 12 busy loops, and no change addresses that.
 
+These failed later, at a load average of 200 to 600:
+
+| Test | Failed runs | Cause and change |
+|---|---|---|
+| `TestCutShardScenarioSeparatesAffectedTransactions` | 1 of 2 | It measured the host before the build, and before the other tests of its package had started their clusters. It now measures after the build, and runs alone. Its limits are unchanged. |
+| Four undo tests of `internal/server/node` | 3 of 3 on a saturated disk, where a cluster needed about 30 s to start | They exceeded their timeouts. No change. |
+| `TestRandomChangesAndFaults` | 1 of 9, and then none of 19 | One replica was wiped and another killed, and handshakes then failed for seconds. A new benchmark waits only 10 s for all shards. No change. |
+| `TestConcurrentBodiesOfAllSizesArriveIntact` | 1 of about 115 | The run took 16 s, so the server's header timeout of 10 s probably closed a connection. No change. |
+
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.
