@@ -152,3 +152,16 @@ A model that did not write it accepted that as the record of an open bug, not as
 ## The audit's final count of status records
 
 After an `accept-loss`, the audit accepts the records that [rule G13 retains](bug-undo-loses-writes-before-mistake.md), and no others. Runs without that command still require none.
+
+## Changes from 711260c5 to d56c5517
+
+Models that wrote none of them read these.
+
+| Commit | Change | Result |
+|---|---|---|
+| 711260c5, 0328e28e, e5711e6f | Four roles instead of two in `follower_test.go`, a wait for a goroutine in `candidate_test.go`, a field in `syncrecord_test.go` | As strict, or stricter |
+| bd7a4a12 | The blocked-field test requires an unknown version, and the oracle also checks clients' results | Stricter, but the oracle accepts any unknown version. Only scenario tests detect a needless one. |
+| 91b1dffe | The sum of memory limits became a passing test | Weaker: it passed while real nodes exceeded the limit, so [the bug](bug-large-requests-exceed-memory.md) is open again. |
+| f3533e74 | Import fixtures are an hour old, and one expected failure became an assertion | As strict |
+| f1517819 | The expected failure moved from 9 positions to 16 | Stricter |
+| d56c5517 | More refused deltas | Stricter |

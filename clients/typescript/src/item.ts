@@ -4,7 +4,7 @@ import type * as api from "./generated/jubilee/v1/transaction_pb.js";
 export interface Item {
   readonly key: string;
   readonly exists: boolean;
-  /** Opaque; for `requireVersion`. */
+  /** Opaque; for `requireVersion`. A read of named fields can return a placeholder, on which that condition fails. */
   readonly version: string;
   readonly value: Buffer;
   readonly fields: Map<string, Buffer>;
