@@ -106,3 +106,5 @@ Three runs of seven processes with intact disks had 88 kills, stops and pauses o
 Old replicas that have served can now need `accept-loss` in more cases, even if the current disks return.
 
 **Tests.** The same files, `TestStoredLeadersExposeALostCommitOfAnEarlierTerm`, and the nine mutations `knownCommit.*`. `TestSimulationOfRollbacksWithKnownCommits` has a fault that only a known commit exposes.
+
+A further model confirmed the two executions, but only given the promise that a shard resumes without an operator: waiting is safe in both. A bounded wait for reachable gossip neighbors would narrow the case, and was not tried.

@@ -25,3 +25,5 @@ A and B have the same files, clocks and messages in both. Without another node, 
 **Check of the argument.** A model that did not write it found that it holds, with one missing step. Two copies without sync records do not serve by themselves.
 So in execution 2, C must return while the copies run, and fail again. A and B see nothing of that either.
 Execution 1 has one lost replica and a restart of all remaining nodes, which [must resume](../docs/recovery.md#restarts). Nothing that the copies do can reach the stopped machines, so no fix is left that keeps it.
+
+A further model confirmed the two executions, given the promise that two voters resume without an operator. They do not cover the variant with snapshots of memory.

@@ -165,3 +165,4 @@ Models that wrote none of them read these.
 | f3533e74 | Import fixtures are an hour old, and one expected failure became an assertion | As strict |
 | f1517819 | The expected failure moved from 9 positions to 16 | Stricter |
 | d56c5517 | More refused deltas | Stricter |
+| 21c424cb | The undo tests pass each node's table | As strict. They wait for the tables to converge, so they miss a change just before all nodes stop. |
