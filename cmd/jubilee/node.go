@@ -303,7 +303,7 @@ func formatChangedShards(shards []int) string {
 type nodeUndoCommand struct {
 	changeFlags
 	Shards      []int                      `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
-	Placement   map[topology.NodeID]string `env:"-" mapsep:"none" placeholder:"ID=FILE" help:"The file 'placement' that a node had just before the undo, or ID=lost. Repeat it for each stopped or given-up node with a replica of shard 0. Required unless all nodes run."`
+	Placement   map[topology.NodeID]string `env:"-" mapsep:"none" placeholder:"ID=FILE" help:"The file 'placement' that a node had just before the undo, or ID=lost. Repeat it for each stopped or given-up node with a replica of shard 0. Required unless all nodes run, and one of them was not given up."`
 	TrustCopies []topology.NodeID          `env:"-" placeholder:"ID" help:"Nodes whose directories are copies that have every write of the originals. Needed only if a node has already run on its copy."`
 	IDs         []topology.NodeID          `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
 }

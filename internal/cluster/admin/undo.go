@@ -21,7 +21,7 @@ var ErrTooFewOriginals = errors.New("fewer than two running nodes have its origi
 // It returns once each new history has a leader, and changes nothing until all shards meet the conditions of planUndo.
 // It omits each shard with fewer than two original logs, which may lack commits from before the mistake, and refuses if that leaves none.
 // trustedCopies lists the nodes whose copied files the caller knows to be current.
-// tables may be empty if all nodes run.
+// tables may be empty if all nodes run, and one is not in originalNodes.
 func (c *Client) UndoHistories(ctx context.Context, shards []int, tables StoppedTables, originalNodes []topology.NodeID, trustedCopies ...topology.NodeID) (undoneShards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore

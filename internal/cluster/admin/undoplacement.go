@@ -65,7 +65,7 @@ func checkMembers(current *topology.Placement, originalNodes []topology.NodeID) 
 	return nil
 }
 
-// checkTableCurrent refuses if a stopped node may have a newer table than the Client.
+// checkTableCurrent refuses if a stopped node, or a directory that an original has replaced, may have a newer table than the Client.
 func (c *Client) checkTableCurrent(status *ClusterStatus, tables StoppedTables, shards []int, originalNodes []topology.NodeID) error {
 	if unknownNodes := listUnknownNodes(c.cluster, c.GetPlacement()); len(unknownNodes) > 0 {
 		return fmt.Errorf("%w: nodes %v have certificates, but placement table version %d omits them: %s. If one is not a member, delete its storage-ID.crt and storage-ID.key",
@@ -78,7 +78,10 @@ func (c *Client) checkTableCurrent(status *ClusterStatus, tables StoppedTables, 
 	}
 	switch newest := tables.findNewest(); {
 	case index < 0:
-		return nil
+		// Only a node outside originalNodes runs on its current directory.
+		if slices.ContainsFunc(status.Nodes, func(node NodeReport) bool { return !slices.Contains(originalNodes, node.ID) }) {
+			return nil
+		}
 	case newest == nil:
 		return fmt.Errorf("%w: node %d is stopped, and may have a newer placement table: %s", ErrRefused, status.Nodes[index].ID, placementFileAdvice)
 	case !hasMistakenHistory(newest):

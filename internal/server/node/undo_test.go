@@ -49,6 +49,8 @@ func TestUndoneHistoryDoesNotReplaceCurrentReplicas(t *testing.T) {
 	require.ErrorContains(t, err, "node 3 runs with data of shard 0")
 	require.Zero(t, c.nodes[1].store.Load().GetHistoryID(0))
 	_, err = c.admin.UndoHistories(c.ctx, shards, nil, ids)
+	require.ErrorContains(t, err, "may have had a newer placement table")
+	_, err = c.admin.UndoHistories(c.ctx, shards, admin.StoppedTables{1: nil, 2: nil, 3: nil}, ids)
 	require.NoError(t, err)
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, ids[:1]))
 

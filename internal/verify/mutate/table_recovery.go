@@ -37,6 +37,8 @@ var recoveryMutations = []mutation{
 	newUndoMutation("undo.currentTable", "TestUndoKeepsRemovalAfterTheMistake", "c.checkTableCurrent(status, tables, shards, originalNodes)", "nil"),
 	mutation{name: "undo.holderTables", detector: "TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval", testPackage: "./internal/server/node"}.
 		addEdit("cluster/admin/undoplacement.go", "len(uncheckedNodes) > 0", "false"),
+	mutation{name: "undo.allOriginals", detector: "TestUndoOfAllNodesRequiresTheTableOfEachHolderOfShardZero", testPackage: "./internal/cluster/admin"}.
+		addEdit("cluster/admin/undoplacement.go", "!slices.Contains(originalNodes, node.ID)", "true"),
 	newUndoMutation("undo.movedShards", "TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes", "status.checkMovedShards(c.GetPlacement(), plans, originalNodes)", "nil"),
 	newUndoMutation("undo.unlistedShards", "TestUndoRefusesToStopAChangedShardThatIsNotListed", "status.checkUnlistedShards(c.GetPlacement(), plans, omissionErrs, originalNodes)", "nil"),
 }
