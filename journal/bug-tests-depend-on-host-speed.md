@@ -54,9 +54,10 @@ These failed later, at a load average of 200 to 600:
 
 | Test | Failed runs | Cause and change |
 |---|---|---|
-| `TestCutShardScenarioSeparatesAffectedTransactions` | 1 of 2 | It measured the host before the build, and before the other tests of its package had started their clusters. It now measures after the build, and runs alone. Its limits are unchanged. |
+| `TestCutShardScenarioSeparatesAffectedTransactions` | 1 of 2; none of 10 after the change, at a lower load | It measured the host before the build, and before the other tests of its package had started their clusters. It now measures after the build, and runs alone. Its limits are unchanged. |
 | Four undo tests of `internal/server/node` | 3 of 3 on a saturated disk, where a cluster needed about 30 s to start | They exceeded their timeouts. No change. |
-| `TestRandomChangesAndFaults` | 1 of 9, and then none of 19 | One replica was wiped and another killed, and handshakes then failed for seconds. A new benchmark waits only 10 s for all shards. No change. |
+| `TestRandomChangesAndFaults` | 1 of 9, and then none of 26 | One replica was wiped and another killed, and handshakes then failed for seconds. A new benchmark waits only 10 s for all shards. No change. |
+| `TestCheckedLoadWithFaultsOfAgentsAndServers` on etcd | 1 of 19, in a run in which `LargestRequests` timed out too | The ID of a preload commit exceeded the retention of 5 s, and the benchmark repeats an expired ID until its timeout. No change: a new ID could apply the commit twice. |
 | `TestConcurrentBodiesOfAllSizesArriveIntact` | 1 of about 115 | The run took 16 s, so the server's header timeout of 10 s probably closed a connection. No change. |
 
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.
