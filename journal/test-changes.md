@@ -152,6 +152,9 @@ A model that did not write it accepted that as the record of an open bug, not as
 ## The audit's final count of status records
 
 After an `accept-loss`, the audit accepts the records that [rule G13 retains](bug-undo-loses-writes-before-mistake.md), and no others. Runs without that command still require none.
+A model that reviewed the change noted that this count shares its predicate with the collector, so the audit cannot detect a rule that retains too much.
+`TestNewHistoryRetainsOnlyStatusRecordsThatGivenUpDisksMayNeed` checks the exact records for one agent, also after later commits and a takeover.
+The audit could do so on real processes: commit again, restart all nodes, and require an unchanged total. That is not implemented.
 
 ## Changes from 711260c5 to d56c5517
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"os"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ type fileTimes struct {
 	isUnallocated bool
 }
 
+func (t fileTimes) isModifiedLate() bool { return t.modification.Sub(t.birth) > maxBirthTimeWriteDelay }
+
 func readFileTimes(path string) fileTimes {
 	const mask = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_BLOCKS
 	var status unix.Statx_t
@@ -31,6 +34,17 @@ func readFileTimes(path string) fileTimes {
 	}
 	convertTime := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
 	return fileTimes{birth: convertTime(status.Btime), modification: convertTime(status.Mtime), change: convertTime(status.Ctime), isUnallocated: status.Blocks == 0}
+}
+
+// resetLateModificationTime sets the modification time of a new file to its birth time if a stall has delayed its write by more
+// than maxBirthTimeWriteDelay, which hasTimesOfCopy would take for an overwrite. A failure can only cause that false positive.
+func resetLateModificationTime(fileSystem vfs.FS, path string) {
+	if vfs.Root(fileSystem) != vfs.Default {
+		return
+	}
+	if times := readFileTimes(path); times.isModifiedLate() {
+		_ = os.Chtimes(path, time.Time{}, times.birth)
+	}
 }
 
 // hasTimesOfCopy must precede the opening of the log.
@@ -50,5 +64,5 @@ func (d *dataDirectory) hasTimesOfCopy(config *Config) bool {
 	// `chown -R` changes the identity too. A tool that overwrites all files does the same, but frees the space of the reserve.
 	mayBeChown := identity.change.After(segment.modification) && !readFileTimes(d.getPath(stateName, reserveName)).isUnallocated
 	isSegmentOverwritten := segment.change.After(segment.modification) && !mayBeChown
-	return isSegmentRecreated || isSegmentOverwritten || marker.modification.Sub(marker.birth) > maxBirthTimeWriteDelay
+	return isSegmentRecreated || isSegmentOverwritten || marker.isModifiedLate()
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -97,6 +98,18 @@ func TestFileTimesOfAnOriginalAreNoCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { require.False(t, isCopyAfterChange(t, change)) })
 	}
+}
+
+func TestStallDuringTheRenewalOfTheBirthTimeIsNoCopy(t *testing.T) {
+	t.Parallel()
+	skipWithoutBirthTimes(t)
+	directory := &dataDirectory{fs: vfs.Default, path: t.TempDir()}
+	require.NoError(t, directory.replaceBirthTime(func(file vfs.File) []byte {
+		time.Sleep(maxBirthTimeWriteDelay + fileTimeGranularity)
+		return []byte(getBirthTime(file))
+	}))
+	require.False(t, directory.isCopy())
+	require.False(t, directory.hasTimesOfCopy(&Config{}))
 }
 
 // `tar --atime-preserve` resets the times of each file that it has read, which leaves out the empty ones.

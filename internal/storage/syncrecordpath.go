@@ -50,6 +50,7 @@ func replaceFile(fileSystem vfs.FS, path string, buildContent func(vfs.File) []b
 		return err
 	}
 	_, err = file.Write(buildContent(file))
+	resetLateModificationTime(fileSystem, path+".tmp")
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, fileSystem.Remove(path+".tmp"))
 	}
