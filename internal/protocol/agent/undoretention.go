@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -20,7 +21,7 @@ func (a *Agent) recordHistoryChange(shard *record.Shard) {
 		previous = gossiped
 	}
 	added := &record.RetainedRange{
-		MinCommitTs: previous.GetResolvedTs(), MaxCommitTs: a.clock.Read(), MaxIdTimeMs: max(a.environment.GetClusterTimeMs(), a.config.GetOwnEstimateMs()),
+		MinCommitTs: previous.GetResolvedTs(), MaxCommitTs: a.clock.Read(), MaxIdTimeMs: cmp.Or(a.environment.GetClusterTimeMs(), a.config.GetOwnEstimateMs()),
 	}
 	for _, unresolved := range previous.GetUnresolvedVersions() {
 		added.MinCommitTs = min(added.MinCommitTs, unresolved.PrepareTs)
