@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"regexp"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // openTab returns a user whose replies change the cookies of u only when deliverReplies is called.
@@ -191,4 +193,22 @@ func TestExpiredAnnouncementIsReportedOnce(t *testing.T) {
 	errorPage := ana.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", ana.loadForm("text", "first"))).Body.String()
 	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(errorPage, "text", "first")))
 	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "second")
+}
+
+func TestPostDependsOnARefusedRemovalWhoseReplyIsLost(t *testing.T) {
+	_, ana, _, path := startBoard(t)
+	otherBrowser, _ := ana.openTab()
+	removalPath, form := path+"/members/remove", ana.loadForm("member", "carl")
+	sendNavigation(ana, http.StatusTemporaryRedirect, removalPath, form)
+	errorPage := otherBrowser.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", otherBrowser.loadForm("text", "public"))).Body.String()
+	otherBrowser.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(errorPage, "text", "public")))
+	sendNavigation(ana, http.StatusConflict, sendNavigation(ana, http.StatusTemporaryRedirect, removalPath, form), form)
+
+	request := newFormRequest(path+"/cards", otherBrowser.loadForm("text", "confidential"))
+	for name, value := range otherBrowser.cookies {
+		request.Header.Add("Cookie", name+"="+value)
+	}
+	reply := httptest.NewRecorder()
+	otherBrowser.handler.ServeHTTP(reply, request)
+	knownbug.ExpectFailure(t, "board-refused-removal-forgotten", func(t require.TestingT) { require.Equal(t, http.StatusConflict, reply.Code) })
 }
