@@ -171,3 +171,23 @@ func TestWriteBatchAboveMaxOperationsGetsMoreTime(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+type sharedConnectionServer struct {
+	slowLinkServer
+	isTransferring bool
+}
+
+func (s sharedConnectionServer) IsTransferring() bool { return s.isTransferring }
+
+func TestReadOfOneKeyGetsMoreTimeWhileItsConnectionTransfers(t *testing.T) {
+	for _, isTransferring := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store := New(Config{Servers: []Server{sharedConnectionServer{slowLinkServer{12 * time.Second}, isTransferring}}, ShardCount: 1})
+			defer store.Close()
+			_, scanErr := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { store.Scan(0, kv.ScanRequest{Limit: 1}, done) })
+			for _, err := range []error{scanErr, readKeys(t, store, kv.GetRelaxed, "large", 1)} {
+				require.Equal(t, isTransferring, err == nil, "error: %v", err)
+			}
+		})
+	}
+}

@@ -40,15 +40,22 @@ func (q *queue) runCall(timeout time.Duration, call func(context.Context) error)
 	return err
 }
 
-// runRead runs a call that reads keyCount keys. A single key gets more time, as long as the server answers other calls.
+// runRead runs a call that reads keyCount keys. A single key gets more time, as long as the server answers other calls, or
+// transfers a large frame, behind which those answers wait.
 func (q *queue) runRead(keyCount int, call func(context.Context) error) error {
 	for factor := time.Duration(1); ; factor *= 2 {
 		initialReplyCount := q.siblings.replyCount.Load()
 		err := q.runCall(factor*q.store.config.Timeout, call)
-		if !isTimeout(err) || keyCount > 1 || factor == maxTimeoutFactor || q.siblings.replyCount.Load() == initialReplyCount {
+		if !isTimeout(err) || keyCount > 1 || factor == maxTimeoutFactor || (q.siblings.replyCount.Load() == initialReplyCount && !q.isTransferring()) {
 			return err
 		}
 	}
+}
+
+// isTransferring is false unless all calls to the server share one connection, as with the bundled store.
+func (q *queue) isTransferring() bool {
+	server, hasSharedConnection := q.server.(interface{ IsTransferring() bool })
+	return hasSharedConnection && server.IsTransferring()
 }
 
 // executeScan completes scan unless it returns an error.

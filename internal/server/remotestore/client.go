@@ -226,6 +226,11 @@ func (s *shardClient) callLeader(ctx context.Context, request *remotestorepb.Req
 	}
 }
 
+// IsTransferring lets the adapter extend the timeout of a large read, whose reply delays all others.
+func (s *shardClient) IsTransferring() bool {
+	return s.client.transport.IsTransferring(s.route.Load().target)
+}
+
 // Execute implements adapter.Server.
 func (s *shardClient) Execute(ctx context.Context, operations, finalGets []adapter.Operation) ([]kv.Result, error) {
 	if len(finalGets) > 1 && len(operations) > 0 {
