@@ -10,7 +10,6 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -244,5 +243,58 @@ func TestRetryOfAnIDThatAnotherCommitHasSettledNamesItsAbortedPredecessor(t *tes
 	requirePredecessorAborted(t, err, postID)
 	_, err = session.Commit(t.Context(), newIncrement(postID, "card"))
 	require.ErrorIs(t, err, jubilee.ErrNotCommitted)
-	knownbug.ExpectFailure(t, "settled-post-retry-omits-predecessor", func(t require.TestingT) { require.ErrorContains(t, err, removalID.String()) })
+	require.ErrorIs(t, err, jubilee.ErrAborted)
+	require.ErrorContains(t, err, removalID.String())
+	requirePredecessorAborted(t, err, removalID)
+	commitWrites(t, session, jubilee.PutValue("other", nil))
+}
+
+func TestCallAfterAReportAlsoSettlesTheOtherPredecessors(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, removalIDs := cluster.Client.NewSession(), []jubilee.TransactionID{generateID(t, cluster), generateID(t, cluster)}
+	expiredID := record.NewID(time.Now().Add(-time.Hour).UnixMilli(), 1, 1).UUID()
+	_, err := session.RunTransaction(t.Context(), jubilee.TransactionOptions{}, func(ctx context.Context, tx *jubilee.Transaction) error {
+		for _, id := range []jubilee.TransactionID{expiredID, removalIDs[0], removalIDs[1]} {
+			require.NoError(t, session.AddUnknownCommit(id))
+		}
+		_, err := session.Settle(ctx, removalIDs[0])
+		require.NoError(t, err)
+		return tx.AddWrites(jubilee.PutValue("card", nil))
+	})
+	requirePredecessorAborted(t, err, removalIDs...)
+	require.Equal(t, []jubilee.TransactionID{expiredID}, session.GetUnknownCommits())
+}
+
+func TestUnreachablePredecessorDoesNotHideAReportedAbort(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, removalID, unreachableID := cluster.Client.NewSession(), generateID(t, cluster), generateID(t, cluster, "card")
+	postID := generateID(t, cluster)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := session.RunTransaction(ctx, jubilee.TransactionOptions{ID: postID}, func(ctx context.Context, tx *jubilee.Transaction) error {
+		require.NoError(t, session.AddUnknownCommit(removalID))
+		_, err := session.Settle(ctx, removalID)
+		require.NoError(t, err)
+		require.NoError(t, session.AddUnknownCommit(unreachableID))
+		cluster.SetShardReachable(cluster.GetKeyShard("card"), false)
+		time.AfterFunc(100*time.Millisecond, cancel)
+		return tx.AddWrites(jubilee.PutValue("card", nil))
+	})
+	require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+	cluster.SetShardReachable(cluster.GetKeyShard("card"), true)
+	_, err = session.Commit(t.Context(), newIncrement(postID, "card"))
+	requirePredecessorAborted(t, err, removalID, unreachableID)
+}
+
+func TestExpiredAfterIDAlsoListsTheAbortedPredecessors(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	session, post := cluster.Client.NewSession(), newIncrement(uuid.Nil, "card")
+	removalID := commitWithUnknownOutcome(t, cluster, session)
+	post.AfterTransactionIDs = []jubilee.TransactionID{record.NewID(time.Now().Add(-time.Hour).UnixMilli(), 1, 1).UUID()}
+	_, err := session.Commit(t.Context(), post)
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
+	requirePredecessorAborted(t, err, removalID)
 }

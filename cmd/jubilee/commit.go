@@ -24,8 +24,16 @@ type commitResult struct {
 	SessionToken  jubilee.Token         `json:"session_token"`
 }
 
-func commitAndPrint(ctx context.Context, env *environment, session *jubilee.Session, request jubilee.CommitRequest) error {
+func (f *sessionFlags) commitAndPrint(ctx context.Context, env *environment, session *jubilee.Session, request jubilee.CommitRequest) error {
 	committed, err := session.Commit(ctx, request)
+	if unknown, isUnknown := errors.AsType[*jubilee.OutcomeUnknownError](err); isUnknown {
+		if err := f.store.getPredecessorStore().savePredecessors(unknown.ID, session.GetUnknownCommits()); err != nil {
+			env.Logger.Warn("predecessor files unavailable: the error of a retry may omit aborted transactions", "error", err)
+		}
+	}
+	if errors.Is(err, jubilee.ErrNotCommitted) && request.ID != (jubilee.TransactionID{}) {
+		return f.store.getPredecessorStore().addAbortedPredecessors(ctx, session, request.ID, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -55,7 +63,7 @@ func (f *writeFlags) commitWrites(ctx context.Context, env *environment, writes 
 		}
 	}
 	return f.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
-		return commitAndPrint(ctx, env, session, request)
+		return f.commitAndPrint(ctx, env, session, request)
 	})
 }
 
@@ -134,6 +142,6 @@ func (c *commitCommand) Run(ctx context.Context, env *environment) error {
 		if err := session.MergeToken(jubilee.Token(message.GetSessionToken())); err != nil {
 			return fmt.Errorf("sessionToken: %w", err)
 		}
-		return commitAndPrint(ctx, env, session, request)
+		return c.commitAndPrint(ctx, env, session, request)
 	})
 }

@@ -40,7 +40,7 @@ export class JubileeError extends Error {
   override readonly name: string = "JubileeError";
   readonly failedCondition: FailedCondition | undefined;
   readonly unavailableShard: number | undefined;
-  /** With `predecessor_aborted`, the session's earlier commits that are aborted. */
+  /** The session's earlier commits that are aborted. Always set with `predecessor_aborted`, and possible with any `NotCommittedError`. */
   readonly abortedTransactionIds: readonly string[] | undefined;
 
   constructor(readonly code: ErrorCode, message: string, details: ErrorDetails = {}) {

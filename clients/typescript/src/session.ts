@@ -171,11 +171,20 @@ export class Session {
     const { transactionId } = call;
     if (call.isAborted || finalCodes.includes(error.code)) {
       this.#unknownCommits.removeId(transactionId);
-      return new NotCommittedError(transactionId, error);
+      return new NotCommittedError(transactionId, this.#addRetainedAborts(transactionId, error));
     }
     if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && error.code !== "invalid_argument")) this.#unknownCommits.addId(transactionId, call.predecessors);
     if (this.#unknownCommits.hasId(transactionId)) return new OutcomeUnknownError(transactionId, error);
     return call.isGenerated ? new NotCommittedError("", error) : error;
+  }
+
+  /** Adds the aborted predecessors of an earlier call with `transactionId` that `error` omits, and keeps its code. */
+  #addRetainedAborts(transactionId: string, error: JubileeError): JubileeError {
+    const { code, cause, failedCondition, abortedTransactionIds: listedIds = [] } = error;
+    const omittedIds = this.#unknownCommits.getRetainedAborts(transactionId).filter((id) => !listedIds.includes(id) && id !== failedCondition?.afterTransactionId);
+    if (omittedIds.length === 0) return error;
+    const message = `${error.message}; aborted predecessors of an earlier call with this ID: ${omittedIds.join(", ")}`;
+    return new JubileeError(code, message, { cause, failedCondition, abortedTransactionIds: [...omittedIds, ...listedIds] });
   }
 
   async #settlePredecessor(transactionId: string, context: CallContext): Promise<"committed" | "aborted"> {

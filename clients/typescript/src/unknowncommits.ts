@@ -5,6 +5,9 @@ import type { CallContext } from "./pool.js";
 /** Overlapping commits wait for the same IDs in the same order, so this also bounds the requests of their session. */
 const maxConcurrentSettleCount = 64;
 
+/** Bounds the predecessor IDs that a session keeps for commits that are no longer unknown. */
+const maxRetainedAbortCount = 4096;
+
 type FinalOutcome = "committed" | "aborted";
 
 export interface UnknownCommit {
@@ -16,10 +19,17 @@ export interface UnknownCommit {
   settlement?: Promise<void> | undefined;
 }
 
+function listAbortedIds(commits: readonly UnknownCommit[]): string[] {
+  return commits.filter((commit) => commit.outcome === "aborted").map((commit) => commit.transactionId);
+}
+
 /** The commits of a session that ended with `OutcomeUnknownError`. An aborted one stays until a result reports the abort. */
 export class UnknownCommits {
   /** Bounded by the number of concurrent commits, since a commit first empties it. */
   readonly #commits = new Map<string, UnknownCommit>();
+  /** The aborted predecessors of removed commits, oldest first. They only extend the error of a retry. */
+  readonly #retainedAborts = new Map<string, readonly string[]>();
+  #retainedAbortCount = 0;
 
   /** `sendSettle` throws `out_of_range` for an ID that has expired or is from the future. */
   constructor(private readonly sendSettle: (transactionId: string, context: CallContext) => Promise<FinalOutcome>) {}
@@ -38,8 +48,26 @@ export class UnknownCommits {
 
   removeId(transactionId: string): void {
     const commit = this.#commits.get(transactionId);
+    if (commit) this.#retainAborts(commit);
     if (commit) commit.predecessors = []; // Otherwise successive commits could form an unbounded chain.
     this.#commits.delete(transactionId);
+  }
+
+  /** Returns the aborted predecessors that `transactionId` had when it was removed. */
+  getRetainedAborts(transactionId: string): readonly string[] {
+    return this.#retainedAborts.get(transactionId) ?? [];
+  }
+
+  #retainAborts({ transactionId, predecessors }: UnknownCommit): void {
+    const abortedIds = listAbortedIds(predecessors);
+    if (abortedIds.length === 0 || this.#retainedAborts.has(transactionId)) return;
+    this.#retainedAborts.set(transactionId, abortedIds);
+    this.#retainedAbortCount += abortedIds.length;
+    for (const [oldestId, ids] of this.#retainedAborts) {
+      if (this.#retainedAbortCount <= maxRetainedAbortCount) break;
+      this.#retainedAborts.delete(oldestId);
+      this.#retainedAbortCount -= ids.length;
+    }
   }
 
   /** Returns every commit except that of `ownId`, and the aborted predecessors of an earlier call with that ID. */
@@ -62,7 +90,7 @@ export class UnknownCommits {
       for (const commit of queue) if (!controller.signal.aborted) await this.#waitForOutcome(commit, context, cancellation);
     };
     await Promise.all(commits.slice(0, maxConcurrentSettleCount).map(runWorker)).finally(() => controller.abort());
-    return commits.filter((commit) => commit.outcome === "aborted").map((commit) => commit.transactionId);
+    return listAbortedIds(commits);
   }
 
   async #waitForOutcome(commit: UnknownCommit, context: CallContext, cancellation: Promise<JubileeError>): Promise<void> {

@@ -94,3 +94,18 @@ test("a commit that is canceled while it aborts its own ID is unknown, and its r
   await otherRejection;
   await assert.rejects(session.commit(post), { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionIds: ids });
 });
+
+test("the retry of an ID that another commit has settled names its aborted predecessor", async (t) => {
+  const [removalId, postId] = [generateUuidV7(), generateUuidV7()];
+  let postReply = newError("unauthenticated");
+  const { url } = await startMockCoordinator(t, (call) => {
+    if (call.case === "settle") return call.value.transactionId === postId ? postReply : newOutcome(Outcome.ABORTED);
+    return newError(call.case === "commit" && call.value.transactionId === postId ? "aborted" : "unauthenticated");
+  });
+  const session = new Client({ urls: [url], apiToken: "token", timeoutMs: 60_000 }).newSession();
+  for (const transactionId of [removalId, postId]) await assert.rejects(session.commit({ ...request, transactionId }), OutcomeUnknownError);
+  postReply = newOutcome(Outcome.ABORTED);
+  await assert.rejects(session.commit(request), { abortedTransactionIds: [removalId, postId] });
+  await assert.rejects(session.commit({ ...request, transactionId: postId }), { name: "NotCommittedError", code: "aborted", abortedTransactionIds: [removalId] });
+  assert.deepEqual(session.getUnknownCommits(), []);
+});

@@ -85,6 +85,10 @@ type Commit struct {
 	firstAbortReport *abortReport
 	// abortedIDs are the aborted predecessors that phaseSettling has found. reportedIDs are those that failure names.
 	abortedIDs, reportedIDs []record.ID
+	// afterIDFailure is the error for an after ID that is out of range.
+	afterIDFailure error
+	// mustFail means that phaseSettling continues only to list every aborted predecessor, after a reported abort or afterIDFailure.
+	mustFail bool
 	// failure is the error to report, unless the ID turns out to be committed.
 	failure error
 	// shouldAbortID means that failure aborts a caller-supplied ID permanently. Otherwise it is a refusal.
@@ -155,7 +159,10 @@ func (c *Commit) startOperation() {
 	}
 	c.unknownIDs, c.abortedIDs = c.session.getPredecessors(c.id)
 	if reportedIDs := c.session.getReportedAborts(c.firstAbortReport, c.id); len(reportedIDs) > 0 {
-		c.handleAbortedPredecessors(reportedIDs)
+		c.abortedIDs, c.mustFail = append(reportedIDs, c.abortedIDs...), true
+	}
+	if c.mustFail && len(c.unknownIDs) == 0 {
+		c.finishSettling()
 		return
 	}
 	for index, id := range slices.Concat(c.unknownIDs, c.afterIDs) {
@@ -168,7 +175,7 @@ func (c *Commit) startOperation() {
 
 // finishSettling continues once every predecessor is aborted, or committed and so covered by the session's token.
 func (c *Commit) finishSettling() {
-	if len(c.abortedIDs) > 0 {
+	if c.mustFail || len(c.abortedIDs) > 0 {
 		c.handleAbortedPredecessors(c.abortedIDs)
 		return
 	}
@@ -212,8 +219,13 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 			c.finishSettling()
 		}
 	case state != message.Outcome_COMMITTED && afterIndex >= 0:
-		c.abortWithFailure(&ConditionError{Index: afterIndex, AfterID: id.UUID()})
-	case state != message.Outcome_COMMITTED:
+		if c.afterIDFailure == nil {
+			c.afterIDFailure, c.mustFail = &ConditionError{Index: afterIndex, AfterID: id.UUID()}, true
+		}
+		if len(c.unknownIDs) == 0 || c.liveCount == 0 {
+			c.finishSettling()
+		}
+	case !c.mustFail && state != message.Outcome_COMMITTED:
 		c.finishRefused(&UnsettledCommitError{ID: id.UUID(), Cause: errPredecessorOutOfRange})
 	case c.liveCount == 0:
 		c.finishSettling()
@@ -223,24 +235,34 @@ func (c *Commit) handlePredecessor(index int, outcome *message.Outcome) {
 // handleAbortedPredecessors fails the commit, whose caller may rely on the writes of ids (T2).
 func (c *Commit) handleAbortedPredecessors(ids []record.ID) {
 	index := slices.IndexFunc(c.afterIDs, func(id record.ID) bool { return slices.Contains(ids, id) })
-	aborted := &PredecessorAbortedError{}
-	for _, id := range ids {
-		if index < 0 || id != c.afterIDs[index] && !slices.Contains(aborted.IDs, id.UUID()) {
-			aborted.IDs = append(aborted.IDs, id.UUID())
+	switch {
+	case index >= 0:
+		// The other IDs also stay in the session, since the caller may test only for the condition.
+		c.reportedIDs = c.afterIDs[index : index+1]
+		c.abortWithFailure(c.addAbortedPredecessors(&ConditionError{Index: index, AfterID: c.afterIDs[index].UUID()}, ids, c.afterIDs[index]))
+	case c.afterIDFailure != nil:
+		c.abortWithFailure(c.addAbortedPredecessors(c.afterIDFailure, ids, c.id))
+	default:
+		c.reportedIDs = ids
+		c.abortWithFailure(c.addAbortedPredecessors(nil, ids, record.ID{}))
+	}
+}
+
+// addAbortedPredecessors adds ids and those of Session.getRetainedAborts, except excludedID, to cause, which may be nil.
+func (c *Commit) addAbortedPredecessors(cause error, ids []record.ID, excludedID record.ID) error {
+	aborted, isListed := &PredecessorAbortedError{}, map[record.ID]bool{excludedID: true}
+	for _, id := range slices.Concat(c.session.getRetainedAborts(c.id), ids) {
+		if !isListed[id] {
+			aborted.IDs, isListed[id] = append(aborted.IDs, id.UUID()), true
 		}
 	}
-	if index < 0 {
-		c.reportedIDs = ids
-		c.abortWithFailure(aborted)
-		return
+	switch {
+	case cause == nil:
+		return aborted
+	case len(aborted.IDs) == 0:
+		return cause
 	}
-	// The other IDs also stay in the session, since the caller may test only for the condition.
-	c.reportedIDs = c.afterIDs[index : index+1]
-	var failure error = &ConditionError{Index: index, AfterID: c.afterIDs[index].UUID()}
-	if len(aborted.IDs) > 0 {
-		failure = fmt.Errorf("%w; %w", failure, aborted)
-	}
-	c.abortWithFailure(failure)
+	return fmt.Errorf("%w; %w", cause, aborted)
 }
 
 func (c *Commit) abortWithFailure(failure error) {
@@ -270,7 +292,7 @@ func (c *Commit) handleFinalOutcome(outcome *message.Outcome) bool {
 	case result.State == message.Outcome_ABORTED && c.phase == phaseConfirming && c.shouldAbortID:
 		c.finishOperation(markNotCommitted(c.failure))
 	case result.State == message.Outcome_ABORTED:
-		c.finishOperation(markNotCommitted(ErrAborted))
+		c.finishOperation(markNotCommitted(c.addAbortedPredecessors(ErrAborted, nil, c.id)))
 	case isOwnCommit || c.transaction != nil || c.matchesDigest(outcome.Digest):
 		if !isOwnCommit {
 			c.writer.countPath("C1 retry found COMMITTED")
@@ -368,7 +390,9 @@ func (c *Commit) cancelOperation(cause error) {
 	c.resolveAttempt(0)
 	unsettledIndex := slices.IndexFunc(c.requests, func(r *request) bool { return r.isLive && r.index < len(c.unknownIDs) })
 	switch {
-	case c.phase == phaseSettling && unsettledIndex >= 0:
+	case c.phase == phaseSettling && c.mustFail && c.isGenerated:
+		c.finishSettling()
+	case c.phase == phaseSettling && !c.mustFail && unsettledIndex >= 0: // A refusal would discard a reported abort.
 		c.finishRefused(&UnsettledCommitError{ID: c.unknownIDs[c.requests[unsettledIndex].index].UUID(), Cause: cause})
 	case !c.isGenerated:
 		c.finishUnknown(cause)

@@ -1,12 +1,16 @@
 package writer
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 )
+
+// maxRetainedAbortCount bounds the reported IDs that Session.abortedCommitReports keeps reachable, and so its size.
+const maxRetainedAbortCount = 4096
 
 // Session holds a token and the unknown commits (T2). The zero value has no history. Several
 // Writers may use one Session concurrently.
@@ -24,14 +28,18 @@ type Session struct {
 	nextAbortReport *abortReport
 	// firstAbortReports has the start of the first call of each unknown commit, whose result could name no abort.
 	firstAbortReports map[record.ID]*abortReport
-	commits           commitLog
+	// abortedCommitReports has the entries of firstAbortReports whose own abort is reported. They only extend the error of a retry.
+	abortedCommitReports map[record.ID]*abortReport
+	commits              commitLog
 }
 
 // abortReport has the unknown commits that one result has reported as aborted. Session.mutex guards it.
-// Only the calls in progress and firstAbortReports refer to past reports, so the list needs no truncation.
+// Only the calls in progress and the session's two maps refer to past reports, so the list needs no truncation.
 type abortReport struct {
 	ids  []record.ID
 	next *abortReport
+	// offset is the number of IDs in all earlier reports.
+	offset int
 }
 
 // GetToken returns the session token.
@@ -111,13 +119,37 @@ func (s *Session) reportAbort(ids ...record.ID) {
 		if index := slices.Index(s.unknownIDs, id); index >= 0 {
 			s.unknownIDs, removedIDs = slices.Delete(s.unknownIDs, index, index+1), append(removedIDs, id)
 			delete(s.isAborted, id)
-			delete(s.firstAbortReports, id)
+			s.retainFirstAbortReport(id)
 		}
 	}
 	if report := s.nextAbortReport; removedIDs != nil && report != nil {
-		s.nextAbortReport = &abortReport{}
+		s.nextAbortReport = &abortReport{offset: report.offset + len(removedIDs)}
 		report.ids, report.next = removedIDs, s.nextAbortReport
+		maps.DeleteFunc(s.abortedCommitReports, func(_ record.ID, first *abortReport) bool {
+			return s.nextAbortReport.offset-first.offset > maxRetainedAbortCount
+		})
 	}
+}
+
+// retainFirstAbortReport moves the entry of id from firstAbortReports to abortedCommitReports. The caller holds mutex.
+func (s *Session) retainFirstAbortReport(id record.ID) {
+	first := s.firstAbortReports[id]
+	delete(s.firstAbortReports, id)
+	if first == nil || s.abortedCommitReports[id] != nil {
+		return
+	}
+	if s.abortedCommitReports == nil {
+		s.abortedCommitReports = map[record.ID]*abortReport{}
+	}
+	s.abortedCommitReports[id] = first
+}
+
+// getRetainedAborts returns the other aborts that were reported since the first call of id, if its own abort is reported.
+func (s *Session) getRetainedAborts(id record.ID) []record.ID {
+	s.mutex.Lock()
+	first := s.abortedCommitReports[id]
+	s.mutex.Unlock()
+	return s.getReportedAborts(first, id)
 }
 
 // saveFirstAbortReport makes a retry of the unknown commit id continue the call that started at first.

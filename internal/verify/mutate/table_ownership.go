@@ -27,7 +27,7 @@ var timestampMutations = []mutation{
 	newMutation("T2.settle", "all", "protocol/writer/commit.go",
 		"c.session.AddUnknownID(c.id)", ""),
 	newMutation("T2.expiredUnknown", "all", "protocol/writer/commit.go",
-		"case state != message.Outcome_COMMITTED:", "case false:"),
+		"case !c.mustFail && state != message.Outcome_COMMITTED:", "case false:"),
 	newMutation("T2.abortedUnknown", "all", "protocol/writer/commit.go",
 		"switch state := c.learnOutcome(id, outcome).State; {",
 		"state := c.learnOutcome(id, outcome).State\nif state == message.Outcome_ABORTED && afterIndex < 0 { state = message.Outcome_COMMITTED }\nswitch {"),
