@@ -17,3 +17,10 @@ A later incarnation is not named, and a later configuration has a log position, 
 **Cost:** none known.
 
 `TestLateReplicaOfABootstrapVotesWhenTheLeaderFails` failed with all 12 seeds before. `TestReplicaThatIsErasedAfterABootstrapDoesNotJoinAsALateOne` fails if the rule ignores the incarnation.
+On real processes with one delayed node, the shard stayed down in 3 of 3 runs before, and in none of 3 after.
+
+## A bug of the first fix
+
+The late replica joined with term 0, and `up` took it for caught up. Stopped at once, it had a disk like an erased one. Copies of all three directories then waited for `accept-loss`,
+so `TestClientAndCoordinatorRefuseOldDisksAfterAConfigReload` failed 3 of 66 runs. The replica now takes the reported term, with its vote spent, which only withholds a vote.
+`up` also waits until every replica has an entry. That test is unchanged, and passed 45 of 45 runs. `TestLateReplicaOfABootstrapJoinsWithTheReportedTerm` failed with all 12 seeds before.

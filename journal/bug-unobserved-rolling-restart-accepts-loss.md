@@ -1,6 +1,6 @@
 # A rolling restart accepts a loss if no new process observes an old one
 
-State: impossible.
+State: open after an attempt.
 
 - **Found** by the model that [saved the halt in the state file](bug-fast-rolling-kill-accepts-loss.md), as its remainder. It shows in simulated time. On real processes, 0 of 16 rolling kills showed it.
 - **Cause.** Every halted process ends before one of its reports or marks reaches a new one, and the store answers the first read of a new one.
@@ -9,3 +9,5 @@ State: impossible.
   The new processes get the same files, records and reports. The second is the documented way to accept a loss, so they must serve.
 - **Alternative.** Only a separate command for the acceptance would remove the case. A restart of all agents would then no longer resume the service.
 - **Test.** `TestRollingKillWithinOnePollOnAReachableStoreAcceptsNoLoss` is expected to fail.
+
+A second model rejected "impossible": the command of the alternative would remove the case, and a new process can observe that its first read was slow. Neither was tried.

@@ -237,7 +237,12 @@ func (r *replica) mayHaveMovedAway() bool {
 func (r *replica) evaluateReports() {
 	r.recovery.isAwaitingBootstrap, r.recovery.isQuorumIncomplete = false, false
 	if r.isLateForBootstrap() {
-		r.adoptFloor(max(r.log.term, r.configuration.HistoryId), position{})
+		// With a term of this history, its empty log is also intact after a restart.
+		term := r.log.term
+		for _, peer := range r.peers {
+			term = max(term, r.getReport(peer).GetTerm())
+		}
+		r.adoptFloor(term, position{})
 		return
 	}
 	if len(r.listMissingReports()) > 0 {

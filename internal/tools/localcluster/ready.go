@@ -54,7 +54,15 @@ func (c *Cluster) waitForAllReplicas(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	return wait.ForSuccess(ctx, pollInterval, func() error {
-		for _, shard := range c.getStatus(ctx).Shards {
+		status := c.getStatus(ctx)
+		for _, node := range status.Nodes {
+			for _, replica := range node.Status.GetReplicas() {
+				if c.Config.Store == nil && replica.IsVoting() && replica.LastIndex == 0 { // A replica of a bootstrap votes before it has an entry.
+					return fmt.Errorf("storage node %d has no log entry of shard %d", node.ID, replica.Shard)
+				}
+			}
+		}
+		for _, shard := range status.Shards {
 			if shard.VotingReplicaCount < topology.ReplicaCount {
 				return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, topology.ReplicaCount)
 			}
