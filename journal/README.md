@@ -152,13 +152,14 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [hot-update-under-faults](bug-hot-update-under-faults.md), [key-blocked-by-status-shard](bug-key-blocked-by-status-shard.md),
 [large-requests-exceed-memory](bug-large-requests-exceed-memory.md), [larger-overwrite-set-fills-disk](bug-larger-overwrite-set-fills-disk.md),
 [merged-token-misses-rollback](bug-merged-token-misses-rollback.md), [outside-store-rollback-undetected](bug-outside-store-rollback-undetected.md),
-[queued-entries-cause-election](bug-queued-entries-cause-election.md), [retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md),
-[slow-candidate-delays-commits](bug-slow-candidate-delays-commits.md), [slow-commit-starves](bug-slow-commit-starves.md),
-[slow-reads-keep-leader](bug-slow-reads-keep-leader.md), [slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md),
-[slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md), [split-read-never-ends](bug-split-read-never-ends.md),
-[tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md), [two-intact-replicas-wait](bug-two-intact-replicas-wait.md),
-[typescript-exports-retired-element](bug-typescript-exports-retired-element.md), [undo-drops-unresolved-writes](bug-undo-drops-unresolved-writes.md),
-[unobserved-rolling-restart-accepts-loss](bug-unobserved-rolling-restart-accepts-loss.md), [wide-commit-is-refused](bug-wide-commit-is-refused.md).
+[queued-entries-cause-election](bug-queued-entries-cause-election.md), [replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
+[retry-after-import-without-horizon](bug-retry-after-import-without-horizon.md), [slow-candidate-delays-commits](bug-slow-candidate-delays-commits.md),
+[slow-commit-starves](bug-slow-commit-starves.md), [slow-reads-keep-leader](bug-slow-reads-keep-leader.md),
+[slow-rebuild-never-ends](bug-slow-rebuild-never-ends.md), [slow-status-shard-delays-list](bug-slow-status-shard-delays-list.md),
+[split-read-never-ends](bug-split-read-never-ends.md), [tests-depend-on-host-speed](bug-tests-depend-on-host-speed.md),
+[two-intact-replicas-wait](bug-two-intact-replicas-wait.md), [typescript-exports-retired-element](bug-typescript-exports-retired-element.md),
+[undo-drops-unresolved-writes](bug-undo-drops-unresolved-writes.md), [unobserved-rolling-restart-accepts-loss](bug-unobserved-rolling-restart-accepts-loss.md),
+[wide-commit-is-refused](bug-wide-commit-is-refused.md).
 
 **Impossible:**
 [any-import-expires-undecided-ids](bug-any-import-expires-undecided-ids.md), [cluster-copy-accepted](bug-cluster-copy-accepted.md),
@@ -288,78 +289,78 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md), [rebuild-never-finishes](bug-rebuild-never-finishes.md),
 [rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md), [recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md),
 [remote-large-read-times-out](bug-remote-large-read-times-out.md), [replace-and-remove-stuck](bug-replace-and-remove-stuck.md),
-[replace-chain-stuck](bug-replace-chain-stuck.md), [replay-refuses-healthy-calls](bug-replay-refuses-healthy-calls.md),
-[replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md), [replication-latency-never-relearned](bug-replication-latency-never-relearned.md),
-[reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md), [restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md),
-[restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md), [restart-serves-unmarked-copy](bug-restart-serves-unmarked-copy.md),
-[restart-without-file-serves-copy](bug-restart-without-file-serves-copy.md), [restarted-candidate-serves-lost-write](bug-restarted-candidate-serves-lost-write.md),
-[restore-fails-on-lock-key](bug-restore-fails-on-lock-key.md), [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md),
-[restore-races](bug-restore-races.md), [restore-slow-link](bug-restore-slow-link.md),
-[resume-complete-backup](bug-resume-complete-backup.md), [resumed-agent-serves-stale-snapshot](bug-resumed-agent-serves-stale-snapshot.md),
-[resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md), [resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md),
-[resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md), [resumed-leader-forks-log](bug-resumed-leader-forks-log.md),
-[resumed-old-import-reapplies-ids](bug-resumed-old-import-reapplies-ids.md), [retried-post-misses-aborted-predecessor](bug-retried-post-misses-aborted-predecessor.md),
-[retry-after-import](bug-retry-after-import.md), [retry-after-resharding-restore](bug-retry-after-resharding-restore.md),
-[returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md), [returning-node-never-catches-up](bug-returning-node-never-catches-up.md),
-[reused-counter-hides-loss](bug-reused-counter-hides-loss.md), [role-check-serializes-list](bug-role-check-serializes-list.md),
-[rollback-error-outlasts-current-disks](bug-rollback-error-outlasts-current-disks.md), [rollback-test-races-with-mark](bug-rollback-test-races-with-mark.md),
-[rolling-restart-accepts-loss](bug-rolling-restart-accepts-loss.md), [rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md),
-[rotate-switch-interrupted](bug-rotate-switch-interrupted.md), [rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md),
-[rotation-keeps-refused-sessions](bug-rotation-keeps-refused-sessions.md), [rotation-token-keeps-seven-positions](bug-rotation-token-keeps-seven-positions.md),
-[second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md), [second-bootstrap-without-records](bug-second-bootstrap-without-records.md),
-[second-upgrade-refuses-sessions](bug-second-upgrade-refuses-sessions.md), [serving-without-quorum](bug-serving-without-quorum.md),
-[settle-ignores-token-position](bug-settle-ignores-token-position.md), [settled-post-retry-omits-predecessor](bug-settled-post-retry-omits-predecessor.md),
-[shared-session-starves-read-only](bug-shared-session-starves-read-only.md), [shutdown-truncates-reply](bug-shutdown-truncates-reply.md),
-[silent-first-name-server](bug-silent-first-name-server.md), [silent-seeds](bug-silent-seeds.md),
-[silent-store-rolling-restart-accepts-loss](bug-silent-store-rolling-restart-accepts-loss.md), [simulation-omits-early-copies](bug-simulation-omits-early-copies.md),
-[single-shard-update-loses-turn](bug-single-shard-update-loses-turn.md), [slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md),
-[slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md), [slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md),
-[slow-holder-releases-to-cut-off-candidate](bug-slow-holder-releases-to-cut-off-candidate.md), [slow-server-delays-other-takeovers](bug-slow-server-delays-other-takeovers.md),
-[slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md), [slow-store-livelock](bug-slow-store-livelock.md),
-[slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md), [slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md),
-[slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md), [slow-upload-stalls-key](bug-slow-upload-stalls-key.md),
-[snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md), [stale-space-shortage-blocks-rebuild](bug-stale-space-shortage-blocks-rebuild.md),
-[stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md), [stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md),
-[stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md), [stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md),
-[stalled-renewal-counts-as-copy](bug-stalled-renewal-counts-as-copy.md), [stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md),
-[status-hides-accept-loss](bug-status-hides-accept-loss.md), [status-hides-closed-cluster](bug-status-hides-closed-cluster.md),
-[store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md), [store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md),
-[survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md), [sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md),
-[synchronized-reads-throttle-healthy-key](bug-synchronized-reads-throttle-healthy-key.md), [test-changes-unreviewed](bug-test-changes-unreviewed.md),
-[token-drops-deferred-position](bug-token-drops-deferred-position.md), [token-switch-refuses-calls](bug-token-switch-refuses-calls.md),
-[token-switch-refuses-streams](bug-token-switch-refuses-streams.md), [transport-test-flaky](bug-transport-test-flaky.md),
-[truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md), [truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md),
-[truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md), [two-moved-nodes](bug-two-moved-nodes.md),
-[typescript-commit-twice-after-suspend](bug-typescript-commit-twice-after-suspend.md), [typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md),
-[typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md), [typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md),
-[typescript-empty-field-list](bug-typescript-empty-field-list.md), [typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md),
-[typescript-future-id-replaced](bug-typescript-future-id-replaced.md), [typescript-ignored-arguments-commit](bug-typescript-ignored-arguments-commit.md),
-[typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md), [typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md),
-[typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md), [typescript-receive-window](bug-typescript-receive-window.md),
-[typescript-refused-post-retry-commits](bug-typescript-refused-post-retry-commits.md), [typescript-retired-token-hides-rollback](bug-typescript-retired-token-hides-rollback.md),
-[typescript-settle-storm](bug-typescript-settle-storm.md), [typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md),
-[typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md), [typescript-token-invalid-in-cookie](bug-typescript-token-invalid-in-cookie.md),
-[typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
-[undo-accepts-outdated-file](bug-undo-accepts-outdated-file.md), [undo-counts-copied-directory](bug-undo-counts-copied-directory.md),
-[undo-counts-partial-log](bug-undo-counts-partial-log.md), [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md),
-[undo-fails-after-first-start](bug-undo-fails-after-first-start.md), [undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md),
-[undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md), [undo-loses-writes-before-mistake](bug-undo-loses-writes-before-mistake.md),
-[undo-of-all-nodes-reverts-membership](bug-undo-of-all-nodes-reverts-membership.md), [undo-of-some-shards-stops-others](bug-undo-of-some-shards-stops-others.md),
-[undo-omitted-shard-stops](bug-undo-omitted-shard-stops.md), [undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md),
-[undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md), [undo-step-two-never-ends](bug-undo-step-two-never-ends.md),
-[undo-unlisted-check-bypassed](bug-undo-unlisted-check-bypassed.md), [undo-uses-outdated-table](bug-undo-uses-outdated-table.md),
-[undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md), [undone-history-returns](bug-undone-history-returns.md),
-[unknown-outcome-hides-overload](bug-unknown-outcome-hides-overload.md), [unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md),
-[unused-permit-skips-history](bug-unused-permit-skips-history.md), [unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md),
-[up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),
-[up-interrupted-store-creation](bug-up-interrupted-store-creation.md), [up-seeds-only-panic](bug-up-seeds-only-panic.md),
-[upgrade-after-revert](bug-upgrade-after-revert.md), [upgrade-needs-more-space](bug-upgrade-needs-more-space.md),
-[usage-error-prints-value](bug-usage-error-prints-value.md), [valid-store-urls-refused](bug-valid-store-urls-refused.md),
-[vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md), [vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md),
-[version-not-advanced](bug-version-not-advanced.md), [very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md),
-[wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md), [wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md),
-[waiting-move-blocks-rebuilds](bug-waiting-move-blocks-rebuilds.md), [wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md),
-[wide-read-is-refused](bug-wide-read-is-refused.md), [wide-read-starves](bug-wide-read-starves.md).
+[replace-chain-stuck](bug-replace-chain-stuck.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
+[replication-latency-never-relearned](bug-replication-latency-never-relearned.md), [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md),
+[restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md), [restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md),
+[restart-serves-unmarked-copy](bug-restart-serves-unmarked-copy.md), [restart-without-file-serves-copy](bug-restart-without-file-serves-copy.md),
+[restarted-candidate-serves-lost-write](bug-restarted-candidate-serves-lost-write.md), [restore-fails-on-lock-key](bug-restore-fails-on-lock-key.md),
+[restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),
+[restore-slow-link](bug-restore-slow-link.md), [resume-complete-backup](bug-resume-complete-backup.md),
+[resumed-agent-serves-stale-snapshot](bug-resumed-agent-serves-stale-snapshot.md), [resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md),
+[resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md), [resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md),
+[resumed-leader-forks-log](bug-resumed-leader-forks-log.md), [resumed-old-import-reapplies-ids](bug-resumed-old-import-reapplies-ids.md),
+[retried-post-misses-aborted-predecessor](bug-retried-post-misses-aborted-predecessor.md), [retry-after-import](bug-retry-after-import.md),
+[retry-after-resharding-restore](bug-retry-after-resharding-restore.md), [returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md),
+[returning-node-never-catches-up](bug-returning-node-never-catches-up.md), [reused-counter-hides-loss](bug-reused-counter-hides-loss.md),
+[role-check-serializes-list](bug-role-check-serializes-list.md), [rollback-error-outlasts-current-disks](bug-rollback-error-outlasts-current-disks.md),
+[rollback-test-races-with-mark](bug-rollback-test-races-with-mark.md), [rolling-restart-accepts-loss](bug-rolling-restart-accepts-loss.md),
+[rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md), [rotate-switch-interrupted](bug-rotate-switch-interrupted.md),
+[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [rotation-keeps-refused-sessions](bug-rotation-keeps-refused-sessions.md),
+[rotation-token-keeps-seven-positions](bug-rotation-token-keeps-seven-positions.md), [second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md),
+[second-bootstrap-without-records](bug-second-bootstrap-without-records.md), [second-upgrade-refuses-sessions](bug-second-upgrade-refuses-sessions.md),
+[serving-without-quorum](bug-serving-without-quorum.md), [settle-ignores-token-position](bug-settle-ignores-token-position.md),
+[settled-post-retry-omits-predecessor](bug-settled-post-retry-omits-predecessor.md), [shared-session-starves-read-only](bug-shared-session-starves-read-only.md),
+[shutdown-truncates-reply](bug-shutdown-truncates-reply.md), [silent-first-name-server](bug-silent-first-name-server.md),
+[silent-seeds](bug-silent-seeds.md), [silent-store-rolling-restart-accepts-loss](bug-silent-store-rolling-restart-accepts-loss.md),
+[simulation-omits-early-copies](bug-simulation-omits-early-copies.md), [single-shard-update-loses-turn](bug-single-shard-update-loses-turn.md),
+[slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md), [slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md),
+[slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md), [slow-holder-releases-to-cut-off-candidate](bug-slow-holder-releases-to-cut-off-candidate.md),
+[slow-server-delays-other-takeovers](bug-slow-server-delays-other-takeovers.md), [slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md),
+[slow-store-livelock](bug-slow-store-livelock.md), [slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md),
+[slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md),
+[slow-upload-stalls-key](bug-slow-upload-stalls-key.md), [snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md),
+[stale-space-shortage-blocks-rebuild](bug-stale-space-shortage-blocks-rebuild.md), [stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md),
+[stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md), [stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md),
+[stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md), [stalled-renewal-counts-as-copy](bug-stalled-renewal-counts-as-copy.md),
+[stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md), [status-hides-accept-loss](bug-status-hides-accept-loss.md),
+[status-hides-closed-cluster](bug-status-hides-closed-cluster.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md),
+[store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md), [survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md),
+[sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md), [synchronized-reads-throttle-healthy-key](bug-synchronized-reads-throttle-healthy-key.md),
+[test-changes-unreviewed](bug-test-changes-unreviewed.md), [token-drops-deferred-position](bug-token-drops-deferred-position.md),
+[token-switch-refuses-calls](bug-token-switch-refuses-calls.md), [token-switch-refuses-streams](bug-token-switch-refuses-streams.md),
+[transport-test-flaky](bug-transport-test-flaky.md), [truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md),
+[truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md), [truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md),
+[two-moved-nodes](bug-two-moved-nodes.md), [typescript-commit-twice-after-suspend](bug-typescript-commit-twice-after-suspend.md),
+[typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md), [typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md),
+[typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md), [typescript-empty-field-list](bug-typescript-empty-field-list.md),
+[typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md), [typescript-future-id-replaced](bug-typescript-future-id-replaced.md),
+[typescript-ignored-arguments-commit](bug-typescript-ignored-arguments-commit.md), [typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md),
+[typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md), [typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md),
+[typescript-receive-window](bug-typescript-receive-window.md), [typescript-refused-post-retry-commits](bug-typescript-refused-post-retry-commits.md),
+[typescript-retired-token-hides-rollback](bug-typescript-retired-token-hides-rollback.md), [typescript-settle-storm](bug-typescript-settle-storm.md),
+[typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md), [typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md),
+[typescript-token-invalid-in-cookie](bug-typescript-token-invalid-in-cookie.md), [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md),
+[unbounded-merge-inputs](bug-unbounded-merge-inputs.md), [undo-accepts-outdated-file](bug-undo-accepts-outdated-file.md),
+[undo-counts-copied-directory](bug-undo-counts-copied-directory.md), [undo-counts-partial-log](bug-undo-counts-partial-log.md),
+[undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md), [undo-fails-after-first-start](bug-undo-fails-after-first-start.md),
+[undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md), [undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md),
+[undo-loses-writes-before-mistake](bug-undo-loses-writes-before-mistake.md), [undo-of-all-nodes-reverts-membership](bug-undo-of-all-nodes-reverts-membership.md),
+[undo-of-some-shards-stops-others](bug-undo-of-some-shards-stops-others.md), [undo-omitted-shard-stops](bug-undo-omitted-shard-stops.md),
+[undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md), [undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md),
+[undo-step-two-never-ends](bug-undo-step-two-never-ends.md), [undo-unlisted-check-bypassed](bug-undo-unlisted-check-bypassed.md),
+[undo-uses-outdated-table](bug-undo-uses-outdated-table.md), [undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md),
+[undone-history-returns](bug-undone-history-returns.md), [unknown-outcome-hides-overload](bug-unknown-outcome-hides-overload.md),
+[unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
+[unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md), [up-after-node-removal](bug-up-after-node-removal.md),
+[up-interrupted-creation](bug-up-interrupted-creation.md), [up-interrupted-store-creation](bug-up-interrupted-store-creation.md),
+[up-seeds-only-panic](bug-up-seeds-only-panic.md), [upgrade-after-revert](bug-upgrade-after-revert.md),
+[upgrade-needs-more-space](bug-upgrade-needs-more-space.md), [usage-error-prints-value](bug-usage-error-prints-value.md),
+[valid-store-urls-refused](bug-valid-store-urls-refused.md), [vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md),
+[vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md), [version-not-advanced](bug-version-not-advanced.md),
+[very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md), [wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md),
+[wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md), [waiting-move-blocks-rebuilds](bug-waiting-move-blocks-rebuilds.md),
+[wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md), [wide-read-is-refused](bug-wide-read-is-refused.md),
+[wide-read-starves](bug-wide-read-starves.md).
 
 ## Measurement
 

@@ -10,3 +10,6 @@ State: fixed.
 - **Cost.** One read per stored ID, and one commit per refused removal. Every change needs the shard of its user's key. A change from the user's other browser can abort a removal in progress, and is then refused.
   Until one change commits, each of those browsers is told once.
 - **Tests.** `TestPostDependsOnARemovalFromAnotherPage`, `TestRepeatedOrRefusedRemovalDoesNotFailTheNextChange`, `TestExpiredAnnouncementIsReportedOnce`.
+
+**A further cost,** found by a model testing this fix: simultaneous removals from two browsers of one user both failed in 126 of 129 trials, against 0 of 128 before. An aborted removal needs three submissions.
+We kept the fix, since the leak is worse.

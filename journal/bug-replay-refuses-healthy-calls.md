@@ -1,6 +1,6 @@
 # Healthy calls were refused when a shard returned
 
-State: fixed.
+State: open after an attempt.
 
 Found by a model testing a cluster under load.
 
@@ -51,3 +51,8 @@ Three of the runs before the fix also had refusals during the cut, which the bac
 
 Each parked commit still sends one status query outside the window. In the model of `writerhost`, where that costs as much as a Prepare, one of four runs at 80% load
 refused 8 of 5,738 healthy commits with the fix. We suspect those queries.
+
+## Reopened again
+
+At b1dfc132, on a lightly loaded host, 50 of 5,305 healthy commits failed after the return at 80% load, and none during the cut (one run). No further fix was tried.
+`TestHealthyCallsSucceedWhenShardsReturnAtHighLoad` is expected to fail. It cuts off a sixth of the shards, and lost 4 to 14% of the healthy calls in six runs. Without the cut it passed six.

@@ -34,5 +34,21 @@ At f21363e9, in the same way. In the first pair the host was busy, and `boards` 
 
 By the medians, both rates per core are 8% lower.
 
+At 5b5d9bfb, with `--duration 8s`. The peak and the catch-up are from separate runs of 5 and 9 s. No call failed.
+
+| Run | Figure | 1217076 | 5b5d9bfb |
+|---|---|---|---|
+| `--rate 10000` | Commit p99, ms | 24.9, 14.2, 16.7 | 16.8, 15.9, 17.0 |
+| | Transactions/s per core | 1,062, 1,139, 1,085 | 1,092, 1,126, 1,093 |
+| `--closed-loop 2048` | Transactions/s | 55,068, 72,605, 76,038 | 68,316, 66,708, 72,066 |
+| `--workload hot-list` | Commit p99, ms | 12.8, 13.0, 11.6 | 14.5, 14.3, 12.6 |
+| | Read p50, ms | 2.5, 2.5, 2.3 | 3.1, 3.2, 2.9 |
+| `--rate 5000 --duration 15s --scenario kill` | Slowest commit, ms | 234, 203, 250 | 230, 622, 392 |
+| | Outage, s | 0.06, 0.05, 0.10 | 0.09, 0.07, 0.07 |
+| The same for 9 s | Slowest commit, ms | 409, 212, 87 | 265, 258, 237 |
+| | Catch-up of the restarted node, s | 0.7, 0.4, 0.4 | 0.7, 0.7, 0.4 |
+
+By the medians, the peak is 6% lower. A read-only closure that reads named fields of hot lists runs 2.7 to 2.9 times instead of once, as a model testing [that fix](bug-field-read-version-trails.md) measured.
+
 A large cluster was not measured. It probably pays more, since [real-time order without clocks](bug-real-time-order-needs-clocks.md) needs 58% more read requests in the model of 2,000 shards.
 Each bug's entry has its costs in availability.

@@ -156,7 +156,7 @@ A model that reviewed the change noted that this count shares its predicate with
 `TestNewHistoryRetainsOnlyStatusRecordsThatGivenUpDisksMayNeed` checks the exact records for one agent, also after later commits and a takeover.
 The audit could do so on real processes: commit again, restart all nodes, and require an unchanged total. That is not implemented.
 
-## Changes from 711260c5 to d56c5517
+## Changes from 711260c5 to ff03948d
 
 Models that wrote none of them read these.
 
@@ -169,3 +169,8 @@ Models that wrote none of them read these.
 | f1517819 | The expected failure moved from 9 positions to 16 | Stricter |
 | d56c5517 | More refused deltas | Stricter |
 | 21c424cb | The undo tests pass each node's table | As strict. They wait for the tables to converge, so they miss a change just before all nodes stop. |
+| 97bb40d1 | More rolling restarts, and two lease mutations follow their code | As strict. No mutation targets `recordFinalMark`. |
+| 6e0c2e15 | Races removed from a lease test, the HTTP/2 test and a bench test | Same assertions. The first no longer covers a first read after another node's mark. |
+| 72f119ff | A unit test replaces a new cluster test of an omitted shard | Weaker: it skips `UndoHistories` and the retry with `--trust-copies`. |
+| 96373706 | The retired-element test is an expected failure again, after a revert | Declared. A truncation case and a format pattern of the reverted fix are gone. |
+| af2afe3f, 753f2bf8, 334907a0, 4fa49150, ff03948d | Extracted functions, and more required refusals | As strict, or stricter |

@@ -134,3 +134,24 @@ func TestResumedCallYieldsToNewCallsAndConfirmedQueues(t *testing.T) {
 		})
 	}
 }
+
+func TestHealthyCallsSucceedWhenShardsReturnAtHighLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const baselineRate = 800
+		const rate = baselineRate / 2 * 8 / 10 // 80% of the halved capacity.
+		m := newModel(t, 6, 32)
+		m.hasUniqueKeys = true
+		m.offerLoad(baselineRate, baselineDuration, nil)
+		m.halveCapacity()
+		m.offerLoad(rate, 3*time.Second, nil)
+		m.isDropped.Store(new(func(sent *message.Message) bool { return m.getLeader(int(sent.Shard)) == 1 }))
+		m.offerLoad(rate, 8*time.Second, nil)
+		m.isDropped.Store(nil)
+		_, healthyCalls := m.offerLoad(rate, 8*time.Second, m.nodes[0])
+		m.group.Wait()
+		require.NotEmpty(t, healthyCalls.latencies)
+		knownbug.AllowFailure(t, "replay-refuses-healthy-calls", func(t require.TestingT) {
+			require.GreaterOrEqual(t, healthyCalls.getDoneShare(), 0.999, healthyCalls.String())
+		})
+	})
+}
