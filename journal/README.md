@@ -223,144 +223,144 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 [etcd-member-excluded-during-creation](bug-etcd-member-excluded-during-creation.md), [etcd-no-fsync-accepted](bug-etcd-no-fsync-accepted.md),
 [etcd-pause-lifts-quota-limit](bug-etcd-pause-lifts-quota-limit.md), [etcd-pre-images-outage](bug-etcd-pre-images-outage.md),
 [etcd-removed-leader-stale-read](bug-etcd-removed-leader-stale-read.md), [etcd-term-after-restore](bug-etcd-term-after-restore.md),
-[expired-id-advances-clocks](bug-expired-id-advances-clocks.md), [export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md),
-[export-not-importable](bug-export-not-importable.md), [external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md),
-[failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md), [fast-clock-restarts-healthy-peers](bug-fast-clock-restarts-healthy-peers.md),
-[fast-rolling-kill-accepts-loss](bug-fast-rolling-kill-accepts-loss.md), [fast-rolling-restart-accepts-loss](bug-fast-rolling-restart-accepts-loss.md),
-[field-read-version-trails](bug-field-read-version-trails.md), [field-read-waits-for-slow-status-shard](bug-field-read-waits-for-slow-status-shard.md),
-[field-swap-refused](bug-field-swap-refused.md), [first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md),
-[first-host-skips-standby-check](bug-first-host-skips-standby-check.md), [full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md),
-[full-log-never-reopens](bug-full-log-never-reopens.md), [generated-id-not-aborted](bug-generated-id-not-aborted.md),
-[generated-id-on-down-shard](bug-generated-id-on-down-shard.md), [grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md),
-[grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md), [h2spec-races-with-reply](bug-h2spec-races-with-reply.md),
-[halted-dump-hides-rollback](bug-halted-dump-hides-rollback.md), [hard-link-backup-undetected](bug-hard-link-backup-undetected.md),
-[health-check-memory](bug-health-check-memory.md), [hot-key-reads-starve](bug-hot-key-reads-starve.md),
-[hot-key-version-limit](bug-hot-key-version-limit.md), [hot-list-and-new-card-read-starves](bug-hot-list-and-new-card-read-starves.md),
-[hot-list-hangs-node](bug-hot-list-hangs-node.md), [hung-disk-blocks-rebuild](bug-hung-disk-blocks-rebuild.md),
-[hung-disk-memory](bug-hung-disk-memory.md), [hung-disk-reported-ok](bug-hung-disk-reported-ok.md),
-[idle-connection-delays-shutdown](bug-idle-connection-delays-shutdown.md), [idle-connections-block-handshakes](bug-idle-connections-block-handshakes.md),
-[import-accepts-invalid-lines](bug-import-accepts-invalid-lines.md), [import-blocks-live-sessions](bug-import-blocks-live-sessions.md),
-[import-overwrite-identical](bug-import-overwrite-identical.md), [import-stalls-over-large-items](bug-import-stalls-over-large-items.md),
-[injected-outcome-order](bug-injected-outcome-order.md), [intact-voter-declared-lost](bug-intact-voter-declared-lost.md),
-[interrupted-node-add-blocks-additions](bug-interrupted-node-add-blocks-additions.md), [interrupted-rotate-finish-refused](bug-interrupted-rotate-finish-refused.md),
-[interrupted-upgrade-loses-sync-records](bug-interrupted-upgrade-loses-sync-records.md), [isolated-agent-keeps-leases](bug-isolated-agent-keeps-leases.md),
-[joint-demotion-marks-intact-voter](bug-joint-demotion-marks-intact-voter.md), [large-calls-fail-in-brief-outage](bug-large-calls-fail-in-brief-outage.md),
-[large-hot-read-starves](bug-large-hot-read-starves.md), [large-put-does-not-free-blocked-key](bug-large-put-does-not-free-blocked-key.md),
-[large-read-timeout-livelock](bug-large-read-timeout-livelock.md), [large-reads-never-recover](bug-large-reads-never-recover.md),
-[large-stream-uploads-exclude-small-calls](bug-large-stream-uploads-exclude-small-calls.md), [late-bootstrap-replica-withholds-vote](bug-late-bootstrap-replica-withholds-vote.md),
-[late-names-bind-loopback](bug-late-names-bind-loopback.md), [lease-reads-stale](bug-lease-reads-stale.md),
-[load-budget-deadlock](bug-load-budget-deadlock.md), [lock-lease-unbounded](bug-lock-lease-unbounded.md),
-[locks-held-for-cut-shard](bug-locks-held-for-cut-shard.md), [loss-alarm-misses-other-agent-group](bug-loss-alarm-misses-other-agent-group.md),
-[loss-inflates-timeouts](bug-loss-inflates-timeouts.md), [lost-credentials-runbook-fails](bug-lost-credentials-runbook-fails.md),
-[lost-hosts-return](bug-lost-hosts-return.md), [many-bounds-stall](bug-many-bounds-stall.md),
-[many-clients-collapse](bug-many-clients-collapse.md), [many-clients-queue-too-long](bug-many-clients-queue-too-long.md),
-[many-clients-test-loosened](bug-many-clients-test-loosened.md), [mark-accepts-later-loss](bug-mark-accepts-later-loss.md),
-[marked-copy-hides-rollback](bug-marked-copy-hides-rollback.md), [marked-token-accepts-modification](bug-marked-token-accepts-modification.md),
-[merge-fills-low-disk](bug-merge-fills-low-disk.md), [missing-flag-value-prints-password](bug-missing-flag-value-prints-password.md),
-[missing-log-after-move](bug-missing-log-after-move.md), [missing-log-loses-writes](bug-missing-log-loses-writes.md),
-[mixed-fields-export-not-recognized](bug-mixed-fields-export-not-recognized.md), [move-cut-link](bug-move-cut-link.md),
-[move-waits-for-full-target](bug-move-waits-for-full-target.md), [moved-controller](bug-moved-controller.md),
-[moved-directory-stays-a-copy](bug-moved-directory-stays-a-copy.md), [nested-call-starves-closure](bug-nested-call-starves-closure.md),
-[new-history-recorded-late](bug-new-history-recorded-late.md), [old-typescript-refuses-shared-cookie](bug-old-typescript-refuses-shared-cookie.md),
-[outcome-classes](bug-outcome-classes.md), [outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md),
-[overlapping-call-omits-aborted-predecessor](bug-overlapping-call-omits-aborted-predecessor.md), [oversized-record](bug-oversized-record.md),
-[overwrite-never-frees-key](bug-overwrite-never-frees-key.md), [overwrite-with-counter-stays-blocked](bug-overwrite-with-counter-stays-blocked.md),
-[own-host-name-binds-loopback](bug-own-host-name-binds-loopback.md), [packet-loss-keeps-leaders](bug-packet-loss-keeps-leaders.md),
-[paged-closure-stalls-list](bug-paged-closure-stalls-list.md), [paged-restart-exceeds-reply-limit](bug-paged-restart-exceeds-reply-limit.md),
-[paged-snapshot-starves](bug-paged-snapshot-starves.md), [parked-backlog-times-out-on-idle-cluster](bug-parked-backlog-times-out-on-idle-cluster.md),
-[pause-ends-rebuild-permanently](bug-pause-ends-rebuild-permanently.md), [paused-caller-holds-lock-queue](bug-paused-caller-holds-lock-queue.md),
-[paused-reader-exhausts-coordinators](bug-paused-reader-exhausts-coordinators.md), [paused-voters-need-operator](bug-paused-voters-need-operator.md),
-[placement-cache-written-to-new-volume](bug-placement-cache-written-to-new-volume.md), [polled-key-starves-closure](bug-polled-key-starves-closure.md),
-[position-limit](bug-position-limit.md), [post-after-aborted-removal](bug-post-after-aborted-removal.md),
-[post-after-out-of-range-removal](bug-post-after-out-of-range-removal.md), [postgres-16-keeps-locks](bug-postgres-16-keeps-locks.md),
-[postgres-canceled-wait-hidden-by-log-level](bug-postgres-canceled-wait-hidden-by-log-level.md), [postgres-empty-first-host-stops-all-shards](bug-postgres-empty-first-host-stops-all-shards.md),
-[postgres-full-disk-reported-serving](bug-postgres-full-disk-reported-serving.md), [postgres-hostssl-agent-exits](bug-postgres-hostssl-agent-exits.md),
-[postgres-read-after-write-not-durable](bug-postgres-read-after-write-not-durable.md), [postgres-relaxed-read-not-durable](bug-postgres-relaxed-read-not-durable.md),
-[postgres-role-connection-leak](bug-postgres-role-connection-leak.md), [postgres-silent-first-host](bug-postgres-silent-first-host.md),
-[postgres-stalled-disk-backend-growth](bug-postgres-stalled-disk-backend-growth.md), [postgres-switchover-lost-commit](bug-postgres-switchover-lost-commit.md),
-[postgres-versions-repeat](bug-postgres-versions-repeat.md), [postponed-merge-fills-disk](bug-postponed-merge-fills-disk.md),
-[pre-upgrade-copy-undetected](bug-pre-upgrade-copy-undetected.md), [probes-raise-attempt-number](bug-probes-raise-attempt-number.md),
-[purge-after-backup](bug-purge-after-backup.md), [purge-fails-when-node-restarts](bug-purge-fails-when-node-restarts.md),
-[purge-hangs-with-external-agents](bug-purge-hangs-with-external-agents.md), [purge-keeps-damaged-directory](bug-purge-keeps-damaged-directory.md),
-[purge-keeps-deleted-key-names](bug-purge-keeps-deleted-key-names.md), [purge-keeps-scan-cursor](bug-purge-keeps-scan-cursor.md),
-[purge-misses-late-data](bug-purge-misses-late-data.md), [purge-waits-for-paused-move](bug-purge-waits-for-paused-move.md),
-[purge-waits-for-refused-snapshot](bug-purge-waits-for-refused-snapshot.md), [put-behind-blocked-field-fills-key](bug-put-behind-blocked-field-fills-key.md),
-[ready-without-vote](bug-ready-without-vote.md), [real-time-order-needs-clocks](bug-real-time-order-needs-clocks.md),
-[rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md), [rebuild-never-finishes](bug-rebuild-never-finishes.md),
-[rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md), [recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md),
-[remote-large-read-times-out](bug-remote-large-read-times-out.md), [replace-and-remove-stuck](bug-replace-and-remove-stuck.md),
-[replace-chain-stuck](bug-replace-chain-stuck.md), [replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md),
-[replication-latency-never-relearned](bug-replication-latency-never-relearned.md), [reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md),
-[restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md), [restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md),
-[restart-serves-unmarked-copy](bug-restart-serves-unmarked-copy.md), [restart-without-file-serves-copy](bug-restart-without-file-serves-copy.md),
-[restarted-candidate-serves-lost-write](bug-restarted-candidate-serves-lost-write.md), [restore-fails-on-lock-key](bug-restore-fails-on-lock-key.md),
-[restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md), [restore-races](bug-restore-races.md),
-[restore-slow-link](bug-restore-slow-link.md), [resume-complete-backup](bug-resume-complete-backup.md),
-[resumed-agent-serves-stale-snapshot](bug-resumed-agent-serves-stale-snapshot.md), [resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md),
-[resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md), [resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md),
-[resumed-leader-forks-log](bug-resumed-leader-forks-log.md), [resumed-old-import-reapplies-ids](bug-resumed-old-import-reapplies-ids.md),
-[retried-post-misses-aborted-predecessor](bug-retried-post-misses-aborted-predecessor.md), [retry-after-import](bug-retry-after-import.md),
-[retry-after-resharding-restore](bug-retry-after-resharding-restore.md), [returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md),
-[returning-node-never-catches-up](bug-returning-node-never-catches-up.md), [reused-counter-hides-loss](bug-reused-counter-hides-loss.md),
-[role-check-serializes-list](bug-role-check-serializes-list.md), [rollback-error-outlasts-current-disks](bug-rollback-error-outlasts-current-disks.md),
-[rollback-test-races-with-mark](bug-rollback-test-races-with-mark.md), [rolling-restart-accepts-loss](bug-rolling-restart-accepts-loss.md),
-[rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md), [rotate-switch-interrupted](bug-rotate-switch-interrupted.md),
-[rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md), [rotation-keeps-refused-sessions](bug-rotation-keeps-refused-sessions.md),
-[rotation-token-keeps-seven-positions](bug-rotation-token-keeps-seven-positions.md), [second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md),
-[second-bootstrap-without-records](bug-second-bootstrap-without-records.md), [second-upgrade-refuses-sessions](bug-second-upgrade-refuses-sessions.md),
-[serving-without-quorum](bug-serving-without-quorum.md), [settle-ignores-token-position](bug-settle-ignores-token-position.md),
-[settled-post-retry-omits-predecessor](bug-settled-post-retry-omits-predecessor.md), [shared-session-starves-read-only](bug-shared-session-starves-read-only.md),
-[shutdown-truncates-reply](bug-shutdown-truncates-reply.md), [silent-first-name-server](bug-silent-first-name-server.md),
-[silent-seeds](bug-silent-seeds.md), [silent-store-rolling-restart-accepts-loss](bug-silent-store-rolling-restart-accepts-loss.md),
-[simulation-omits-early-copies](bug-simulation-omits-early-copies.md), [single-shard-update-loses-turn](bug-single-shard-update-loses-turn.md),
-[slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md), [slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md),
-[slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md), [slow-holder-releases-to-cut-off-candidate](bug-slow-holder-releases-to-cut-off-candidate.md),
-[slow-server-delays-other-takeovers](bug-slow-server-delays-other-takeovers.md), [slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md),
-[slow-store-livelock](bug-slow-store-livelock.md), [slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md),
-[slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md), [slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md),
-[slow-upload-stalls-key](bug-slow-upload-stalls-key.md), [snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md),
-[stale-space-shortage-blocks-rebuild](bug-stale-space-shortage-blocks-rebuild.md), [stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md),
-[stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md), [stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md),
-[stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md), [stalled-renewal-counts-as-copy](bug-stalled-renewal-counts-as-copy.md),
-[stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md), [status-hides-accept-loss](bug-status-hides-accept-loss.md),
-[status-hides-closed-cluster](bug-status-hides-closed-cluster.md), [store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md),
-[store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md), [survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md),
-[sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md), [synchronized-reads-throttle-healthy-key](bug-synchronized-reads-throttle-healthy-key.md),
-[test-changes-unreviewed](bug-test-changes-unreviewed.md), [token-drops-deferred-position](bug-token-drops-deferred-position.md),
-[token-switch-refuses-calls](bug-token-switch-refuses-calls.md), [token-switch-refuses-streams](bug-token-switch-refuses-streams.md),
-[transport-test-flaky](bug-transport-test-flaky.md), [truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md),
-[truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md), [truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md),
-[two-moved-nodes](bug-two-moved-nodes.md), [typescript-commit-twice-after-suspend](bug-typescript-commit-twice-after-suspend.md),
-[typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md), [typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md),
-[typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md), [typescript-empty-field-list](bug-typescript-empty-field-list.md),
-[typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md), [typescript-future-id-replaced](bug-typescript-future-id-replaced.md),
-[typescript-ignored-arguments-commit](bug-typescript-ignored-arguments-commit.md), [typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md),
-[typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md), [typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md),
-[typescript-receive-window](bug-typescript-receive-window.md), [typescript-refused-post-retry-commits](bug-typescript-refused-post-retry-commits.md),
-[typescript-retired-token-hides-rollback](bug-typescript-retired-token-hides-rollback.md), [typescript-settle-storm](bug-typescript-settle-storm.md),
-[typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md), [typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md),
-[typescript-token-invalid-in-cookie](bug-typescript-token-invalid-in-cookie.md), [typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md),
-[unbounded-merge-inputs](bug-unbounded-merge-inputs.md), [undo-accepts-outdated-file](bug-undo-accepts-outdated-file.md),
-[undo-counts-copied-directory](bug-undo-counts-copied-directory.md), [undo-counts-partial-log](bug-undo-counts-partial-log.md),
-[undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md), [undo-fails-after-first-start](bug-undo-fails-after-first-start.md),
-[undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md), [undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md),
-[undo-loses-writes-before-mistake](bug-undo-loses-writes-before-mistake.md), [undo-of-all-nodes-reverts-membership](bug-undo-of-all-nodes-reverts-membership.md),
-[undo-of-some-shards-stops-others](bug-undo-of-some-shards-stops-others.md), [undo-omitted-shard-stops](bug-undo-omitted-shard-stops.md),
-[undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md), [undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md),
-[undo-step-two-never-ends](bug-undo-step-two-never-ends.md), [undo-unlisted-check-bypassed](bug-undo-unlisted-check-bypassed.md),
-[undo-uses-outdated-table](bug-undo-uses-outdated-table.md), [undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md),
-[undone-history-returns](bug-undone-history-returns.md), [unknown-outcome-hides-overload](bug-unknown-outcome-hides-overload.md),
-[unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md), [unused-permit-skips-history](bug-unused-permit-skips-history.md),
-[unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md), [up-after-node-removal](bug-up-after-node-removal.md),
-[up-interrupted-creation](bug-up-interrupted-creation.md), [up-interrupted-store-creation](bug-up-interrupted-store-creation.md),
-[up-seeds-only-panic](bug-up-seeds-only-panic.md), [upgrade-after-revert](bug-upgrade-after-revert.md),
-[upgrade-needs-more-space](bug-upgrade-needs-more-space.md), [usage-error-prints-value](bug-usage-error-prints-value.md),
-[valid-store-urls-refused](bug-valid-store-urls-refused.md), [vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md),
-[vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md), [version-not-advanced](bug-version-not-advanced.md),
-[very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md), [wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md),
-[wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md), [waiting-move-blocks-rebuilds](bug-waiting-move-blocks-rebuilds.md),
-[wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md), [wide-read-is-refused](bug-wide-read-is-refused.md),
-[wide-read-starves](bug-wide-read-starves.md).
+[expired-guard-needs-message-clock](bug-expired-guard-needs-message-clock.md), [expired-id-advances-clocks](bug-expired-id-advances-clocks.md),
+[export-full-disk-leaks-pin](bug-export-full-disk-leaks-pin.md), [export-not-importable](bug-export-not-importable.md),
+[external-agents-wait-for-paused-leader](bug-external-agents-wait-for-paused-leader.md), [failed-volume-stays-pinned](bug-failed-volume-stays-pinned.md),
+[fast-clock-restarts-healthy-peers](bug-fast-clock-restarts-healthy-peers.md), [fast-rolling-kill-accepts-loss](bug-fast-rolling-kill-accepts-loss.md),
+[fast-rolling-restart-accepts-loss](bug-fast-rolling-restart-accepts-loss.md), [field-read-version-trails](bug-field-read-version-trails.md),
+[field-read-waits-for-slow-status-shard](bug-field-read-waits-for-slow-status-shard.md), [field-swap-refused](bug-field-swap-refused.md),
+[first-agent-hides-store-rollback](bug-first-agent-hides-store-rollback.md), [first-host-skips-standby-check](bug-first-host-skips-standby-check.md),
+[full-disk-never-marked-dead](bug-full-disk-never-marked-dead.md), [full-log-never-reopens](bug-full-log-never-reopens.md),
+[generated-id-not-aborted](bug-generated-id-not-aborted.md), [generated-id-on-down-shard](bug-generated-id-on-down-shard.md),
+[grpc-deflate-breaks-channel](bug-grpc-deflate-breaks-channel.md), [grpc-error-exceeds-metadata-limit](bug-grpc-error-exceeds-metadata-limit.md),
+[h2spec-races-with-reply](bug-h2spec-races-with-reply.md), [halted-dump-hides-rollback](bug-halted-dump-hides-rollback.md),
+[hard-link-backup-undetected](bug-hard-link-backup-undetected.md), [health-check-memory](bug-health-check-memory.md),
+[hot-key-reads-starve](bug-hot-key-reads-starve.md), [hot-key-version-limit](bug-hot-key-version-limit.md),
+[hot-list-and-new-card-read-starves](bug-hot-list-and-new-card-read-starves.md), [hot-list-hangs-node](bug-hot-list-hangs-node.md),
+[hung-disk-blocks-rebuild](bug-hung-disk-blocks-rebuild.md), [hung-disk-memory](bug-hung-disk-memory.md),
+[hung-disk-reported-ok](bug-hung-disk-reported-ok.md), [idle-connection-delays-shutdown](bug-idle-connection-delays-shutdown.md),
+[idle-connections-block-handshakes](bug-idle-connections-block-handshakes.md), [import-accepts-invalid-lines](bug-import-accepts-invalid-lines.md),
+[import-blocks-live-sessions](bug-import-blocks-live-sessions.md), [import-overwrite-identical](bug-import-overwrite-identical.md),
+[import-stalls-over-large-items](bug-import-stalls-over-large-items.md), [injected-outcome-order](bug-injected-outcome-order.md),
+[intact-voter-declared-lost](bug-intact-voter-declared-lost.md), [interrupted-node-add-blocks-additions](bug-interrupted-node-add-blocks-additions.md),
+[interrupted-rotate-finish-refused](bug-interrupted-rotate-finish-refused.md), [interrupted-upgrade-loses-sync-records](bug-interrupted-upgrade-loses-sync-records.md),
+[isolated-agent-keeps-leases](bug-isolated-agent-keeps-leases.md), [joint-demotion-marks-intact-voter](bug-joint-demotion-marks-intact-voter.md),
+[large-calls-fail-in-brief-outage](bug-large-calls-fail-in-brief-outage.md), [large-hot-read-starves](bug-large-hot-read-starves.md),
+[large-put-does-not-free-blocked-key](bug-large-put-does-not-free-blocked-key.md), [large-read-timeout-livelock](bug-large-read-timeout-livelock.md),
+[large-reads-never-recover](bug-large-reads-never-recover.md), [large-stream-uploads-exclude-small-calls](bug-large-stream-uploads-exclude-small-calls.md),
+[late-bootstrap-replica-withholds-vote](bug-late-bootstrap-replica-withholds-vote.md), [late-names-bind-loopback](bug-late-names-bind-loopback.md),
+[lease-reads-stale](bug-lease-reads-stale.md), [load-budget-deadlock](bug-load-budget-deadlock.md),
+[lock-lease-unbounded](bug-lock-lease-unbounded.md), [locks-held-for-cut-shard](bug-locks-held-for-cut-shard.md),
+[loss-alarm-misses-other-agent-group](bug-loss-alarm-misses-other-agent-group.md), [loss-inflates-timeouts](bug-loss-inflates-timeouts.md),
+[lost-credentials-runbook-fails](bug-lost-credentials-runbook-fails.md), [lost-hosts-return](bug-lost-hosts-return.md),
+[many-bounds-stall](bug-many-bounds-stall.md), [many-clients-collapse](bug-many-clients-collapse.md),
+[many-clients-queue-too-long](bug-many-clients-queue-too-long.md), [many-clients-test-loosened](bug-many-clients-test-loosened.md),
+[mark-accepts-later-loss](bug-mark-accepts-later-loss.md), [marked-copy-hides-rollback](bug-marked-copy-hides-rollback.md),
+[marked-token-accepts-modification](bug-marked-token-accepts-modification.md), [merge-fills-low-disk](bug-merge-fills-low-disk.md),
+[missing-flag-value-prints-password](bug-missing-flag-value-prints-password.md), [missing-log-after-move](bug-missing-log-after-move.md),
+[missing-log-loses-writes](bug-missing-log-loses-writes.md), [mixed-fields-export-not-recognized](bug-mixed-fields-export-not-recognized.md),
+[move-cut-link](bug-move-cut-link.md), [move-waits-for-full-target](bug-move-waits-for-full-target.md),
+[moved-controller](bug-moved-controller.md), [moved-directory-stays-a-copy](bug-moved-directory-stays-a-copy.md),
+[nested-call-starves-closure](bug-nested-call-starves-closure.md), [new-history-recorded-late](bug-new-history-recorded-late.md),
+[old-typescript-refuses-shared-cookie](bug-old-typescript-refuses-shared-cookie.md), [outcome-classes](bug-outcome-classes.md),
+[outside-store-upgrade-has-no-revert](bug-outside-store-upgrade-has-no-revert.md), [overlapping-call-omits-aborted-predecessor](bug-overlapping-call-omits-aborted-predecessor.md),
+[oversized-record](bug-oversized-record.md), [overwrite-never-frees-key](bug-overwrite-never-frees-key.md),
+[overwrite-with-counter-stays-blocked](bug-overwrite-with-counter-stays-blocked.md), [own-host-name-binds-loopback](bug-own-host-name-binds-loopback.md),
+[packet-loss-keeps-leaders](bug-packet-loss-keeps-leaders.md), [paged-closure-stalls-list](bug-paged-closure-stalls-list.md),
+[paged-restart-exceeds-reply-limit](bug-paged-restart-exceeds-reply-limit.md), [paged-snapshot-starves](bug-paged-snapshot-starves.md),
+[parked-backlog-times-out-on-idle-cluster](bug-parked-backlog-times-out-on-idle-cluster.md), [pause-ends-rebuild-permanently](bug-pause-ends-rebuild-permanently.md),
+[paused-caller-holds-lock-queue](bug-paused-caller-holds-lock-queue.md), [paused-reader-exhausts-coordinators](bug-paused-reader-exhausts-coordinators.md),
+[paused-voters-need-operator](bug-paused-voters-need-operator.md), [placement-cache-written-to-new-volume](bug-placement-cache-written-to-new-volume.md),
+[polled-key-starves-closure](bug-polled-key-starves-closure.md), [position-limit](bug-position-limit.md),
+[post-after-aborted-removal](bug-post-after-aborted-removal.md), [post-after-out-of-range-removal](bug-post-after-out-of-range-removal.md),
+[postgres-16-keeps-locks](bug-postgres-16-keeps-locks.md), [postgres-canceled-wait-hidden-by-log-level](bug-postgres-canceled-wait-hidden-by-log-level.md),
+[postgres-empty-first-host-stops-all-shards](bug-postgres-empty-first-host-stops-all-shards.md), [postgres-full-disk-reported-serving](bug-postgres-full-disk-reported-serving.md),
+[postgres-hostssl-agent-exits](bug-postgres-hostssl-agent-exits.md), [postgres-read-after-write-not-durable](bug-postgres-read-after-write-not-durable.md),
+[postgres-relaxed-read-not-durable](bug-postgres-relaxed-read-not-durable.md), [postgres-role-connection-leak](bug-postgres-role-connection-leak.md),
+[postgres-silent-first-host](bug-postgres-silent-first-host.md), [postgres-stalled-disk-backend-growth](bug-postgres-stalled-disk-backend-growth.md),
+[postgres-switchover-lost-commit](bug-postgres-switchover-lost-commit.md), [postgres-versions-repeat](bug-postgres-versions-repeat.md),
+[postponed-merge-fills-disk](bug-postponed-merge-fills-disk.md), [pre-upgrade-copy-undetected](bug-pre-upgrade-copy-undetected.md),
+[probes-raise-attempt-number](bug-probes-raise-attempt-number.md), [purge-after-backup](bug-purge-after-backup.md),
+[purge-fails-when-node-restarts](bug-purge-fails-when-node-restarts.md), [purge-hangs-with-external-agents](bug-purge-hangs-with-external-agents.md),
+[purge-keeps-damaged-directory](bug-purge-keeps-damaged-directory.md), [purge-keeps-deleted-key-names](bug-purge-keeps-deleted-key-names.md),
+[purge-keeps-scan-cursor](bug-purge-keeps-scan-cursor.md), [purge-misses-late-data](bug-purge-misses-late-data.md),
+[purge-waits-for-paused-move](bug-purge-waits-for-paused-move.md), [purge-waits-for-refused-snapshot](bug-purge-waits-for-refused-snapshot.md),
+[put-behind-blocked-field-fills-key](bug-put-behind-blocked-field-fills-key.md), [ready-without-vote](bug-ready-without-vote.md),
+[real-time-order-needs-clocks](bug-real-time-order-needs-clocks.md), [rebuild-fills-healthy-disks](bug-rebuild-fills-healthy-disks.md),
+[rebuild-never-finishes](bug-rebuild-never-finishes.md), [rebuild-rounds-never-end](bug-rebuild-rounds-never-end.md),
+[recreated-credentials-omit-marker](bug-recreated-credentials-omit-marker.md), [remote-large-read-times-out](bug-remote-large-read-times-out.md),
+[replace-and-remove-stuck](bug-replace-and-remove-stuck.md), [replace-chain-stuck](bug-replace-chain-stuck.md),
+[replica-votes-before-catch-up](bug-replica-votes-before-catch-up.md), [replication-latency-never-relearned](bug-replication-latency-never-relearned.md),
+[reserved-prefix-omitted-from-backup](bug-reserved-prefix-omitted-from-backup.md), [restart-deletes-abandoned-corrupt-state](bug-restart-deletes-abandoned-corrupt-state.md),
+[restart-forgets-copied-directory](bug-restart-forgets-copied-directory.md), [restart-serves-unmarked-copy](bug-restart-serves-unmarked-copy.md),
+[restart-without-file-serves-copy](bug-restart-without-file-serves-copy.md), [restarted-candidate-serves-lost-write](bug-restarted-candidate-serves-lost-write.md),
+[restore-fails-on-lock-key](bug-restore-fails-on-lock-key.md), [restore-horizon-outlasts-logged-time](bug-restore-horizon-outlasts-logged-time.md),
+[restore-races](bug-restore-races.md), [restore-slow-link](bug-restore-slow-link.md),
+[resume-complete-backup](bug-resume-complete-backup.md), [resumed-agent-serves-stale-snapshot](bug-resumed-agent-serves-stale-snapshot.md),
+[resumed-e4c8eb3-restore-reapplies-ids](bug-resumed-e4c8eb3-restore-reapplies-ids.md), [resumed-leader-corrupts-restarted-peers](bug-resumed-leader-corrupts-restarted-peers.md),
+[resumed-leader-diverges-after-demotion](bug-resumed-leader-diverges-after-demotion.md), [resumed-leader-forks-log](bug-resumed-leader-forks-log.md),
+[resumed-old-import-reapplies-ids](bug-resumed-old-import-reapplies-ids.md), [retried-post-misses-aborted-predecessor](bug-retried-post-misses-aborted-predecessor.md),
+[retry-after-import](bug-retry-after-import.md), [retry-after-resharding-restore](bug-retry-after-resharding-restore.md),
+[returning-agent-halts-restored-cluster](bug-returning-agent-halts-restored-cluster.md), [returning-node-never-catches-up](bug-returning-node-never-catches-up.md),
+[reused-counter-hides-loss](bug-reused-counter-hides-loss.md), [role-check-serializes-list](bug-role-check-serializes-list.md),
+[rollback-error-outlasts-current-disks](bug-rollback-error-outlasts-current-disks.md), [rollback-test-races-with-mark](bug-rollback-test-races-with-mark.md),
+[rolling-restart-accepts-loss](bug-rolling-restart-accepts-loss.md), [rotate-force-omits-nodes](bug-rotate-force-omits-nodes.md),
+[rotate-switch-interrupted](bug-rotate-switch-interrupted.md), [rotation-keeps-deferred-position](bug-rotation-keeps-deferred-position.md),
+[rotation-keeps-refused-sessions](bug-rotation-keeps-refused-sessions.md), [rotation-token-keeps-seven-positions](bug-rotation-token-keeps-seven-positions.md),
+[second-bootstrap-with-added-node](bug-second-bootstrap-with-added-node.md), [second-bootstrap-without-records](bug-second-bootstrap-without-records.md),
+[second-upgrade-refuses-sessions](bug-second-upgrade-refuses-sessions.md), [serving-without-quorum](bug-serving-without-quorum.md),
+[settle-ignores-token-position](bug-settle-ignores-token-position.md), [settled-post-retry-omits-predecessor](bug-settled-post-retry-omits-predecessor.md),
+[shared-session-starves-read-only](bug-shared-session-starves-read-only.md), [shutdown-truncates-reply](bug-shutdown-truncates-reply.md),
+[silent-first-name-server](bug-silent-first-name-server.md), [silent-seeds](bug-silent-seeds.md),
+[silent-store-rolling-restart-accepts-loss](bug-silent-store-rolling-restart-accepts-loss.md), [simulation-omits-early-copies](bug-simulation-omits-early-copies.md),
+[single-shard-update-loses-turn](bug-single-shard-update-loses-turn.md), [slow-client-blocks-large-reads](bug-slow-client-blocks-large-reads.md),
+[slow-disk-exceeds-shutdown-timeout](bug-slow-disk-exceeds-shutdown-timeout.md), [slow-disks-commit-nothing](bug-slow-disks-commit-nothing.md),
+[slow-holder-releases-to-cut-off-candidate](bug-slow-holder-releases-to-cut-off-candidate.md), [slow-server-delays-other-takeovers](bug-slow-server-delays-other-takeovers.md),
+[slow-state-file-keeps-dead-shard](bug-slow-state-file-keeps-dead-shard.md), [slow-store-livelock](bug-slow-store-livelock.md),
+[slow-store-server-fails-other-shards](bug-slow-store-server-fails-other-shards.md), [slow-store-serves-no-shard](bug-slow-store-serves-no-shard.md),
+[slow-syncs-release-all-leases](bug-slow-syncs-release-all-leases.md), [slow-upload-stalls-key](bug-slow-upload-stalls-key.md),
+[snapshot-round-exceeds-memory](bug-snapshot-round-exceeds-memory.md), [stale-space-shortage-blocks-rebuild](bug-stale-space-shortage-blocks-rebuild.md),
+[stale-watermark-after-bootstrap](bug-stale-watermark-after-bootstrap.md), [stalled-disk-blocks-rebuilds](bug-stalled-disk-blocks-rebuilds.md),
+[stalled-medium-uploads-hold-budget](bug-stalled-medium-uploads-hold-budget.md), [stalled-reads-keep-leader](bug-stalled-reads-keep-leader.md),
+[stalled-renewal-counts-as-copy](bug-stalled-renewal-counts-as-copy.md), [stalled-upload-blocks-large-calls](bug-stalled-upload-blocks-large-calls.md),
+[status-hides-accept-loss](bug-status-hides-accept-loss.md), [status-hides-closed-cluster](bug-status-hides-closed-cluster.md),
+[store-slowdown-restarts-agents](bug-store-slowdown-restarts-agents.md), [store-tests-skip-production-paths](bug-store-tests-skip-production-paths.md),
+[survivor-deleted-after-restart](bug-survivor-deleted-after-restart.md), [sync-record-proves-loss-but-shard-serves](bug-sync-record-proves-loss-but-shard-serves.md),
+[synchronized-reads-throttle-healthy-key](bug-synchronized-reads-throttle-healthy-key.md), [test-changes-unreviewed](bug-test-changes-unreviewed.md),
+[token-drops-deferred-position](bug-token-drops-deferred-position.md), [token-switch-refuses-calls](bug-token-switch-refuses-calls.md),
+[token-switch-refuses-streams](bug-token-switch-refuses-streams.md), [transport-test-flaky](bug-transport-test-flaky.md),
+[truncated-reply-accepted-behind-haproxy](bug-truncated-reply-accepted-behind-haproxy.md), [truncated-segment-loses-writes](bug-truncated-segment-loses-writes.md),
+[truncation-forgets-old-disk](bug-truncation-forgets-old-disk.md), [two-moved-nodes](bug-two-moved-nodes.md),
+[typescript-commit-twice-after-suspend](bug-typescript-commit-twice-after-suspend.md), [typescript-crash-on-goaway](bug-typescript-crash-on-goaway.md),
+[typescript-cut-off-coordinator](bug-typescript-cut-off-coordinator.md), [typescript-down-shard-fills-max-in-flight](bug-typescript-down-shard-fills-max-in-flight.md),
+[typescript-empty-field-list](bug-typescript-empty-field-list.md), [typescript-exit-blocked-by-connect](bug-typescript-exit-blocked-by-connect.md),
+[typescript-future-id-replaced](bug-typescript-future-id-replaced.md), [typescript-ignored-arguments-commit](bug-typescript-ignored-arguments-commit.md),
+[typescript-large-commits-fail-permanently](bug-typescript-large-commits-fail-permanently.md), [typescript-not-committed-behind-retrying-proxy](bug-typescript-not-committed-behind-retrying-proxy.md),
+[typescript-readonly-map-erases-fields](bug-typescript-readonly-map-erases-fields.md), [typescript-receive-window](bug-typescript-receive-window.md),
+[typescript-refused-post-retry-commits](bug-typescript-refused-post-retry-commits.md), [typescript-retired-token-hides-rollback](bug-typescript-retired-token-hides-rollback.md),
+[typescript-settle-storm](bug-typescript-settle-storm.md), [typescript-slow-call-never-succeeds](bug-typescript-slow-call-never-succeeds.md),
+[typescript-token-after-key-rotation](bug-typescript-token-after-key-rotation.md), [typescript-token-invalid-in-cookie](bug-typescript-token-invalid-in-cookie.md),
+[typescript-wrong-clock-after-failover](bug-typescript-wrong-clock-after-failover.md), [unbounded-merge-inputs](bug-unbounded-merge-inputs.md),
+[undo-accepts-outdated-file](bug-undo-accepts-outdated-file.md), [undo-counts-copied-directory](bug-undo-counts-copied-directory.md),
+[undo-counts-partial-log](bug-undo-counts-partial-log.md), [undo-fails-after-delayed-retention](bug-undo-fails-after-delayed-retention.md),
+[undo-fails-after-first-start](bug-undo-fails-after-first-start.md), [undo-fails-beside-unaffected-nodes](bug-undo-fails-beside-unaffected-nodes.md),
+[undo-leaves-replica-out-of-raft](bug-undo-leaves-replica-out-of-raft.md), [undo-loses-writes-before-mistake](bug-undo-loses-writes-before-mistake.md),
+[undo-of-all-nodes-reverts-membership](bug-undo-of-all-nodes-reverts-membership.md), [undo-of-some-shards-stops-others](bug-undo-of-some-shards-stops-others.md),
+[undo-omitted-shard-stops](bug-undo-omitted-shard-stops.md), [undo-refuses-printed-shards](bug-undo-refuses-printed-shards.md),
+[undo-refuses-shard-of-empty-node](bug-undo-refuses-shard-of-empty-node.md), [undo-step-two-never-ends](bug-undo-step-two-never-ends.md),
+[undo-unlisted-check-bypassed](bug-undo-unlisted-check-bypassed.md), [undo-uses-outdated-table](bug-undo-uses-outdated-table.md),
+[undo-with-empty-node-loses-earlier-writes](bug-undo-with-empty-node-loses-earlier-writes.md), [undone-history-returns](bug-undone-history-returns.md),
+[unknown-outcome-hides-overload](bug-unknown-outcome-hides-overload.md), [unrelated-cut-starves-pointer-closure](bug-unrelated-cut-starves-pointer-closure.md),
+[unused-permit-skips-history](bug-unused-permit-skips-history.md), [unwritable-store-clears-state-file](bug-unwritable-store-clears-state-file.md),
+[up-after-node-removal](bug-up-after-node-removal.md), [up-interrupted-creation](bug-up-interrupted-creation.md),
+[up-interrupted-store-creation](bug-up-interrupted-store-creation.md), [up-seeds-only-panic](bug-up-seeds-only-panic.md),
+[upgrade-after-revert](bug-upgrade-after-revert.md), [upgrade-needs-more-space](bug-upgrade-needs-more-space.md),
+[usage-error-prints-value](bug-usage-error-prints-value.md), [valid-store-urls-refused](bug-valid-store-urls-refused.md),
+[vanished-shard-cached-as-absent](bug-vanished-shard-cached-as-absent.md), [vanished-shard-truncates-export](bug-vanished-shard-truncates-export.md),
+[version-not-advanced](bug-version-not-advanced.md), [very-slow-disks-fail-some-calls](bug-very-slow-disks-fail-some-calls.md),
+[wait-stoppable-counts-full-disk](bug-wait-stoppable-counts-full-disk.md), [wait-stoppable-cut-link](bug-wait-stoppable-cut-link.md),
+[waiting-move-blocks-rebuilds](bug-waiting-move-blocks-rebuilds.md), [wide-read-exceeds-memory-limit](bug-wide-read-exceeds-memory-limit.md),
+[wide-read-is-refused](bug-wide-read-is-refused.md), [wide-read-starves](bug-wide-read-starves.md).
 
 ## Measurement
 

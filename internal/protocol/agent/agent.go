@@ -7,6 +7,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -86,6 +87,9 @@ func (a *Agent) Receive(from Address, m *message.Message) {
 	case *message.Message_Vote:
 		a.handleVote(body.Vote)
 	case *message.Message_StatusReply:
+		if slices.ContainsFunc(body.StatusReply.GetOutcomes(), func(o *message.Outcome) bool { return o.GetState() == message.Outcome_EXPIRED }) {
+			a.clock.Observe(min(m.WatermarkTs, hlc.MaxValid)) // C3: learnExpiry must not depend on m.Clock.
+		}
 		a.handleStatusReply(m.RequestId, body.StatusReply)
 	case *message.Message_SyncReport:
 		a.handleSyncReport(requestKey{from: from, id: m.RequestId}, body.SyncReport)
