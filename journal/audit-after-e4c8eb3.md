@@ -76,7 +76,7 @@ The machine had a load average of up to 52 on 32 cores, or 140 for the last run.
 | The same with `--seed 506 --rate 40 --duration 3m` | 97 | 7,622 | 1.4% |
 | `--workload hot-update --seed 505 --keys 2000 --storage-nodes 3 --rate 150 --duration 3m` | 86 | 13,793 | 52%, nearly all refused as overloaded |
 
-The same commit passed [1,000,000 simulation seeds](../docs/simulation.md#results).
+The same commit passed [1,000,000 simulation seeds](../docs/internals/simulation.md#results).
 
 ## On separate machines
 

@@ -12,7 +12,7 @@ by that answer for up to a minute. With a wrong clock, healthy coordinators woul
 ## Fix
 
 The method waits until a shard has answered, and otherwise ends with `unavailable`, so the client asks another coordinator. If the shards answer that
-[they have no cluster time](../docs/network.md#cluster-time), the coordinator's clock still applies, because commits must continue then. The Go library is unchanged.
+[they have no cluster time](../docs/internals/network.md#cluster-time), the coordinator's clock still applies, because commits must continue then. The Go library is unchanged.
 
 ## Test
 

@@ -7,7 +7,7 @@ and 8 to 24% of the reads failed. `node configure --max-moves 0` did not stop th
 
 **Cause.** The receiver of a snapshot ignored its free space, and a full disk takes all replicas of a node out of service. The limit on moves applied only to their start.
 
-**Fix.** The sender announces the size. The receiver [reserves it beside a margin](../docs/storage.md#design), and checks the free space before each chunk of every round.
+**Fix.** The sender announces the size. The receiver [reserves it beside a margin](../docs/internals/storage.md#design), and checks the free space before each chunk of every round.
 A refused snapshot is offered again without data, and `status` and the log give the reason. With max moves 0, the target of a move refuses and discards its snapshot.
 
 **Cost.** A snapshot that fits only without the margin now waits. Each offer flushes the sender's shard, every 2 s. A refused move

@@ -6,7 +6,7 @@ Found by a model testing the [clock-free real-time order](bug-real-time-order-ne
 
 **Cause.** Every validation (V2) saw a newer write, which needed another. The fallback delayed the keys' writes for a guessed time that had to exceed the reader's round trip. Its budget went to grants that were too short.
 
-**Fix.** The fourth round is synchronized among the agents ([V5](../docs/protocol.md#real-time-order), with the arguments). They pause the keys, agree on a timestamp, and resume, so newer writes commit above the snapshot.
+**Fix.** The fourth round is synchronized among the agents ([V5](../docs/internals/protocol/real-time-order.md), with the arguments). They pause the keys, agree on a timestamp, and resume, so newer writes commit above the snapshot.
 The timed delays and their budgets are deleted. None of 125 reads fails; they take 4 rounds, and the slowest write took 153 ms on a busy host.
 
 Two alternatives were rejected. No rule can exclude the newer writes without making some wait. A pause that the reader ends would limit a key's conditional writes to one per round trip of a distant client.

@@ -6,7 +6,7 @@ State: fixed.
 - **Symptom.** With 200 MiB free beside a shard of 330 MiB, each merge failed with `no space left on device`. The node reopened its disk and started the same merge, on all replicas at once.
   `status` said that "no running node has data", with a disk size of 0 MiB. No data was lost.
 - **Cause.** A step of a merge always covered 256 MiB of the oldest run, whatever the free space, and a failed write fails the engine.
-- **Fix.** Every write of a merge, whether periodic, due by size or requested by `node purge`, first checks the free space ([rules](../docs/storage.md#table-files)).
+- **Fix.** Every write of a merge, whether periodic, due by size or requested by `node purge`, first checks the free space ([rules](../docs/internals/storage.md#table-files)).
   A merge that does not fit ends with `ErrInsufficientSpace`, which is no engine failure. The merger queues it, and `node purge` purges the other shards and the log, tries again, and otherwise fails.
   `status` names the nodes with a disk error, and prints no size for them.
 - **Safety of the trim.** `trimOldestRun` drops a record only if a newer run of the same manifest has its key, and the newest run decides. A newer run leaves only together with the oldest,

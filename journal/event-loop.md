@@ -3,7 +3,7 @@
 ## Problem
 
 On 12 two-core VMs at 9,000/s, release e4c8eb3 took 41 to 44 ms for a commit where the [null system](400-nodes-with-relays.md#what-the-machines-allow) took 13 to 19.
-A commit passed 15 goroutine hand-offs, under nine timers that each made one hand-off cheaper. [request-path.md](../docs/request-path.md) describes what replaced them.
+A commit passed 15 goroutine hand-offs, under nine timers that each made one hand-off cheaper. [request-path.md](../docs/internals/request-path.md) describes what replaced them.
 
 The VMs share their hosts, and send through a tunnel on their own cores. Latencies are p50/p99 in ms, and a cell is one run unless stated. Seven variants that were
 by mistake identical gave medians of 90 to 107 ms within one run on 42 nodes, so **a difference below 10% decides nothing**.

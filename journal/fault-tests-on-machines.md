@@ -89,7 +89,7 @@ skipped 1,168 observations. The other two clusters had no unknown outcome.
 - **A cluster that starts with wrong clocks** takes them for the time. At 83d7ec9 we restarted all nodes 1 hour behind, corrected the clocks,
   restarted, and did the same 1 hour ahead. There was no violation, and service returned within 7 s of each restart. But after the hour ahead,
   status records were no longer collected (165,000 after 100 s), and would not have been until the hour had passed. A year ahead would stop that for a year.
-- We did not destroy two replicas of one group at once. That may lose writes, as [storage.md](../docs/storage.md#limits) states.
+- We did not destroy two replicas of one group at once. That may lose writes, as [storage.md](../docs/internals/storage.md#limits) states.
 
 ## Earlier runs
 

@@ -27,7 +27,7 @@ The shard was out for 51 ms, but a commit that met it took 247 ms at the median,
 
 ## Changes
 
-*Hold*: both leaders [queue the requests](../docs/network.md#handovers), and the old one redirects those in progress too. A node that is closing waits until it knows the successor.
+*Hold*: both leaders [queue the requests](../docs/internals/network.md#handovers), and the old one redirects those in progress too. A node that is closing waits until it knows the successor.
 
 *Announce*: the agent gets 0.75 s of notice, and uses a quarter of CeilingLookahead. Its guards end at the ceiling, but last at least 100 ms. Only durations change, so no safety rule does.
 The simulator announces handovers at random.

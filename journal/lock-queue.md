@@ -36,7 +36,7 @@ from 184 to 133 transactions/s, and with 8 callers rose from 201 to 226 (one run
 
 ## Design
 
-Each key has one queue, ordered by the start time of the call ([Q1 to Q7](../docs/protocol.md#locks)). A lock is a read footprint and a write footprint, so conditions,
+Each key has one queue, ordered by the start time of the call ([Q1 to Q7](../docs/internals/protocol/locks.md)). A lock is a read footprint and a write footprint, so conditions,
 writes and shared and exclusive reservations need one conflict test. A Prepare that meets no conflict never enters the queue.
 
 ### Breaking deadlocks

@@ -8,7 +8,7 @@ Its snapshot lies between the two timestamps, so it is consistent, and it leaks.
 
 The promise P7: if T1 was acknowledged before T2 was submitted, whoever sees T2 sees T1. An observer is a read, one run of a closure, the
 conditions of one commit, or a pinned snapshot. It *sees* each write that overlaps what it read, at or below its timestamp, and whatever the
-conditions of those commits saw. The rules are V1 to V6 of [protocol.md](../docs/protocol.md#real-time-order).
+conditions of those commits saw. The rules are V1 to V6 of [protocol.md](../docs/internals/protocol/real-time-order.md).
 V7, which compared durations, and the flag `-model-ignores-durations` were [later removed](bug-real-time-order-needs-clocks.md).
 The timed write delays described below were [replaced by synchronized rounds](bug-hot-key-reads-starve.md).
 

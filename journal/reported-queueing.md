@@ -1,6 +1,6 @@
 # Windows that follow the queueing which a node reports
 
-This replaces the client's part of [flow-control.md](flow-control.md). [request-path.md](../docs/request-path.md#flow-control) describes the result.
+This replaces the client's part of [flow-control.md](flow-control.md). [request-path.md](../docs/internals/request-path.md#flow-control) describes the result.
 
 ## Problem
 

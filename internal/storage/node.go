@@ -1,5 +1,5 @@
 // Package storage is the bundled implementation of kv.Store: one Raft group per shard, one shared
-// Raft log and one engine per node. docs/storage.md describes the design.
+// Raft log and one engine per node. docs/internals/storage.md describes the design.
 //
 // A Node supervises a sequence of incarnations. An incarnation lasts from opening the disk until the
 // first disk failure, and runs a control task, its partitions, one log writer, one flusher, a pool of readers and one

@@ -1,5 +1,5 @@
 // Package transport carries frames between the processes of a cluster over mutual TLS. Sending
-// never blocks and may lose frames. docs/network.md describes the wire format and the limits.
+// never blocks and may lose frames. docs/internals/network.md describes the wire format and the limits.
 package transport
 
 import (

@@ -1,4 +1,4 @@
-// Package hlc implements the logical timestamps of rule T1 (docs/protocol.md).
+// Package hlc implements the logical timestamps of rule T1 (docs/internals/protocol.md).
 package hlc
 
 import (

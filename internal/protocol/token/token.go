@@ -1,4 +1,4 @@
-// Package token encodes session tokens (rule T2 of docs/protocol.md) so that they can pass through
+// Package token encodes session tokens (rule T2 of docs/internals/protocol.md) so that they can pass through
 // untrusted hands. A forged timestamp would move every agent's clock forward permanently.
 //
 // A token is the URL-safe base64 of: one format version byte, the big-endian timestamp, in version 2 a continuity.Evidence, and the

@@ -1,4 +1,4 @@
-// Package writer implements the writer's and reader's side of docs/protocol.md as a deterministic
+// Package writer implements the writer's and reader's side of docs/internals/protocol.md as a deterministic
 // state machine. It has no goroutines, I/O, clock or random source: an Environment supplies them.
 //
 // The host builds an Operation with NewRead, NewCommit, NewOutcomeQuery or a Transaction's methods,

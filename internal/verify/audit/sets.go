@@ -20,7 +20,7 @@ import (
 const (
 	setsPerGeneration = 4
 	// wideSetCount is the size of a generation of the wide family. A conditional transaction reads all of it,
-	// which makes it wide in the sense of docs/protocol.md.
+	// which makes it wide in the sense of docs/internals/protocol.md.
 	wideSetCount = 300
 	counterName  = "count"
 	// bulkFamily writes enough bytes that nodes flush table files, release their logs and send snapshots.

@@ -164,7 +164,7 @@ func (s *skewTrial) commitDependent(ctx context.Context, conditions ...condition
 	return recorded
 }
 
-// runClosureAroundCommits needs rules V2 and V3 of docs/protocol.md.
+// runClosureAroundCommits needs rules V2 and V3 of docs/internals/protocol.md.
 func (s *skewTrial) runClosureAroundCommits(ctx context.Context) {
 	s.readFirstKeyWith(ctx, interleavedReader{s.observer, func() { s.commitFirstAndSecond(ctx) }}, s.second.key, "")
 }

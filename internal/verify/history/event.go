@@ -1,5 +1,5 @@
 // Package history records what clients sent and received, and checks the record against the
-// guarantees P1 to P7. docs/checker.md states what is and is not detected.
+// guarantees P1 to P7. docs/internals/checker.md states what is and is not detected.
 //
 // A process creates one Recorder. For each call to Jubilee it takes Recorder.GetTime before and
 // after the call, fills an Event, and passes it to Recorder.Record. CheckFiles then reads the files

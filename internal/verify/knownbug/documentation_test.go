@@ -12,12 +12,12 @@ import (
 )
 
 var (
-	rowPattern  = regexp.MustCompile("(?m)^\\| \\[[\\w-]+\\]\\(journal/bug-([\\w-]+)\\.md\\).*`(Test\\w+)` \\|$")
+	rowPattern  = regexp.MustCompile("(?m)^\\| \\[[\\w-]+\\]\\(\\.\\./journal/bug-([\\w-]+)\\.md\\).*`(Test\\w+)` \\|$")
 	linkPattern = regexp.MustCompile(`journal/bug-([\w-]+)\.md`)
 	markPattern = regexp.MustCompile(`knownbug\.\w+\([\w.]+, "([\w-]+)"`)
 )
 
-func TestReadmeListsExactlyTheOpenBugsWithTheirTests(t *testing.T) {
+func TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests(t *testing.T) {
 	root := os.DirFS("../../..")
 	readText := func(name string) string {
 		content, err := fs.ReadFile(root, name)
@@ -39,12 +39,14 @@ func TestReadmeListsExactlyTheOpenBugsWithTheirTests(t *testing.T) {
 		}
 		return err
 	}))
-	for _, row := range rowPattern.FindAllStringSubmatch(readText("README.md"), -1) {
+	rows := rowPattern.FindAllStringSubmatch(readText("docs/known-issues.md"), -1)
+	require.NotEmpty(t, rows)
+	for _, row := range rows {
 		for _, expected := range []string{`"` + row[1] + `"`, "func " + row[2] + "("} {
 			assert.True(t, strings.Contains(testSource.String(), expected), "no test file contains %s", expected)
 		}
 	}
-	for _, link := range linkPattern.FindAllStringSubmatch(readText("README.md"), -1) {
+	for _, link := range linkPattern.FindAllStringSubmatch(readText("docs/known-issues.md"), -1) {
 		listedNames = append(listedNames, link[1])
 	}
 	assert.ElementsMatch(t, openNames, listedNames)

@@ -1,4 +1,4 @@
-// Package knownbug marks the assertions that an open bug is expected to fail. README.md lists those bugs.
+// Package knownbug marks the assertions that an open bug is expected to fail. docs/known-issues.md lists those bugs.
 //
 // A marked test does its setup with its own testing.T, so a setup error fails it. Only the assertions on the
 // argument of check are expected to fail. They state the correct behavior, so a fix only removes the mark.
@@ -16,7 +16,7 @@ import (
 func ExpectFailure(t testing.TB, bugName string, check func(t require.TestingT)) {
 	t.Helper()
 	if !runCheck(t, bugName, check) {
-		t.Errorf("the check of known bug %s passes: remove its mark, and its row in README.md", bugName)
+		t.Errorf("the check of known bug %s passes: remove its mark, and its row in docs/known-issues.md", bugName)
 	}
 }
 

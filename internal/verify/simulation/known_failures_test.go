@@ -17,7 +17,7 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// The tests of this file are numbered as the rows of docs/regression-scenarios.md.
+// The tests of this file are numbered as the rows of docs/internals/regression-scenarios.md.
 
 func TestKnownFailure01PrepareArrivesAfterAbort(t *testing.T) {
 	runScenario(t, func(s *scenario) {

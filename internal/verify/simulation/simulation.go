@@ -1,6 +1,6 @@
 // Package simulation runs the production agent and writer over a simulated store, network and
 // clocks, injects faults, and checks every result against an oracle. One seed is single-threaded
-// and reproducible. docs/simulation.md describes the faults and the checks.
+// and reproducible. docs/internals/simulation.md describes the faults and the checks.
 package simulation
 
 import (
