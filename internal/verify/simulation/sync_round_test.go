@@ -17,6 +17,10 @@ func TestQuickSeedsWithSynchronizedReads(t *testing.T) {
 	runQuickProfile(t, "synchronized-reads", "agent: V5 write paused for a read", "agent: V5 synchronized round canceled", "writer: V3 later key read at the snapshot")
 }
 
+func TestQuickSeedsWithSplitReads(t *testing.T) {
+	runQuickProfile(t, "split-reads", "writer: R4 request split", "writer: V5 round synchronized")
+}
+
 // distantReaderLatency is several commit latencies.
 const distantReaderLatency = 300 * time.Millisecond
 
