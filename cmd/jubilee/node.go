@@ -13,7 +13,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
-	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
@@ -41,7 +40,7 @@ type nodeCommands struct {
 	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start a new cluster, or the shards of which no replica has data, as empty. Former keys are then absent."`
 	Purge         nodePurgeCommand         `cmd:"" help:"Remove deleted and overwritten data from the files of all nodes now."`
 	AcceptLoss    nodeAcceptLossCommand    `cmd:"" help:"Resume the shards that wait for lost nodes or disks. Writes that only those held are lost."`
-	Undo          nodeUndoCommand          `cmd:"" help:"Return shards to the disks that a mistaken bootstrap or accept-loss has given up. Their later writes are lost."`
+	Undo          nodeUndoCommand          `cmd:"" hidden:"" passthrough:""`
 	PrintConfig   nodePrintConfigCommand   `cmd:"" help:"Print a cluster.yaml with a few current seeds instead of storage_nodes."`
 }
 
@@ -291,7 +290,7 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 	})
 }
 
-// formatChangedShards returns a line with shards in the syntax of `node undo --shards`.
+// formatChangedShards returns a line with the comma-separated shards.
 func formatChangedShards(shards []int) string {
 	if len(shards) == 0 {
 		return ""
@@ -299,40 +298,14 @@ func formatChangedShards(shards []int) string {
 	return "\nchanged shards: " + strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ",")
 }
 
-// nodeUndoCommand ignores JUBILEE_SHARDS, which is the shard count of `init`.
+// nodeUndoCommand accepts any arguments, so that every use of the removed command gets the same error.
 type nodeUndoCommand struct {
-	changeFlags
-	Shards      []int                      `required:"" env:"-" placeholder:"SHARD" help:"Shards that the mistaken command has changed. Follow 'Undoing a mistaken command' in docs/recovery.md."`
-	Placement   map[topology.NodeID]string `env:"-" mapsep:"none" placeholder:"ID=FILE" help:"The file 'placement' that a node had just before the undo, or ID=lost. Repeat it for each stopped or given-up node with a replica of shard 0. Required unless all nodes run, and one of them was not given up."`
-	TrustCopies []topology.NodeID          `env:"-" placeholder:"ID" help:"Nodes whose directories are copies that have every write of the originals. Needed only if a node has already run on its copy."`
-	IDs         []topology.NodeID          `arg:"" name:"id" help:"IDs of the storage nodes that run with their original data directories again."`
+	Arguments []string `arg:"" optional:""`
 }
 
-func (c *nodeUndoCommand) Run(ctx context.Context, env *environment) error {
-	if len(c.Shards) == 0 {
-		return withExitCode(exitUsage, errors.New("--shards is empty, expected a list such as 0,3,5"))
-	}
-	tables := admin.StoppedTables{}
-	for id, path := range c.Placement {
-		var err error
-		if path == "lost" {
-			tables[id] = nil
-		} else if tables[id], err = placement.ReadTableFile(path); err != nil {
-			return withExitCode(exitUsage, fmt.Errorf("read --placement of node %d: %w", id, err))
-		}
-	}
-	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		undoneShards, err := client.UndoHistories(ctx, c.Shards, tables, c.IDs, c.TrustCopies...)
-		if err != nil {
-			return fmt.Errorf("return shards to the data of nodes %v: %w", c.IDs, err)
-		}
-		text := fmt.Sprintf("shards %v continue from the data of nodes %v", undoneShards, c.IDs)
-		omittedShards := slices.DeleteFunc(slices.Clone(c.Shards), func(shard int) bool { return slices.Contains(undoneShards, shard) })
-		for _, shard := range omittedShards {
-			text += fmt.Sprintf("\nshard %d is NOT undone: %v; repeat the command with this shard alone for details", shard, admin.ErrTooFewOriginals)
-		}
-		return env.printResult(map[string]any{"shards": undoneShards, "omitted_shards": omittedShards}, text+"\nthen start the other nodes")
-	})
+func (*nodeUndoCommand) Run() error {
+	return withExitCode(exitUsage, errors.New("`node undo` was removed: run `jubilee export FILE --from-data-dir DIR` "+
+		`on the given-up data directories, and import FILE; see "Exporting given-up data" in docs/recovery.md`))
 }
 
 type nodePrintConfigCommand struct{ changeFlags }

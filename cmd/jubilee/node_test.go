@@ -65,3 +65,11 @@ func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
 		require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card").stdout, "hello")
 	}
 }
+
+func TestNodeUndoNamesItsReplacement(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range [][]string{nil, {"--shards", "0,3", "--placement", "1=lost", "1", "2"}} {
+		output := runBinary(t, exitUsage, "", append([]string{"node", "undo"}, arguments...)...)
+		require.Contains(t, output.stderr, "jubilee export FILE --from-data-dir DIR")
+	}
+}

@@ -111,9 +111,6 @@ func (r *replica) isUnconfirmedCopy() bool {
 	return id != nil && *id == r.configuration.HistoryId && !r.recovery.isCaughtUp
 }
 
-// isEarlierCopy returns ShardStatus.IsEarlierCopy.
-func (r *replica) isEarlierCopy() bool { return r.recovery.wasCopyStored && r.isUnconfirmedCopy() }
-
 // confirmCopy follows the catch-up of a replica, and removes its stored mark.
 func (r *replica) confirmCopy() {
 	if r.recovery.copiedHistoryID != nil {

@@ -61,15 +61,6 @@ func (r *replica) hasLostLaterHistory(highestTerm uint64) bool {
 
 func (r *replica) hasLostData() bool { return r.isIncomplete() || r.isRolledBack() }
 
-// isLogPartial is hasLostData without the entries of later histories. It also holds for a learner beside three voters, which no quorum includes.
-func (r *replica) isLogPartial() bool {
-	return r.isIncomplete() || r.isRolledBackWithinHistory() || !r.isVoter && !hasTwoVoters(r.configuration)
-}
-
-func (r *replica) isRolledBackWithinHistory() bool {
-	return r.isRolledBack() && !r.hasLostLaterHistory(r.log.last.Term)
-}
-
 // countLostVoters returns how many of voters are known to have lost entries that may be beyond coveredLast.
 func (r *replica) countLostVoters(voters []NodeID, coveredLast position) (lostCount int) {
 	for _, id := range voters {

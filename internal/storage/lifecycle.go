@@ -88,7 +88,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 		return nil, nil, err
 	}
 	if metadata.IsUnconfirmedCopy {
-		r.recovery.copiedHistoryID, r.recovery.wasCopyStored = new(r.configuration.HistoryId), true
+		r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
 	}
 	applied := decodePosition(state.Applied)
 	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {

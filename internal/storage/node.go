@@ -142,7 +142,7 @@ func Open(config Config) (*Node, error) {
 			n.config.Loop.Close()
 		}()
 	}
-	_ = n.directory.fs.RemoveAll(n.directory.getPath(partialCopyName)) // After an undo, no later copy replaces an interrupted one.
+	_ = n.directory.fs.RemoveAll(n.directory.getPath(partialCopyName)) // An interrupted copy may never be repeated.
 	first, err := openIncarnation(n)
 	if errors.Is(err, errIncompatible) || errors.Is(err, raftlog.ErrUnsupportedFormat) || (isCorruption(err) && !n.canRebuild()) {
 		close(n.closed)

@@ -51,8 +51,6 @@ type recovery struct {
 	previousCommitIndex uint64
 	// copiedHistoryID is the history of a replica that was opened from copied files without a complete sync record, and otherwise nil.
 	copiedHistoryID *uint64
-	// wasCopyStored means that an earlier incarnation had set copiedHistoryID.
-	wasCopyStored bool
 	// consultedNodes lists the non-members that have reported to know no later configuration.
 	consultedNodes []NodeID
 }

@@ -58,10 +58,6 @@ type ShardStatus struct {
 	LastTerm, LastIndex uint64
 	// IsIncomplete means that the replica has lost its data, and has not been rebuilt yet.
 	IsIncomplete bool
-	// IsLogPartial means that the log does not count toward a quorum of its own history, which may be superseded.
-	IsLogPartial bool
-	// IsEarlierCopy means that the node found the files to be copies before it last opened them, and that the replica has not caught up since.
-	IsEarlierCopy bool
 	// IsUnconfirmedCopy means that the node found the files to be copies at any start, and that the replica has not caught up since.
 	IsUnconfirmedCopy bool
 	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.

@@ -83,7 +83,6 @@ func TestSupersededLeaderStopsServingAndKeepsItsLog(t *testing.T) {
 	})
 }
 
-// `node undo` gives the original disks the table of the mistaken history before it judges their logs.
 func TestSupersededReplicaReportsThatItLacksAKnownCommit(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(witness.NewTable(1)))

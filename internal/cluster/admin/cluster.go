@@ -37,8 +37,6 @@ type ClusterStatus struct {
 	TentativeVersions int64  `json:"tentative_versions"`
 	StatusRecords     *int64 `json:"status_records"`
 	Tombstones        int64  `json:"tombstones"`
-	// RetainedStatusRecords is the part of StatusRecords that is kept for an undo.
-	RetainedStatusRecords int64 `json:"retained_status_records,omitempty"`
 	// UndecidedAttempts counts an attempt once per shard that knows it.
 	UndecidedAttempts int64 `json:"undecided_attempts"`
 	BlockedKeys       int64 `json:"blocked_keys"`
@@ -248,7 +246,6 @@ func (s *ClusterStatus) addAgent(shard int, agent *adminpb.AgentStatus) {
 		*s.StatusRecords += int64(agent.GetStatusRecords())
 	}
 	s.TentativeVersions += int64(agent.GetTentativeVersions())
-	s.RetainedStatusRecords += int64(agent.GetRetainedStatusRecords())
 	s.Tombstones += int64(agent.GetTombstones())
 	s.UndecidedAttempts += int64(agent.GetUndecidedAttempts())
 	s.BlockedKeys += int64(agent.GetBlockedKeys())

@@ -74,9 +74,6 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 	s.Membership.writeSummary(table)
 	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)
 	fmt.Fprintf(table, "status records\t%s\n", statusRecords)
-	if s.RetainedStatusRecords > 0 {
-		fmt.Fprintf(table, "retained status records\t%s%d\n", qualifier, s.RetainedStatusRecords)
-	}
 	fmt.Fprintf(table, "tombstones\t%s%d\n", qualifier, s.Tombstones)
 	fmt.Fprintf(table, "blocked keys\t%s%d\n", qualifier, s.BlockedKeys)
 	fmt.Fprintf(table, "undecided attempts\t%s%d\n", qualifier, s.UndecidedAttempts)

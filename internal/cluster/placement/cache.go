@@ -13,12 +13,7 @@ const CacheFileName = "placement"
 
 // ReadCache returns the table in dataDirectory.
 func ReadCache(dataDirectory string) (*topology.Placement, error) {
-	return ReadTableFile(filepath.Join(dataDirectory, CacheFileName))
-}
-
-// ReadTableFile returns the table in a file that WriteCache has written.
-func ReadTableFile(path string) (*topology.Placement, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := os.ReadFile(filepath.Join(dataDirectory, CacheFileName))
 	if err != nil {
 		return nil, err
 	}

@@ -181,26 +181,6 @@ func (f *Follower) NewRequest() *topologypb.Message {
 	return &topologypb.Message{Version: f.GetPlacement().GetVersion(), RequestsTable: true}
 }
 
-// SendTable offers the current table to node, which accepts it from an administrator. It returns once the node has
-// received it, and does not wait for the installation.
-func (f *Follower) SendTable(ctx context.Context, node topology.NodeID) error {
-	replies := make(chan struct{}, 1)
-	connection, err := f.config.Transport.Dial(ctx, node, func(*transport.Connection, []transport.Frame) { offerValue(replies, struct{}{}) })
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	request := f.NewRequest()
-	request.Table = f.GetPlacement().Encode()
-	connection.Send(transport.ChannelPlacement, request, 0)
-	select {
-	case <-replies:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // Receive handles the payload of a transport.ChannelPlacement frame, and does not block. It returns
 // the message if a storage node sent it, and otherwise nil.
 func (f *Follower) Receive(connection *transport.Connection, payload []byte) *topologypb.Message {
@@ -216,10 +196,7 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 		}
 		connection.Send(transport.ChannelPlacement, reply, 0)
 	}
-	if role := connection.GetPeer().Role; role != credentials.RoleStorage {
-		if role == credentials.RoleAdmin && len(received.Table) > 0 {
-			offerValue(f.received, received.Table)
-		}
+	if connection.GetPeer().Role != credentials.RoleStorage {
 		return nil
 	}
 	f.unansweredPollCount.Store(0)

@@ -44,10 +44,10 @@ func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
-func TestClientsCannotReplaceThePlacementTable(t *testing.T) {
+func TestOnlyStorageNodesCanReplaceThePlacementTable(t *testing.T) {
 	t.Parallel()
 	for identity, expectedTableCount := range map[credentials.Identity]int{
-		{Role: credentials.RoleClient}: 0, {Role: credentials.RoleAgent}: 0, {Role: credentials.RoleAdmin}: 1, {Role: credentials.RoleStorage, NodeID: 2}: 1,
+		{Role: credentials.RoleClient}: 0, {Role: credentials.RoleAgent}: 0, {Role: credentials.RoleAdmin}: 0, {Role: credentials.RoleStorage, NodeID: 2}: 1,
 	} {
 		cluster := transporttest.NewCluster(t, 3, 3)
 		// It is not started, so a table that it accepts stays in its queue.

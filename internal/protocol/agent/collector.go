@@ -84,6 +84,6 @@ func (a *Agent) proposeResolvedState() {
 	if unresolvedVersions = append(unresolvedVersions, marked.entries...); len(unresolvedVersions) > 0 {
 		a.countPath(pathUnresolvedVersionsListed)
 	}
-	a.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions, RetainedRanges: a.proposedShard.ResolvedState.GetRetainedRanges()}
+	a.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions}
 	a.proposeCeiling(resolvedTs) // O2
 }

@@ -11,8 +11,6 @@ type Config struct {
 	Owner uint64
 	// ReportRefusal is told when the store refuses a data record permanently. It must not block.
 	ReportRefusal func(error)
-	// GetHistoryID returns the history of the store's latest result, which increases when an operator gives up data (G13). It must not block.
-	GetHistoryID func() uint64
 
 	// GetOwnEstimateMs returns the node's own estimate of wall time in Unix milliseconds. It bounds IDs while there is no cluster time.
 	GetOwnEstimateMs func() int64
@@ -101,7 +99,6 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ShardCount:               shardCount,
 		Owner:                    owner,
 		ReportRefusal:            func(error) {},
-		GetHistoryID:             func() uint64 { return 0 },
 		GetOwnEstimateMs:         func() int64 { return 0 },
 		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },
 		IDRetention:              idRetention,

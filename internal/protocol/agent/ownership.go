@@ -78,7 +78,6 @@ func (a *Agent) readShardForTakeover() {
 		}
 		a.clock.Observe(shard.CeilingTs + 1)
 		shard.HasIntents = shard.HasIntents || shard.Epoch == 0 // G10
-		a.recordHistoryChange(shard)
 		shard.Epoch, shard.Owner = shard.Epoch+1, a.config.Owner
 		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLookahead)
 		takeover := kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, ExpectedVersion: result.Version, Value: record.Encode(shard)}
@@ -105,7 +104,6 @@ func copyShard(shard *record.Shard) *record.Shard {
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
-		HistoryId: shard.HistoryId,
 	}
 }
 

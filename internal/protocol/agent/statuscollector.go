@@ -90,10 +90,6 @@ func (a *Agent) visitStatusRecord(s *scan, entry kv.Entry) bool {
 		a.keepStatusRecord(entry.Key)
 		return true
 	}
-	// G13 follows isResolvedEverywhere, so that it reads no older copy. Only the scan of G8 visits the record again.
-	if status.IsRetainedForUndo(entry.Key, a.findResolvedState) {
-		return true
-	}
 	a.countPath(pathStatusDeleted)
 	a.pageDeletionCount++
 	s.deleteEntry(entry, func() { a.keepStatusRecord(entry.Key) })

@@ -974,10 +974,8 @@ type ResolvedState struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ResolvedTs         uint64                 `protobuf:"fixed64,1,opt,name=resolved_ts,json=resolvedTs,proto3" json:"resolved_ts,omitempty"`
 	UnresolvedVersions []*UnresolvedVersion   `protobuf:"bytes,2,rep,name=unresolved_versions,json=unresolvedVersions,proto3" json:"unresolved_versions,omitempty"`
-	// One for each history that an operator has started (G13).
-	RetainedRanges []*RetainedRange `protobuf:"bytes,3,rep,name=retained_ranges,json=retainedRanges,proto3" json:"retained_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResolvedState) Reset() {
@@ -1024,76 +1022,6 @@ func (x *ResolvedState) GetUnresolvedVersions() []*UnresolvedVersion {
 	return nil
 }
 
-func (x *ResolvedState) GetRetainedRanges() []*RetainedRange {
-	if x != nil {
-		return x.RetainedRanges
-	}
-	return nil
-}
-
-// RetainedRange has the commits whose versions may be unresolved on given-up disks (G13): those from min_commit_ts on
-// that meet either upper bound.
-type RetainedRange struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	MinCommitTs uint64                 `protobuf:"fixed64,1,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
-	MaxCommitTs uint64                 `protobuf:"fixed64,2,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
-	// Bounds the UUIDv7 time of the transaction ID, in Unix milliseconds.
-	MaxIdTimeMs   int64 `protobuf:"varint,3,opt,name=max_id_time_ms,json=maxIdTimeMs,proto3" json:"max_id_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RetainedRange) Reset() {
-	*x = RetainedRange{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RetainedRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RetainedRange) ProtoMessage() {}
-
-func (x *RetainedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RetainedRange.ProtoReflect.Descriptor instead.
-func (*RetainedRange) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *RetainedRange) GetMinCommitTs() uint64 {
-	if x != nil {
-		return x.MinCommitTs
-	}
-	return 0
-}
-
-func (x *RetainedRange) GetMaxCommitTs() uint64 {
-	if x != nil {
-		return x.MaxCommitTs
-	}
-	return 0
-}
-
-func (x *RetainedRange) GetMaxIdTimeMs() int64 {
-	if x != nil {
-		return x.MaxIdTimeMs
-	}
-	return 0
-}
-
 // Shard is the record of one shard.
 type Shard struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1112,8 +1040,6 @@ type Shard struct {
 	ImportHorizonMs int64 `protobuf:"varint,13,opt,name=import_horizon_ms,json=importHorizonMs,proto3" json:"import_horizon_ms,omitempty"`
 	// If not 0, the cluster time has jumped forward, and id_horizon_ms follows that jump once it has reached this value (G7).
 	HorizonJumpMs int64 `protobuf:"varint,14,opt,name=horizon_jump_ms,json=horizonJumpMs,proto3" json:"horizon_jump_ms,omitempty"`
-	// The store's history for which resolved_state last got a RetainedRange (G13).
-	HistoryId uint64 `protobuf:"varint,15,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Intent records list every key with an acknowledged, unresolved version (G10). It is false in a shard of a
 	// release without them, until data_scan has ended.
 	HasIntents    bool          `protobuf:"varint,20,opt,name=has_intents,json=hasIntents,proto3" json:"has_intents,omitempty"`
@@ -1126,7 +1052,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1064,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1077,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shard) GetEpoch() uint64 {
@@ -1224,13 +1150,6 @@ func (x *Shard) GetHorizonJumpMs() int64 {
 	return 0
 }
 
-func (x *Shard) GetHistoryId() uint64 {
-	if x != nil {
-		return x.HistoryId
-	}
-	return 0
-}
-
 func (x *Shard) GetHasIntents() bool {
 	if x != nil {
 		return x.HasIntents
@@ -1272,7 +1191,7 @@ type ScanProgress struct {
 
 func (x *ScanProgress) Reset() {
 	*x = ScanProgress{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1203,7 @@ func (x *ScanProgress) String() string {
 func (*ScanProgress) ProtoMessage() {}
 
 func (x *ScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1216,7 @@ func (x *ScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanProgress.ProtoReflect.Descriptor instead.
 func (*ScanProgress) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanProgress) GetCursor() []byte {
@@ -1324,7 +1243,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1255,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1268,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Intent) GetKeys() []string {
@@ -1372,7 +1291,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1303,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1316,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotPin) GetSnapshotTs() uint64 {
@@ -1436,7 +1355,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1367,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1380,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Item) GetKey() string {
@@ -1506,7 +1425,7 @@ type DecidedId struct {
 
 func (x *DecidedId) Reset() {
 	*x = DecidedId{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1437,7 @@ func (x *DecidedId) String() string {
 func (*DecidedId) ProtoMessage() {}
 
 func (x *DecidedId) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1450,7 @@ func (x *DecidedId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedId.ProtoReflect.Descriptor instead.
 func (*DecidedId) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DecidedId) GetAttempt() *AttemptRef {
@@ -1569,7 +1488,7 @@ type ItemBlock struct {
 
 func (x *ItemBlock) Reset() {
 	*x = ItemBlock{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[18]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1500,7 @@ func (x *ItemBlock) String() string {
 func (*ItemBlock) ProtoMessage() {}
 
 func (x *ItemBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[18]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1513,7 @@ func (x *ItemBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemBlock.ProtoReflect.Descriptor instead.
 func (*ItemBlock) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ItemBlock) GetItems() []*Item {
@@ -1717,16 +1636,11 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
 	"\n" +
-	"prepare_ts\x18\x03 \x01(\x06R\tprepareTs\"\xd2\x01\n" +
+	"prepare_ts\x18\x03 \x01(\x06R\tprepareTs\"\x9e\x01\n" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersions\x12I\n" +
-	"\x0fretained_ranges\x18\x03 \x03(\v2 .jubilee.record.v1.RetainedRangeR\x0eretainedRanges\"|\n" +
-	"\rRetainedRange\x12\"\n" +
-	"\rmin_commit_ts\x18\x01 \x01(\x06R\vminCommitTs\x12\"\n" +
-	"\rmax_commit_ts\x18\x02 \x01(\x06R\vmaxCommitTs\x12#\n" +
-	"\x0emax_id_time_ms\x18\x03 \x01(\x03R\vmaxIdTimeMs\"\xa3\x05\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\x96\x05\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -1739,16 +1653,15 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x0frestore_time_ms\x18\v \x01(\x03R\rrestoreTimeMs\x12!\n" +
 	"\fis_restoring\x18\f \x01(\bR\visRestoring\x12*\n" +
 	"\x11import_horizon_ms\x18\r \x01(\x03R\x0fimportHorizonMs\x12&\n" +
-	"\x0fhorizon_jump_ms\x18\x0e \x01(\x03R\rhorizonJumpMs\x12\x1d\n" +
-	"\n" +
-	"history_id\x18\x0f \x01(\x04R\thistoryId\x12\x1f\n" +
+	"\x0fhorizon_jump_ms\x18\x0e \x01(\x03R\rhorizonJumpMs\x12\x1f\n" +
 	"\vhas_intents\x18\x14 \x01(\bR\n" +
 	"hasIntents\x12<\n" +
 	"\tdata_scan\x18\x15 \x01(\v2\x1f.jubilee.record.v1.ScanProgressR\bdataScan\x12>\n" +
 	"\n" +
 	"chunk_scan\x18\x16 \x01(\v2\x1f.jubilee.record.v1.ScanProgressR\tchunkScan\x12@\n" +
 	"\vstatus_scan\x18\x17 \x01(\v2\x1f.jubilee.record.v1.ScanProgressR\n" +
-	"statusScan\"=\n" +
+	"statusScanJ\x04\b\x0f\x10\x10R\n" +
+	"history_id\"=\n" +
 	"\fScanProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06due_ts\x18\x02 \x01(\x06R\x05dueTs\"\x1c\n" +
@@ -1787,7 +1700,7 @@ func file_jubilee_record_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_record_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_jubilee_record_v1_record_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: jubilee.record.v1.Operation.Kind
 	(Condition_Kind)(0),       // 1: jubilee.record.v1.Condition.Kind
@@ -1803,14 +1716,13 @@ var file_jubilee_record_v1_record_proto_goTypes = []any{
 	(*Status)(nil),            // 11: jubilee.record.v1.Status
 	(*UnresolvedVersion)(nil), // 12: jubilee.record.v1.UnresolvedVersion
 	(*ResolvedState)(nil),     // 13: jubilee.record.v1.ResolvedState
-	(*RetainedRange)(nil),     // 14: jubilee.record.v1.RetainedRange
-	(*Shard)(nil),             // 15: jubilee.record.v1.Shard
-	(*ScanProgress)(nil),      // 16: jubilee.record.v1.ScanProgress
-	(*Intent)(nil),            // 17: jubilee.record.v1.Intent
-	(*SnapshotPin)(nil),       // 18: jubilee.record.v1.SnapshotPin
-	(*Item)(nil),              // 19: jubilee.record.v1.Item
-	(*DecidedId)(nil),         // 20: jubilee.record.v1.DecidedId
-	(*ItemBlock)(nil),         // 21: jubilee.record.v1.ItemBlock
+	(*Shard)(nil),             // 14: jubilee.record.v1.Shard
+	(*ScanProgress)(nil),      // 15: jubilee.record.v1.ScanProgress
+	(*Intent)(nil),            // 16: jubilee.record.v1.Intent
+	(*SnapshotPin)(nil),       // 17: jubilee.record.v1.SnapshotPin
+	(*Item)(nil),              // 18: jubilee.record.v1.Item
+	(*DecidedId)(nil),         // 19: jubilee.record.v1.DecidedId
+	(*ItemBlock)(nil),         // 20: jubilee.record.v1.ItemBlock
 }
 var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	0,  // 0: jubilee.record.v1.Operation.kind:type_name -> jubilee.record.v1.Operation.Kind
@@ -1824,21 +1736,20 @@ var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	2,  // 8: jubilee.record.v1.Status.state:type_name -> jubilee.record.v1.Status.State
 	3,  // 9: jubilee.record.v1.UnresolvedVersion.attempt:type_name -> jubilee.record.v1.AttemptRef
 	12, // 10: jubilee.record.v1.ResolvedState.unresolved_versions:type_name -> jubilee.record.v1.UnresolvedVersion
-	14, // 11: jubilee.record.v1.ResolvedState.retained_ranges:type_name -> jubilee.record.v1.RetainedRange
-	13, // 12: jubilee.record.v1.Shard.resolved_state:type_name -> jubilee.record.v1.ResolvedState
-	18, // 13: jubilee.record.v1.Shard.snapshot_pins:type_name -> jubilee.record.v1.SnapshotPin
-	16, // 14: jubilee.record.v1.Shard.data_scan:type_name -> jubilee.record.v1.ScanProgress
-	16, // 15: jubilee.record.v1.Shard.chunk_scan:type_name -> jubilee.record.v1.ScanProgress
-	16, // 16: jubilee.record.v1.Shard.status_scan:type_name -> jubilee.record.v1.ScanProgress
-	6,  // 17: jubilee.record.v1.Item.entries:type_name -> jubilee.record.v1.Entry
-	3,  // 18: jubilee.record.v1.DecidedId.attempt:type_name -> jubilee.record.v1.AttemptRef
-	19, // 19: jubilee.record.v1.ItemBlock.items:type_name -> jubilee.record.v1.Item
-	20, // 20: jubilee.record.v1.ItemBlock.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 11: jubilee.record.v1.Shard.resolved_state:type_name -> jubilee.record.v1.ResolvedState
+	17, // 12: jubilee.record.v1.Shard.snapshot_pins:type_name -> jubilee.record.v1.SnapshotPin
+	15, // 13: jubilee.record.v1.Shard.data_scan:type_name -> jubilee.record.v1.ScanProgress
+	15, // 14: jubilee.record.v1.Shard.chunk_scan:type_name -> jubilee.record.v1.ScanProgress
+	15, // 15: jubilee.record.v1.Shard.status_scan:type_name -> jubilee.record.v1.ScanProgress
+	6,  // 16: jubilee.record.v1.Item.entries:type_name -> jubilee.record.v1.Entry
+	3,  // 17: jubilee.record.v1.DecidedId.attempt:type_name -> jubilee.record.v1.AttemptRef
+	18, // 18: jubilee.record.v1.ItemBlock.items:type_name -> jubilee.record.v1.Item
+	19, // 19: jubilee.record.v1.ItemBlock.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_record_v1_record_proto_init() }
@@ -1852,7 +1763,7 @@ func file_jubilee_record_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_record_v1_record_proto_rawDesc), len(file_jubilee_record_v1_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,20 +1,6 @@
 package record
 
-import (
-	"slices"
-	"sync/atomic"
-)
-
-// IsRetainedForUndo reports whether a given-up disk may have an unresolved version of the committed transaction of storeKey (G13).
-// getResolvedState returns nil for a shard without a known copy.
-func (s *Status) IsRetainedForUndo(storeKey string, getResolvedState func(shard int) *ResolvedState) bool {
-	containsCommit := func(retained *RetainedRange) bool {
-		return s.CommitTs >= retained.MinCommitTs && (s.CommitTs <= retained.MaxCommitTs || GetStatusKeyTimeMs(storeKey) <= retained.MaxIdTimeMs)
-	}
-	return s.State == Status_COMMITTED && slices.ContainsFunc(s.WrittenShards, func(shard uint32) bool {
-		return slices.ContainsFunc(getResolvedState(int(shard)).GetRetainedRanges(), containsCommit)
-	})
-}
+import "sync/atomic"
 
 // ResolvedStateVersion orders the copies of one shard's ResolvedState that have the same resolvedTs, and
 // may have different unresolved versions. The zero value is older than every copy.

@@ -122,7 +122,7 @@ func (s *supervisor) publishResolvedState(resolvedState *record.ResolvedState) {
 		s.publishedVersion.Epoch = s.agent.GetStatistics().Epoch // Costly, and constant for a ready agent.
 	}
 	s.publishedVersion.Sequence++
-	withoutKeys := &record.ResolvedState{ResolvedTs: resolvedState.ResolvedTs, RetainedRanges: resolvedState.RetainedRanges}
+	withoutKeys := &record.ResolvedState{ResolvedTs: resolvedState.ResolvedTs}
 	for _, unresolved := range resolvedState.UnresolvedVersions {
 		withoutKeys.UnresolvedVersions = append(withoutKeys.UnresolvedVersions, &record.UnresolvedVersion{Attempt: unresolved.Attempt, PrepareTs: unresolved.PrepareTs})
 	}

@@ -192,9 +192,6 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
-			if config.External.Store == nil {
-				agentConfig.GetHistoryID = func() uint64 { return n.getServedPosition(agentConfig.Shard).HistoryID }
-			}
 			return agent.New(agentConfig, environment)
 		},
 		GetLeaderHint: func(shard int) uint32 { return n.leaders[shard].Load() },

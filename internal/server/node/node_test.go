@@ -293,9 +293,6 @@ func TestCountStatusRecordsSpansPages(t *testing.T) {
 		store.Submit(0, kv.Batch{Operations: []kv.Operation{{Kind: kv.CompareAndSwap, Key: key, Value: []byte{1}}}}, func(_ []kv.Result, err error) { errs <- err })
 		require.NoError(t, <-errs)
 	}
-	totalCount, retainedCount := countStatusRecords(t.Context(), store, 0, record.NewResolvedStateTable(1))
-	require.EqualValues(t, countPageSize+1, *totalCount)
-	require.Zero(t, retainedCount)
-	totalCount, _ = countStatusRecords(t.Context(), &lateBoundStore{}, 0, record.NewResolvedStateTable(1))
-	require.Nil(t, totalCount)
+	require.EqualValues(t, countPageSize+1, *countStatusRecords(t.Context(), store, 0))
+	require.Nil(t, countStatusRecords(t.Context(), &lateBoundStore{}, 0))
 }

@@ -75,7 +75,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			Term: shard.Term, CommitIndex: shard.CommitIndex, AppliedIndex: shard.AppliedIndex,
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
-			LacksKnownCommit: shard.LacksKnownCommit, IsLogPartial: shard.IsLogPartial, IsEarlierCopy: shard.IsEarlierCopy,
+			LacksKnownCommit:  shard.LacksKnownCommit,
 			IsUnconfirmedCopy: shard.IsUnconfirmedCopy,
 			Generation:        configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
 			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
@@ -91,7 +91,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			replica.IsServing = canCommit && agentStatus.IsReady && !n.cutOffShards[shard.Shard].Load()
 			replica.Agent = convertAgentStatus(agentStatus, options)
 			if options.GetCountStatusRecords() {
-				replica.Agent.StatusRecords, replica.Agent.RetainedStatusRecords = countStatusRecords(ctx, n.getAgentStore(), shard.Shard, n.agents.GetResolvedStateTable())
+				replica.Agent.StatusRecords = countStatusRecords(ctx, n.getAgentStore(), shard.Shard)
 			}
 		}
 		status.Replicas = append(status.Replicas, replica)
@@ -132,7 +132,7 @@ func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOpt
 }
 
 // countStatusRecords returns nil if the scan fails, as it does when the leader changes.
-func countStatusRecords(ctx context.Context, store kv.Store, shard int, resolvedStates *record.ResolvedStateTable) (totalCount *uint32, retainedCount uint32) {
+func countStatusRecords(ctx context.Context, store kv.Store, shard int) *uint32 {
 	request := kv.ScanRequest{Start: record.StatusKeyPrefix, End: record.StatusKeyEnd, Limit: countPageSize}
 	var count uint32
 	for ctx.Err() == nil {
@@ -141,18 +141,12 @@ func countStatusRecords(ctx context.Context, store kv.Store, shard int, resolved
 			break
 		}
 		count += uint32(len(page.Entries))
-		for _, entry := range page.Entries {
-			var status record.Status
-			if record.Decode(entry.Value, &status) == nil && status.IsRetainedForUndo(entry.Key, resolvedStates.GetResolvedState) {
-				retainedCount++
-			}
-		}
 		if !page.HasMore {
-			return &count, retainedCount
+			return &count
 		}
 		request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
 	}
-	return nil, 0
+	return nil
 }
 
 func getCPUTime() time.Duration {

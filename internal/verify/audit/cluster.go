@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -41,18 +40,15 @@ type cluster struct {
 	coordinatorURLs   []string
 	shardCount        int
 	rotationStepCount int
-	// hasAcceptedLoss permits the status records that rule G13 retains.
-	hasAcceptedLoss atomic.Bool
 }
 
 // clusterStatus is part of the output of `jubilee status --json`.
 type clusterStatus struct {
-	TentativeVersions     int  `json:"tentative_versions"`
-	StatusRecords         int  `json:"status_records"`
-	RetainedStatusRecords int  `json:"retained_status_records"`
-	Tombstones            int  `json:"tombstones"`
-	AreCountsComplete     bool `json:"are_counts_complete"`
-	Shards                []shardStatus
+	TentativeVersions int  `json:"tentative_versions"`
+	StatusRecords     int  `json:"status_records"`
+	Tombstones        int  `json:"tombstones"`
+	AreCountsComplete bool `json:"are_counts_complete"`
+	Shards            []shardStatus
 }
 
 type shardStatus struct {
@@ -175,7 +171,7 @@ func (c *cluster) waitForEveryShard(ctx context.Context, isExpected func(shardSt
 func (c *cluster) waitForCollection(ctx context.Context, includesStatusRecords bool) error {
 	err := c.waitForStatus(ctx, "--status-records", func(status clusterStatus) bool {
 		return status.AreCountsComplete && status.TentativeVersions == 0 && status.Tombstones == 0 &&
-			(status.StatusRecords == 0 || !includesStatusRecords || c.hasAcceptedLoss.Load() && status.StatusRecords == status.RetainedStatusRecords)
+			(status.StatusRecords == 0 || !includesStatusRecords)
 	})
 	if err != nil {
 		return fmt.Errorf("wait for garbage collection: %w", err)

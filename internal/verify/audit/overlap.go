@@ -243,9 +243,6 @@ func (i *injector) restartRetiredNodes() {
 
 // runCommand repeats a jubilee command until it succeeds, and returns its output.
 func (i *injector) runCommand(arguments ...string) (output []byte) {
-	if slices.Contains(arguments, "accept-loss") {
-		i.cluster.hasAcceptedLoss.Store(true)
-	}
 	if i.err == nil {
 		i.logger.Print(arguments)
 		i.err = waitUntil(i.faultContext, func(ctx context.Context) (err error) {

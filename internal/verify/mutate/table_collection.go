@@ -86,10 +86,6 @@ var collectionMutations = []mutation{
 		"for _, shard := range status.WrittenShards[:min(len(status.WrittenShards), 1)] {"),
 	newMutation("G7.onlyWrittenShards", "all", "protocol/agent/statuscollector.go",
 		"for _, shard := range status.WrittenShards {", "for shard := range a.config.ShardCount {"),
-	mutation{name: "G13.clusterTime", detector: "TestRetainedRangeEndsAtClusterTimeDespiteFastClock", testPackage: "./internal/protocol/agent"}.
-		addEdit("protocol/agent/undoretention.go", "a.environment.GetClusterTimeMs()", "0"),
-	mutation{name: "G13.retention", detector: "TestNewHistoryRetainsOnlyStatusRecordsThatGivenUpDisksMayNeed", testPackage: "./internal/protocol/agent"}.
-		addEdit("protocol/agent/statuscollector.go", "status.IsRetainedForUndo(entry.Key, a.findResolvedState)", "false"),
 	newMutation("G11.mark", "partition", "protocol/agent/collector.go",
 		"a.startMarking(resolvedTs, len(marked.entries))", ""),
 	newMutation("G11.listed", "all", "protocol/agent/collector.go",

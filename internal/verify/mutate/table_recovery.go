@@ -1,6 +1,6 @@
 package main
 
-// recoveryMutations break the rules of "Old disks", "A node that stays down", "Commits that other nodes know" and "Undoing a mistaken command" in docs/recovery.md.
+// recoveryMutations break the rules of "Old disks", "A node that stays down" and "Commits that other nodes know" in docs/recovery.md.
 var recoveryMutations = []mutation{
 	newStorageMutation("bootstrap.lateReplica", "TestLateReplicaOfABootstrapVotesWhenTheLeaderFails", "storage/recovery.go",
 		"if r.isLateForBootstrap() {", "if false {"),
@@ -33,18 +33,6 @@ var recoveryMutations = []mutation{
 		"inc.loadKnownCommits()", ""),
 	mutation{name: "knownCommit.storedLeaders", detector: "TestStoredLeadersExposeALostCommitOfAnEarlierTerm", testPackage: "./internal/server/node"}.
 		addEdit("server/node/lostcommits.go", "latest.IsForked = true", ""),
-	newUndoMutation("undo.distribution", "TestUndoKeepsNodeAddedAfterTheMistake", "c.distributeTable(ctx, status)", "error(nil)"),
-	newUndoMutation("undo.currentTable", "TestUndoKeepsRemovalAfterTheMistake", "c.checkTableCurrent(status, tables, shards, originalNodes)", "nil"),
-	mutation{name: "undo.holderTables", detector: "TestUndoWithTheTableOfAFailedNodeKeepsALaterRemoval", testPackage: "./internal/server/node"}.
-		addEdit("cluster/admin/undoplacement.go", "len(uncheckedNodes) > 0", "false"),
-	mutation{name: "undo.allOriginals", detector: "TestUndoOfAllNodesRequiresTheTableOfEachHolderOfShardZero", testPackage: "./internal/cluster/admin"}.
-		addEdit("cluster/admin/undoplacement.go", "!slices.Contains(originalNodes, node.ID)", "true"),
-	newUndoMutation("undo.movedShards", "TestUndoRefusesToStopAShardThatHasMovedToTheGivenUpNodes", "status.checkMovedShards(c.GetPlacement(), plans, originalNodes)", "nil"),
-	newUndoMutation("undo.unlistedShards", "TestUndoRefusesToStopAChangedShardThatIsNotListed", "status.checkUnlistedShards(c.GetPlacement(), plans, omissionErrs, originalNodes)", "nil"),
-}
-
-func newUndoMutation(name, detector, original, replacement string) mutation {
-	return mutation{name: name, detector: detector, testPackage: "./internal/server/node"}.addEdit("cluster/admin/undo.go", original, replacement)
 }
 
 // newStorageMutation is newMutation for a detector among the tests of internal/storage.

@@ -1312,10 +1312,6 @@ type ReplicaStatus struct {
 	LastIndex uint64 `protobuf:"varint,29,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// It knows no leader, and cannot lead, because its log lacks a commit that its node has heard of.
 	LacksKnownCommit bool `protobuf:"varint,30,opt,name=lacks_known_commit,json=lacksKnownCommit,proto3" json:"lacks_known_commit,omitempty"`
-	// Its log does not count toward a quorum of its own history, which may be superseded.
-	IsLogPartial bool `protobuf:"varint,31,opt,name=is_log_partial,json=isLogPartial,proto3" json:"is_log_partial,omitempty"`
-	// Its node found its files to be copies before it last opened them, and it has not caught up since.
-	IsEarlierCopy bool `protobuf:"varint,32,opt,name=is_earlier_copy,json=isEarlierCopy,proto3" json:"is_earlier_copy,omitempty"`
 	// Its node found its files to be copies at any start, and it has not caught up since.
 	IsUnconfirmedCopy bool `protobuf:"varint,33,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1492,20 +1488,6 @@ func (x *ReplicaStatus) GetLacksKnownCommit() bool {
 	return false
 }
 
-func (x *ReplicaStatus) GetIsLogPartial() bool {
-	if x != nil {
-		return x.IsLogPartial
-	}
-	return false
-}
-
-func (x *ReplicaStatus) GetIsEarlierCopy() bool {
-	if x != nil {
-		return x.IsEarlierCopy
-	}
-	return false
-}
-
 func (x *ReplicaStatus) GetIsUnconfirmedCopy() bool {
 	if x != nil {
 		return x.IsUnconfirmedCopy
@@ -1539,11 +1521,9 @@ type AgentStatus struct {
 	// The timestamps of the snapshots of unfinished backups and exports.
 	PinnedSnapshots []uint64 `protobuf:"fixed64,30,rep,packed,name=pinned_snapshots,json=pinnedSnapshots,proto3" json:"pinned_snapshots,omitempty"`
 	// An unfinished restore has closed the shard.
-	IsRestoring bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	// The part of status_records that is kept for `node undo`.
-	RetainedStatusRecords uint32 `protobuf:"varint,32,opt,name=retained_status_records,json=retainedStatusRecords,proto3" json:"retained_status_records,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	IsRestoring   bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -1700,13 +1680,6 @@ func (x *AgentStatus) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
-}
-
-func (x *AgentStatus) GetRetainedStatusRecords() uint32 {
-	if x != nil {
-		return x.RetainedStatusRecords
-	}
-	return 0
 }
 
 type HotKey struct {
@@ -1889,7 +1862,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xb5\x06\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\x94\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1915,10 +1888,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18\x1c \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
-	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12$\n" +
-	"\x0eis_log_partial\x18\x1f \x01(\bR\fisLogPartial\x12&\n" +
-	"\x0fis_earlier_copy\x18  \x01(\bR\risEarlierCopy\x12.\n" +
-	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\"\x97\a\n" +
+	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12.\n" +
+	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopyJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xfe\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -1944,12 +1915,11 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\x10 \x01(\tR\tlastError\x12)\n" +
 	"\x10pinned_snapshots\x18\x1e \x03(\x06R\x0fpinnedSnapshots\x12!\n" +
-	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x126\n" +
-	"\x17retained_status_records\x18  \x01(\rR\x15retainedStatusRecords\x1a=\n" +
+	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x1a=\n" +
 	"\x0fPathCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
-	"\x0f_status_records\"F\n" +
+	"\x0f_status_recordsJ\x04\b \x10!R\x17retained_status_records\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\rR\x0fwritesPerSecondB8Z6jubilee.example/jubilee/internal/cluster/admin/adminpbb\x06proto3"

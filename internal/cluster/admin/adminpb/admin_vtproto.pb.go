@@ -1326,30 +1326,6 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.IsEarlierCopy {
-		i--
-		if m.IsEarlierCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.IsLogPartial {
-		i--
-		if m.IsLogPartial {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.LacksKnownCommit {
 		i--
 		if m.LacksKnownCommit {
@@ -1596,13 +1572,6 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RetainedStatusRecords != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedStatusRecords))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.IsRestoring {
 		i--
@@ -2389,12 +2358,6 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.LacksKnownCommit {
 		n += 3
 	}
-	if m.IsLogPartial {
-		n += 3
-	}
-	if m.IsEarlierCopy {
-		n += 3
-	}
 	if m.IsUnconfirmedCopy {
 		n += 3
 	}
@@ -2471,9 +2434,6 @@ func (m *AgentStatus) SizeVT() (n int) {
 	}
 	if m.IsRestoring {
 		n += 3
-	}
-	if m.RetainedStatusRecords != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedStatusRecords))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6237,46 +6197,6 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksKnownCommit = bool(v != 0)
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsLogPartial", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsLogPartial = bool(v != 0)
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsEarlierCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsEarlierCopy = bool(v != 0)
 		case 33:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmedCopy", wireType)
@@ -6853,25 +6773,6 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetainedStatusRecords", wireType)
-			}
-			m.RetainedStatusRecords = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetainedStatusRecords |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
