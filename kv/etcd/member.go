@@ -109,9 +109,9 @@ type member struct {
 	// isSlow is set if the last probe took at least probeTimeout.
 	isSlow bool
 	// verifiedAt is zero if the member must be verified, as after each failed probe.
-	verifiedAt                            time.Time
-	hasLimits, hasWarned, hasSkippedSyncs bool
-	foreignWarning                        sync.Once
+	verifiedAt     time.Time
+	hasLimits      bool
+	foreignWarning sync.Once
 }
 
 func newMember(owner *cluster, config clientv3.Config) *member {
@@ -237,36 +237,43 @@ func (m *member) verifyMember(ctx context.Context) error {
 // verifyDurability detects --unsafe-no-fsync, which no API reports: such a member logs a write without
 // counting a sync. So the count must grow by more than the log segments that can have begun meanwhile.
 func (m *member) verifyDurability(ctx context.Context) error {
-	initialCount, initialBytes, metricsErr := m.readLogMetrics(ctx)
+	initialCount, initialBytes, err := m.requireLogMetrics(ctx)
+	if err != nil {
+		return err
+	}
 	for writeCount, deadline := 1, time.Now().Add(probeTimeout); ; writeCount++ {
 		if err := m.sendProbeWrite(ctx); err != nil {
 			return err
 		}
-		if metricsErr != nil {
-			break
-		}
-		var syncCount, writtenBytes float64
-		syncCount, writtenBytes, metricsErr = m.readLogMetrics(ctx)
-		switch {
-		case metricsErr != nil:
+		switch syncCount, writtenBytes, err := m.requireLogMetrics(ctx); {
+		case err != nil:
+			return err
 		case syncCount-initialCount > 1+math.Floor((writtenBytes-initialBytes)/bytesPerSegment),
 			writtenBytes > 0 && syncCount > startupSyncCount+writtenBytes/bytesPerSegment:
-			m.hasSkippedSyncs = false
 			return nil
 		case writeCount >= minProbeWrites && time.Now().After(deadline):
-			m.hasSkippedSyncs = true
 			return errNoSync
 		}
 		_ = wait.ForDuration(ctx, probeInterval/10) // The next write reports the end of ctx.
 	}
-	if m.hasSkippedSyncs {
-		return errNoSync
+}
+
+// requireLogMetrics retries readLogMetrics for probeTimeout. It refuses only a member that accepts a write after
+// each failure, so that the crash of one member does not stop the cluster.
+func (m *member) requireLogMetrics(ctx context.Context) (syncCount, writtenBytes float64, err error) {
+	for attemptCount, deadline := 1, time.Now().Add(probeTimeout); ; attemptCount++ {
+		if syncCount, writtenBytes, err = m.readLogMetrics(ctx); err == nil {
+			return syncCount, writtenBytes, nil
+		}
+		if err := m.sendProbeWrite(ctx); err != nil {
+			return 0, 0, err
+		}
+		if attemptCount > 1 && time.Now().After(deadline) {
+			return 0, 0, fmt.Errorf("%w: cannot verify that the member syncs its log: %w; "+
+				"serve /metrics on this port, which --listen-client-http-urls or a proxy can prevent", kv.ErrMisconfigured, err)
+		}
+		_ = wait.ForDuration(ctx, probeInterval) // The next write reports the end of ctx.
 	}
-	if ctx.Err() == nil && !m.hasWarned {
-		m.hasWarned = true
-		m.cluster.logger.Warn("cannot verify that the etcd member syncs its log", "endpoint", m.config.Endpoints[0], "error", metricsErr)
-	}
-	return ctx.Err()
 }
 
 // sendProbeWrite logs a write whose condition is false. The first one is as large as any request.
@@ -301,6 +308,8 @@ func (m *member) fetchPath(ctx context.Context, path string) (*http.Response, er
 }
 
 func (m *member) readLogMetrics(ctx context.Context) (syncCount, writtenBytes float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, slowProbeTimeout)
+	defer cancel()
 	response, err := m.fetchPath(ctx, "/metrics")
 	if err != nil {
 		return 0, 0, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,9 @@ type fakeMember struct {
 	etcdserverpb.UnimplementedMaintenanceServer
 	version                  string
 	deniesStatus, servesHTTP bool
+	// The first metricsFailureCount requests of /metrics fail.
+	metricsFailureCount int64
+	metricsRequestCount atomic.Int64
 }
 
 func (*fakeMember) Range(context.Context, *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
@@ -38,11 +42,21 @@ func (f *fakeMember) Status(context.Context, *etcdserverpb.StatusRequest) (*etcd
 	return &etcdserverpb.StatusResponse{Header: &etcdserverpb.ResponseHeader{}, Version: f.version}, nil
 }
 
+func (f *fakeMember) serveMetrics(writer http.ResponseWriter, _ *http.Request) {
+	requestCount := f.metricsRequestCount.Add(1)
+	if requestCount <= f.metricsFailureCount {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "etcd_disk_wal_fsync_duration_seconds_count", 2*requestCount)
+}
+
 func (f *fakeMember) startServer(t *testing.T) (address string) {
 	grpcServer, mux := grpc.NewServer(), http.NewServeMux()
 	etcdserverpb.RegisterKVServer(grpcServer, f)
 	etcdserverpb.RegisterMaintenanceServer(grpcServer, f)
 	mux.Handle("POST /", grpcServer)
+	mux.HandleFunc("GET /metrics", f.serveMetrics)
 	if f.servesHTTP {
 		mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(writer, `{"etcdserver":%q}`, f.version)

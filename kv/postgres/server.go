@@ -46,12 +46,11 @@ type server struct {
 	statements  statements
 	pool        *pgxpool.Pool
 	// verifyTargetAttributes implements the URL's target_session_attrs, or is nil.
-	verifyTargetAttributes pgconn.ValidateConnectFunc
-	// needsStandbyCheck holds until a host has passed every check. One that is then left says nothing about the standbys of the next.
-	needsStandbyCheck atomic.Bool
-	generation        atomic.Pointer[generation]
-	commits           commitLog
-	lastHost          atomic.Pointer[pgconn.FallbackConfig]
+	verifyTargetAttributes     pgconn.ValidateConnectFunc
+	allowsAsynchronousStandbys bool
+	generation                 atomic.Pointer[generation]
+	commits                    commitLog
+	lastHost                   atomic.Pointer[pgconn.FallbackConfig]
 }
 
 type connectableKey struct{}
@@ -86,7 +85,7 @@ func newServer(config *Config, index int) (*server, error) {
 		}
 		return dialer.DialContext(ctx, network, address)
 	}
-	s.needsStandbyCheck.Store(!config.AllowAsynchronousStandbys)
+	s.allowsAsynchronousStandbys = config.AllowAsynchronousStandbys
 	s.verifyTargetAttributes, connectionConfig.ValidateConnect = connectionConfig.ValidateConnect, s.newHostValidator(false)
 	connectionConfig.OnNotice = handleNotice
 	connectionConfig.ConnectTimeout = cmp.Or(connectionConfig.ConnectTimeout, connectTimeout)
@@ -143,7 +142,6 @@ func (s *server) newHostValidator(createsTable bool) pgconn.ValidateConnectFunc 
 		if err != nil {
 			return s.newHostError(err)
 		}
-		s.needsStandbyCheck.Store(false)
 		return nil
 	}
 }

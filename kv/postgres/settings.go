@@ -34,17 +34,23 @@ const (
 			OR current_setting('synchronous_commit') IN ('local', 'remote_write') AND current_setting('synchronous_standby_names') <> ''
 		THEN format('synchronous_commit is %s, so a crash or a failover loses acknowledged writes; run ALTER ROLE %I SET synchronous_commit = on',
 			current_setting('synchronous_commit'), session_user)
+		WHEN current_setting('synchronous_standby_names') <> '' AND current_setting('server_version_num')::integer < 170005
+			AND current_setting('server_version_num')::integer NOT BETWEEN 160009 AND 169999
+		THEN format('PostgreSQL %s can commit without its synchronous standbys after a restart, so a failover loses acknowledged writes; '
+			'upgrade to 16.9, 17.5 or a later release of these or newer series', current_setting('server_version'))
 		WHEN EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p'
 			AND oid IN (to_regclass($1), to_regclass(CASE WHEN to_regclass($1) IS NOT NULL THEN pg_get_serial_sequence($1, 'version') END)))
 		THEN format('table %s or its sequence is unlogged, so a crash empties it', $1)
 		END`
 
-	// A logical subscriber is connected to a database, and a physical standby is not.
+	// A logical subscriber is connected to a database, and a physical standby is not. A standby that is catching up counts
+	// as disconnected, and a backup tool replays nothing. Without pg_read_all_stats, state and replay_lsn are NULL.
 	standbysSQL = `SELECT 'a standby is connected but synchronous_standby_names is empty, so a failover loses acknowledged writes; '
 			'make replication synchronous or, if no standby is ever promoted, set store.allow_asynchronous_standbys (--allow-asynchronous-standbys)'
-		FROM pg_stat_replication JOIN pg_stat_activity activity USING (pid)
+		FROM pg_stat_replication sender JOIN pg_stat_activity activity USING (pid)
 		WHERE current_setting('synchronous_standby_names') = '' AND activity.datid IS NULL
-			AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal') LIMIT 1`
+			AND (sender.state IS NULL OR sender.state = 'streaming' AND sender.replay_lsn IS NOT NULL)
+			AND activity.application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_streaming_backup', 'barman_receive_wal') LIMIT 1`
 
 	// A backend keeps waiting for a standby, or for the disk, after its client has gone.
 	replicationProgressSQL = `SELECT format('commits have been waiting for %s for more than 3 s', CASE wait_event WHEN 'SyncRep' THEN 'a synchronous standby' ELSE 'the disk' END)
@@ -79,12 +85,6 @@ func (s *server) verifyHost(ctx context.Context, connection *pgconn.PgConn) erro
 	if err := s.verifySettings(ctx, connection); err != nil {
 		return err
 	}
-	if s.needsStandbyCheck.Load() {
-		// Only the first connection is checked, so that attaching a backup tool cannot stop the service.
-		if err := verifyQuery(ctx, connection, standbysSQL); err != nil {
-			return err
-		}
-	}
 	if s.verifyTargetAttributes == nil {
 		return nil
 	}
@@ -104,7 +104,10 @@ func (s *server) verifySettings(ctx context.Context, connection *pgconn.PgConn) 
 	} else if problem != "" {
 		return fmt.Errorf("%w: %s", errNotPrimary, problem)
 	}
-	return verifyQuery(ctx, connection, settingsSQL, []byte(s.quotedTable))
+	if err := verifyQuery(ctx, connection, settingsSQL, []byte(s.quotedTable)); err != nil || s.allowsAsynchronousStandbys {
+		return err
+	}
+	return verifyQuery(ctx, connection, standbysSQL)
 }
 
 // verifyQuery returns an unsafeError if query describes a problem.

@@ -72,14 +72,24 @@ func newServer(t *testing.T, crashSignal syscall.Signal) *Server {
 
 // StartEtcd starts a cluster of one member, with etcd's defaults except for flags.
 func StartEtcd(t *testing.T, flags ...string) *Server {
+	address := transporttest.ReserveAddress(t)
+	return startEtcd(t, address, address, flags)
+}
+
+// StartEtcdWithHTTPAddress is StartEtcd for a member that serves only gRPC at its URL, and HTTP at httpAddress.
+func StartEtcdWithHTTPAddress(t *testing.T, httpAddress string, flags ...string) *Server {
+	return startEtcd(t, transporttest.ReserveAddress(t), httpAddress, append(flags, "--listen-client-http-urls=http://"+httpAddress))
+}
+
+func startEtcd(t *testing.T, address, httpAddress string, flags []string) *Server {
 	path := findProgram(t, "etcd")
-	s, address, peerURL := newServer(t, syscall.SIGKILL), transporttest.ReserveAddress(t), "http://"+transporttest.ReserveAddress(t)
+	s, peerURL := newServer(t, syscall.SIGKILL), "http://"+transporttest.ReserveAddress(t)
 	s.URL, s.arguments = "etcd://"+address, slices.Concat([]string{
 		path, "--listen-client-urls", "http://" + address, "--advertise-client-urls", "http://" + address,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default=" + peerURL,
 	}, flags)
 	s.isReady = func(ctx context.Context) bool {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/health", nil)
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+httpAddress+"/health", nil)
 		response, err := http.DefaultClient.Do(request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}

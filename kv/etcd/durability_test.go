@@ -1,0 +1,38 @@
+package etcd
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/kv"
+)
+
+func TestMemberWithUnreadableMetricsIsRefused(t *testing.T) {
+	t.Parallel()
+	server := storeserver.StartEtcdWithHTTPAddress(t, transporttest.ReserveAddress(t), "--unsafe-no-fsync")
+	_, err := Open(t.Context(), newConfig(server))
+	require.ErrorIs(t, err, kv.ErrMisconfigured)
+	require.ErrorContains(t, err, "--listen-client-http-urls")
+
+	err = openWithMember(t, &fakeMember{version: "3.7.4", metricsFailureCount: 1 << 30})
+	require.ErrorIs(t, err, kv.ErrMisconfigured)
+	require.ErrorContains(t, err, "status 503")
+}
+
+func TestTransientFailureOfMetricsIsRetried(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, openWithMember(t, &fakeMember{version: "3.7.4", metricsFailureCount: 1}))
+}
+
+func TestCrashDuringVerificationDoesNotRefuseTheCluster(t *testing.T) {
+	t.Parallel()
+	server := storeserver.StartEtcd(t)
+	m := newProbedCluster(t, server).members[0]
+	server.Crash()
+	err := m.verifyDurability(t.Context())
+	require.Error(t, err)
+	require.NotErrorIs(t, err, kv.ErrMisconfigured)
+}
