@@ -24,14 +24,16 @@ start_six_nodes() { start_cluster "$1" --storage-nodes 6 --shards "$2" --coordin
 
 # print_rate COMMAND PATH [WRAPPER...]
 print_rate() {
-  "${@:3}" "$binary" "$1" "$2" | jq -r --arg name "$1" '"\($name): \(.item_count / .elapsed_seconds | round) items/s for \(.elapsed_seconds * 10 | round / 10) s"'
+  local flags=()
+  [ "$1" != import ] || flags=(--source=other)
+  "${@:3}" "$binary" "$1" "${flags[@]}" "$2" | jq -r --arg name "$1" '"\($name): \(.item_count / .elapsed_seconds | round) items/s for \(.elapsed_seconds * 10 | round / 10) s"'
 }
 
 measure_latency() {
   if [ "$1" = restore ]; then
     head -n 1000000 "$directory/items.jsonl" >"$directory/restored.jsonl"
     start_six_nodes target 24
-    "$binary" import --config "$directory/target/cluster.yaml" "$directory/restored.jsonl" >/dev/null
+    "$binary" import --source=other --config "$directory/target/cluster.yaml" "$directory/restored.jsonl" >/dev/null
     "$binary" backup --config "$directory/target/cluster.yaml" "$directory/output" >/dev/null
     stop_clusters
     start_six_nodes data 30

@@ -7,4 +7,4 @@ State: fixed.
 - **Cause.** `parseLine` added the text fields to the decoded map of the binary ones, so the item no longer encoded to its line.
 - **Fix.** It copies that map.
 - **Cost.** One copy per line with binary fields. The time was not measured.
-- **Test.** `TestEachExportedLineWithCountersIsRecognized`.
+- **Later,** [`--source`](bug-retry-after-import-without-horizon.md#the-operator-states-the-source) replaced the recognition and its test.

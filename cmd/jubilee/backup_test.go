@@ -21,16 +21,17 @@ func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
 	require.NoError(t, os.WriteFile(inputPath, []byte(line+"{\n"), 0o600))
 	require.Contains(t, source.runClient(t, exitUsage, "", "import", inputPath).stderr, "line 2")
 	require.NoError(t, os.WriteFile(inputPath, []byte(line), 0o600))
-	require.NoError(t, os.Chtimes(inputPath, time.Time{}, time.Now().Add(-time.Hour))) // The import waits for a recent file with a line of an export.
+	require.Contains(t, source.runClient(t, exitUsage, "", "import", inputPath).stderr, "add --source=other")
+	require.Contains(t, source.runClient(t, exitUsage, "", "import", "--source=mine", inputPath).stderr, "old-export")
 	require.Contains(t, source.runClient(t, exitUsage, "", "import", "--batch-size=1000", inputPath).stderr, "--batch-size 1000 is outside 1 to 999")
-	require.EqualValues(t, 1, decodeObject(t, source.runClient(t, exitSuccess, "", "import", "--json", inputPath).stdout)["item_count"])
+	require.EqualValues(t, 1, decodeObject(t, source.runClient(t, exitSuccess, "", "import", "--source=other", "--json", inputPath).stdout)["item_count"])
 
 	source.runClient(t, exitUsage, "", "backup", "--shard-range=0-3", backupPath)
 	require.Contains(t, source.runClient(t, exitSuccess, "", "backup", "--shard-range=0-0", backupPath).stdout, "lacks 2 shards")
 	require.Contains(t, runBinary(t, exitUsage, "", "verify-backup", backupPath).stderr, "incomplete")
 	source.runClient(t, exitSuccess, "", "put", "acl/1", "changed after the snapshot")
 	require.Contains(t, source.runClient(t, exitSuccess, "", "backup", "--resume", backupPath).stdout, "is complete")
-	require.Contains(t, source.runClient(t, exitFailure, "", "import", inputPath).stderr, `line 1: key "acl/1"`)
+	require.Contains(t, source.runClient(t, exitFailure, "", "import", "--source=other", inputPath).stderr, `line 1: key "acl/1"`)
 
 	runBinary(t, exitSuccess, "", "verify-backup", backupPath)
 	require.Contains(t, source.runClient(t, exitUsage, "", "restore", backupPath).stderr, "not empty")

@@ -30,7 +30,7 @@ var fixtureFlag = flag.Bool("write-fixture", false, "write the fixture of the cu
 func TestRestoreIntoAnotherShardCount(t *testing.T) {
 	t.Parallel()
 	source := startCluster(t, 3)
-	source.importOldLines(sampleLines + generateLines(300))
+	source.importLines(sampleLines + generateLines(300))
 	for index := range 40 { // These fields move to chunks.
 		source.commitWrites(jubilee.SetField("large", fmt.Sprint("field", index), bytes.Repeat([]byte("x"), 500)))
 	}
@@ -379,7 +379,7 @@ func TestFixturesRestore(t *testing.T) {
 // not resolved at its keys. The expected lines come from the inputs, not from an export.
 func writeFixture(t *testing.T, path string) {
 	c, lines := startCluster(t, 3), sampleLines+generateLines(30)
-	c.importOldLines(lines)
+	c.importLines(lines)
 	isCommit := func(m *message.Message) bool { return m.GetCommit() != nil }
 	c.startPartialCommit(isCommit, jubilee.DeleteKey("key0001"), jubilee.PutValue("key0002", nil), jubilee.PutValue("undecided", nil))
 	require.Eventually(t, func() bool { return len(c.listStoreKeys(record.GetDataKey("undecided"))) > 0 }, testTimeout, time.Millisecond)

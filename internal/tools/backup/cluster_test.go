@@ -85,12 +85,6 @@ func writeTemporaryFile(t *testing.T, content string) string {
 	return path
 }
 
-func writeFileWithAge(t *testing.T, content string, age time.Duration) string {
-	path := writeTemporaryFile(t, content)
-	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
-	return path
-}
-
 // generateLines returns count lines in key order.
 func generateLines(count int) (lines string) {
 	for index := range count {
@@ -107,17 +101,8 @@ func sortLines(text string) string {
 	return strings.Join(slices.Sorted(strings.Lines(text)), "")
 }
 
-func (c *testCluster) importLines(lines string) {
-	c.importPath(writeTemporaryFile(c.t, lines))
-}
-
-// importOldLines avoids the wait for a recent file whose lines resemble an export.
-func (c *testCluster) importOldLines(lines string) Result {
-	return c.importPath(writeFileWithAge(c.t, lines, time.Hour))
-}
-
-func (c *testCluster) importPath(path string) Result {
-	result, err := c.Import(c.t.Context(), c.client, path, ConflictFail, newOptions().Options)
+func (c *testCluster) importLines(lines string) Result {
+	result, err := c.Import(c.t.Context(), c.client, writeTemporaryFile(c.t, lines), SourceOther, ConflictFail, newOptions().Options)
 	require.NoError(c.t, err)
 	return result
 }

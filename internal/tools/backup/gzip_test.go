@@ -25,7 +25,7 @@ func compressText(t *testing.T, text string) string {
 func TestImportReadsEveryGzipMember(t *testing.T) {
 	t.Parallel()
 	c, lines := startCluster(t, 3), sampleLines+generateLines(200)
-	require.EqualValues(t, 204, c.importOldLines(compressText(t, "\ufeff"+lines[:30])+compressText(t, lines[30:])).ItemCount)
+	require.EqualValues(t, 204, c.importLines(compressText(t, "\ufeff"+lines[:30])+compressText(t, lines[30:])).ItemCount)
 	require.Equal(t, sortLines(lines), c.exportLines())
 }
 
@@ -34,10 +34,10 @@ func TestImportResumesFromTheDecompressedFile(t *testing.T) {
 	c, lines := startCluster(t, 70), generateLines(900)
 	compressedPath := writeTemporaryFile(t, compressText(t, lines))
 	interruptWhen(t, func() bool { return len(c.listExistingKeys()) >= 10 }, func(ctx context.Context) error {
-		_, err := c.Import(ctx, c.client, compressedPath, ConflictFail, newSlowOptions().Options)
+		_, err := c.Import(ctx, c.client, compressedPath, SourceOther, ConflictFail, newSlowOptions().Options)
 		return err
 	})
-	_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictFail, newResumeOptions().Options)
+	_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), SourceOther, ConflictFail, newResumeOptions().Options)
 	require.NoError(t, err)
 	require.Equal(t, sortLines(lines), c.exportLines())
 }
@@ -60,7 +60,7 @@ func TestImportNamesADamagedGzipFileAndWritesNothing(t *testing.T) {
 		expectedErrors[valid[:length]] = "gzip stream is truncated"
 	}
 	for content, expected := range expectedErrors {
-		_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, content), ConflictFail, newOptions().Options)
+		_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, content), SourceOther, ConflictFail, newOptions().Options)
 		require.ErrorIs(t, err, ErrInvalidInput, "%.80q", content)
 		require.ErrorContains(t, err, expected, "%.80q", content)
 	}

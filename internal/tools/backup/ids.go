@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,6 +14,22 @@ import (
 // unlistedIDLookahead bounds how far the IDs in a backup of format 1, which lists none, are ahead of its
 // time: by the largest tolerance of an agent, and by the lookahead of the pin.
 const unlistedIDLookahead = 10*time.Minute + maxLookahead + maxLookahead/16
+
+// Source is the origin of an import's file, as the operator states it.
+type Source string
+
+// The sources. A file with id_horizon needs none.
+const (
+	SourceUnspecified Source = ""
+	// SourceOther is a file that holds the effect of no Jubilee transaction.
+	SourceOther Source = "other"
+	// SourceOldExport is an export that lacks its id_horizon.
+	SourceOldExport Source = "old-export"
+)
+
+var errSourceRequired = fmt.Errorf("%w: add --source=other to import your own file or another store's dump at once; "+
+	"if `jubilee export` wrote these lines, which have no id_horizon, add --source=old-export, which waits %s so that no retried commit applies twice",
+	ErrInvalidInput, unlistedIDLookahead.Round(time.Second))
 
 // scanIDs passes the decided IDs of shard that are not in the past to consume (S9).
 func (r *snapshotReader) scanIDs(ctx context.Context, shard int, consume func(*record.ItemBlock) error) error {
@@ -52,22 +67,25 @@ func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
 	return time.UnixMilli(slices.Max(timesMs) + 1).UTC(), err
 }
 
-// expireIDs raises the importHorizon of every shard to idHorizonMs, or to the present if that is 0. The shards wait until that time (S10).
-// A recent exportTime, by the local clock, replaces idHorizonMs with a bound on the IDs of such an export.
-func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, exportTime time.Time, options Options) error {
+// expireIDs raises the importHorizon of every shard above the IDs in a file from source, whose id_horizon is
+// idHorizonMs, or 0 if it has none. The shards wait until that time (S10).
+func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, source Source, options Options) error {
+	if idHorizonMs == 0 && source == SourceOther {
+		return nil
+	}
+	if idHorizonMs == 0 && source != SourceOldExport {
+		return errSourceRequired
+	}
 	highest, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS})
 	if err != nil {
 		return err
 	}
-	if remaining := unlistedIDLookahead - max(time.Since(exportTime), 0); remaining >= time.Millisecond {
-		idHorizonMs = highest.ClusterTimeMs + remaining.Milliseconds()
-		options.Logger.Warn("the file has the key order or the quoted counters of an export but no id_horizon, so it may hold transactions whose IDs are still in the future; "+
-			`to shorten the wait, add "id_horizon" with an RFC 3339 time above every ID of the source to one line, and import again`, "delay", remaining.Round(time.Second))
+	if source == SourceOldExport {
+		idHorizonMs = max(idHorizonMs, highest.ClusterTimeMs+unlistedIDLookahead.Milliseconds())
 	}
-	idHorizonMs = cmp.Or(idHorizonMs, highest.ClusterTimeMs+1) // The file may be an export of an earlier release, or lack its first line.
 	delay := max(time.UnixMilli(idHorizonMs).Sub(time.UnixMilli(highest.ClusterTimeMs)), 0)
 	if delay > unlistedIDLookahead {
-		return fmt.Errorf("%w: id_horizon is %s ahead of the cluster time, limit %s; correct the clocks, or delete that member if no commit will be retried", ErrInvalidInput, delay, unlistedIDLookahead)
+		return fmt.Errorf("%w: id_horizon is %s ahead of the cluster time, limit %s; correct the clocks, or delete that member and add --source=other if no commit will be retried", ErrInvalidInput, delay, unlistedIDLookahead)
 	}
 	if delay > time.Second {
 		options.Logger.Warn("waiting until the cluster time has passed the transaction IDs of the export, so that none can commit again", "delay", delay)

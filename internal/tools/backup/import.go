@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -23,7 +21,8 @@ const (
 	// maxQueuedBytes and queuedGroupCount bound the parsed items that wait for their partition.
 	maxQueuedBytes   = 2 * maxLineBytes
 	queuedGroupCount = 32
-	// idsExpiredField is absent from the progress item of an earlier release, whose import expired no ID.
+	// idsExpiredField of the progress item holds the Source with which the import began. It is empty if release 0.4.0
+	// began it, and absent if an earlier release did, whose import expired no ID.
 	idsExpiredField = "ids_expired"
 )
 
@@ -32,13 +31,11 @@ type importFile struct {
 	*os.File
 	digest      []byte
 	idHorizonMs int64
-	// exportTime is the modification time of a file that has the key order or a counter line of an export but no id_horizon, and otherwise zero.
-	exportTime time.Time
 }
 
 // Import validates the whole file at path, which may be compressed with gzip, and then commits its items through
 // client, which belongs to the same cluster. The client role suffices for c.
-func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path string, policy ConflictPolicy, options Options) (Result, error) {
+func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path string, source Source, policy ConflictPolicy, options Options) (Result, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrInvalidInput, err)
@@ -53,10 +50,11 @@ func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path strin
 		return Result{}, fmt.Errorf("%w: the file has no items", ErrInvalidInput)
 	}
 	l := newLoader(client, "import", input.digest, policy, options)
-	l.initialFields = map[string][]byte{idsExpiredField: nil}
-	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, input.exportTime, options) }
+	l.initialFields = map[string][]byte{idsExpiredField: []byte(source)}
+	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, source, options) }
 	return l.runLoad(ctx, validation, expireIDs, func() error {
-		if _, hasExpired := l.startPositions[idsExpiredField]; options.Resume && !hasExpired {
+		initialSource, hasExpired := l.startPositions[idsExpiredField]
+		if options.Resume && (!hasExpired || source == SourceOldExport && Source(initialSource) != SourceOldExport) {
 			if err := expireIDs(); err != nil {
 				return err
 			}
@@ -87,24 +85,13 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	}
 	meter := startMeter("validate", Options{Logger: options.Logger})
 	meter.totalSteps.Store(info.Size())
-	var firstKeys []string
-	hasExportedCounter := false
-	endsWithNewline := false // As every export does.
 	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
 		meter.countItems(group.itemCount, int(group.byteCount))
 		f.idHorizonMs = max(f.idHorizonMs, group.idHorizonMs)
-		firstKeys = append(firstKeys, group.firstKeys[:min(len(group.firstKeys), sampledKeyCount-len(firstKeys))]...)
-		hasExportedCounter = hasExportedCounter || group.hasExportedCounter
-		if len(group.text) > 0 {
-			endsWithNewline = bytes.HasSuffix(group.text, []byte{'\n'})
-		}
 		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
 		meter.completedSteps.Store(offset)
 		return nil
 	})
-	if err == nil && f.idHorizonMs == 0 && (hasExportedCounter || endsWithNewline && hasShardOrder(firstKeys)) {
-		f.exportTime = info.ModTime()
-	}
 	return meter.finishRun(), err
 }
 

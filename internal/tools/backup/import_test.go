@@ -30,9 +30,9 @@ func TestExportReturnsWhatWasImported(t *testing.T) {
 	c := startCluster(t, 3)
 	require.Empty(t, c.exportLines())
 	lines := sampleLines + generateLines(200)
-	require.EqualValues(t, 204, c.importOldLines(lines).ItemCount)
+	require.EqualValues(t, 204, c.importLines(lines).ItemCount)
 	require.Equal(t, sortLines(lines), c.exportLines())
-	require.EqualValues(t, 204, c.importOldLines(lines).UnchangedCount)
+	require.EqualValues(t, 204, c.importLines(lines).UnchangedCount)
 }
 
 func TestImportAcceptsFilesAsEditorsSaveThem(t *testing.T) {
@@ -75,13 +75,13 @@ func TestImportNamesTheInvalidLineAndWritesNothing(t *testing.T) {
 		`{"key":"a","value":"` + strings.Repeat("secret", 1<<18) + `"}`:   "1048576",
 		`{"key":"a","fields":{"` + strings.Repeat("f", 1025) + `":"no"}}`: "1024",
 	} {
-		_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, generateLines(50)+"\n"+line), ConflictFail, newOptions().Options)
+		_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, generateLines(50)+"\n"+line), SourceOther, ConflictFail, newOptions().Options)
 		require.ErrorIs(t, err, ErrInvalidInput, "%.80s", line)
 		require.ErrorContains(t, err, "line 52: ")
 		require.ErrorContains(t, err, expected)
 		require.NotContains(t, err.Error(), "secret")
 	}
-	_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, "\n"), ConflictFail, newOptions().Options)
+	_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, "\n"), SourceOther, ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, "no items")
 	require.Empty(t, c.listStoreKeys(record.DataKeyPrefix))
 }
@@ -128,11 +128,11 @@ func TestImportOverwritesOnlyOnRequest(t *testing.T) {
 	for policy, expectedValue := range map[ConflictPolicy]string{ConflictSkip: "live", ConflictOverwrite: "value17"} {
 		c, path := startCluster(t, 2), writeTemporaryFile(t, generateLines(100))
 		c.commitWrites(jubilee.PutValue("key0017", []byte("live")))
-		_, err := c.Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
+		_, err := c.Import(t.Context(), c.client, path, SourceOther, ConflictFail, newOptions().Options)
 		require.ErrorIs(t, err, ErrConflict)
 		require.ErrorContains(t, err, `line 18: key "key0017"`)
 
-		result, err := c.Import(t.Context(), c.client, path, policy, newResumeOptions().Options)
+		result, err := c.Import(t.Context(), c.client, path, SourceOther, policy, newResumeOptions().Options)
 		require.NoError(t, err)
 		require.Equal(t, policy == ConflictSkip, result.SkippedCount == 1)
 		require.Equal(t, strings.Replace(generateLines(100), `"value17"`, `"`+expectedValue+`"`, 1), c.exportLines())
@@ -142,10 +142,10 @@ func TestImportOverwritesOnlyOnRequest(t *testing.T) {
 func TestImportAppliesTheLinesOfOneKeyInOrder(t *testing.T) {
 	t.Parallel()
 	c, last := startCluster(t, 2), `{"key":"a","counters":{"n":"2"}}`+"\n"
-	path := writeFileWithAge(t, `{"key":"a","counters":{"n":1}}`+"\n"+last, time.Hour)
-	_, err := c.Import(t.Context(), c.client, path, ConflictFail, newOptions().Options)
+	path := writeTemporaryFile(t, `{"key":"a","counters":{"n":1}}`+"\n"+last)
+	_, err := c.Import(t.Context(), c.client, path, SourceOther, ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, `line 2: key "a"`)
-	_, err = c.Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)
+	_, err = c.Import(t.Context(), c.client, path, SourceOther, ConflictOverwrite, newResumeOptions().Options)
 	require.NoError(t, err)
 	require.Equal(t, last, c.exportLines())
 }
@@ -154,10 +154,10 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 	t.Parallel()
 	c, lines := startCluster(t, 70), generateLines(900)
 	path := writeTemporaryFile(t, lines)
-	_, err := c.Import(t.Context(), c.client, path, ConflictOverwrite, newResumeOptions().Options)
+	_, err := c.Import(t.Context(), c.client, path, SourceOther, ConflictOverwrite, newResumeOptions().Options)
 	require.ErrorContains(t, err, "no unfinished import")
 	interruptWhen(t, func() bool { return len(c.listExistingKeys()) >= 10 }, func(ctx context.Context) error {
-		_, err := c.Import(ctx, c.client, path, ConflictOverwrite, newSlowOptions().Options)
+		_, err := c.Import(ctx, c.client, path, SourceOther, ConflictOverwrite, newSlowOptions().Options)
 		return err
 	})
 
@@ -172,7 +172,7 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 		}
 	}
 	require.NotContains(t, c.exportLines(), "progress")
-	_, err = c.Import(t.Context(), c.client, path, ConflictOverwrite, newOptions().Options)
+	_, err = c.Import(t.Context(), c.client, path, SourceOther, ConflictOverwrite, newOptions().Options)
 	require.ErrorContains(t, err, "--resume")
 
 	// Two processes resume at once, with different batches.
@@ -181,7 +181,7 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 		options := newResumeOptions().Options
 		options.BatchSize = batchSize
 		go func() {
-			_, err := c.Import(t.Context(), c.client, path, ConflictOverwrite, options)
+			_, err := c.Import(t.Context(), c.client, path, SourceOther, ConflictOverwrite, options)
 			errs <- err
 		}()
 	}
@@ -268,7 +268,7 @@ func TestImportSkipsExistingItemsThatExceedOneReply(t *testing.T) {
 		}
 	}
 	options.BatchSize = itemCount
-	result, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, strings.Join(lines, "\n")), ConflictSkip, options)
+	result, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, strings.Join(lines, "\n")), SourceOther, ConflictSkip, options)
 	require.NoError(t, err)
 	require.EqualValues(t, itemCount, result.SkippedCount)
 }
@@ -297,7 +297,7 @@ func TestOverwriteLeavesIdenticalItemsUnchanged(t *testing.T) {
 	c, lines := startCluster(t, 1), generateLines(100)
 	c.importLines(lines)
 	version := c.commitWrites(jubilee.PutValue("key0000", []byte("value0")), jubilee.PutValue("key0001", nil)).Version
-	result, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictOverwrite, newOptions().Options)
+	result, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), SourceOther, ConflictOverwrite, newOptions().Options)
 	require.NoError(t, err)
 	require.EqualValues(t, 99, result.UnchangedCount)
 	require.NoError(t, c.commitRequest(jubilee.CommitRequest{Conditions: []jubilee.Condition{jubilee.RequireVersion("key0000", version)}}))

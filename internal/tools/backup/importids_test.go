@@ -14,7 +14,6 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 func (c *testCluster) exportContent() string {
@@ -22,6 +21,11 @@ func (c *testCluster) exportContent() string {
 	_, err := c.ExportToStream(c.t.Context(), &output, newOptions())
 	require.NoError(c.t, err)
 	return output.String()
+}
+
+func (c *testCluster) importFromSource(lines string, source Source, options SnapshotOptions) error {
+	_, err := c.Import(c.t.Context(), c.client, writeTemporaryFile(c.t, lines), source, ConflictFail, options.Options)
+	return err
 }
 
 func TestRetryAfterImportDoesNotApplyAgain(t *testing.T) {
@@ -63,8 +67,7 @@ func TestImportOfOtherFileExpiresNoID(t *testing.T) {
 	c.importLines(`{"key":"a","value":"","id_horizon":"2000-01-01T00:00:00Z"}`)
 	require.NoError(t, c.commitRequest(newIncrement(idTime, 0)))
 	c.importLines(generateLines(1))
-	err := c.commitRequest(newIncrement(idTime, 1))
-	knownbug.ExpectFailure(t, "any-import-expires-undecided-ids", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, c.commitRequest(newIncrement(idTime, 1)))
 }
 
 func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
@@ -76,7 +79,7 @@ func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
 	content := source.exportContent()
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	_, err := target.Import(ctx, target.client, writeTemporaryFile(t, content), ConflictFail, newOptions().Options)
+	_, err := target.Import(ctx, target.client, writeTemporaryFile(t, content), SourceOther, ConflictFail, newOptions().Options)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Empty(t, target.listStoreKeys(record.DataKeyPrefix))
 	require.NoError(t, target.commitRequest(jubilee.CommitRequest{ID: newIncrement(time.Now(), 1).ID, Writes: []jubilee.Write{jubilee.PutValue("live", nil)}}))
@@ -87,61 +90,105 @@ func TestImportWaitsForIDsAheadOfClusterTime(t *testing.T) {
 	target.requireCounter(1)
 
 	content = fmt.Sprintf(`{"key":"a","value":"","id_horizon":%q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
-	_, err = target.Import(t.Context(), target.client, writeTemporaryFile(t, content), ConflictFail, newOptions().Options)
+	_, err = target.Import(t.Context(), target.client, writeTemporaryFile(t, content), SourceOther, ConflictFail, newOptions().Options)
 	require.ErrorContains(t, err, "ahead of the cluster time")
 }
 
 // retryAfterImportWithoutIDHorizon returns the exported lines, and those after the retry of the first of requests.
-func retryAfterImportWithoutIDHorizon(t *testing.T, fileAge time.Duration, requests ...jubilee.CommitRequest) (expected, actual string) {
+func retryAfterImportWithoutIDHorizon(t *testing.T, requests ...jubilee.CommitRequest) (expected, actual string) {
 	source, target := startCluster(t, 1), startCluster(t, 1)
 	for _, request := range requests {
 		require.NoError(t, source.commitRequest(request))
 	}
 	expected = source.exportLines()
-	target.importPath(writeFileWithAge(t, expected, fileAge))
+	require.NoError(t, target.importFromSource(expected, SourceOldExport, newOptions()))
 	_ = target.commitRequest(requests[0]) // A refusal is right too.
 	return expected, target.exportLines()
 }
 
 func TestRetryAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
-	t.Parallel()
-	expected, actual := retryAfterImportWithoutIDHorizon(t, time.Hour, newIncrement(time.Now(), 0))
-	require.Equal(t, expected, actual)
+	synctest.Test(t, func(t *testing.T) {
+		expected, actual := retryAfterImportWithoutIDHorizon(t, newIncrement(time.Now(), 0))
+		require.Equal(t, expected, actual)
+	})
 }
 
 func TestRetryOfFutureIDAfterImportWithoutIDHorizonDoesNotApplyAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		expected, actual := retryAfterImportWithoutIDHorizon(t, 0, newIncrement(time.Now().Add(5*time.Minute), 0))
+		expected, actual := retryAfterImportWithoutIDHorizon(t, newIncrement(time.Now().Add(9*time.Minute), 0))
 		require.Equal(t, expected, actual)
 	})
 }
 
 func TestRetryOfFutureIDAfterImportWithoutCountersDoesNotApplyAgain(t *testing.T) {
-	t.Parallel()
-	first := jubilee.CommitRequest{ID: newIncrement(time.Now().Add(5*time.Minute), 0).ID, Writes: []jubilee.Write{jubilee.PutValue("a", []byte("first"))}}
-	expected, actual := retryAfterImportWithoutIDHorizon(t, 0, first, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("a", []byte("second"))}})
-	knownbug.ExpectFailure(t, "retry-after-import-without-horizon", func(t require.TestingT) { require.Equal(t, expected, actual) })
+	synctest.Test(t, func(t *testing.T) {
+		first := jubilee.CommitRequest{ID: newIncrement(time.Now().Add(5*time.Minute), 0).ID, Writes: []jubilee.Write{jubilee.PutValue("a", []byte("first"))}}
+		expected, actual := retryAfterImportWithoutIDHorizon(t, first, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("a", []byte("second"))}})
+		require.Equal(t, expected, actual)
+	})
 }
 
 func TestImportOfHandwrittenCountersDoesNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, startTime := startCluster(t, 1), time.Now()
 		c.importLines(`{"key":"a","counters":{"n":1}}` + "\n" + `{"key": "b", "counters": {"n": "1"}}` + "\n" + `{"key":"c","fields":{"n":"1"}}` + "\n")
-		c.importLines(`{"key":"d","counters":{"n":"1"}}` + "\n" + `{"key":"e","value":"","id_horizon":"1999-01-01T00:00:00Z"}` + "\n")
-		require.Less(t, time.Since(startTime), time.Minute)
+		c.importLines(`{"key":"d","counters":{"n":"1"}}` + "\n")
+		require.Less(t, time.Since(startTime), time.Second)
 	})
 }
 
-func TestResumedImportOfAnEarlierReleaseExpiresTheIDsOfItsFile(t *testing.T) {
+func TestImportWithoutIDHorizonRequiresSource(t *testing.T) {
 	t.Parallel()
-	source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(time.Now(), 0)
-	require.NoError(t, source.commitRequest(increment))
-	content := source.exportLines()
-	digest, err := parseItems(t.Context(), strings.NewReader(content), partitioning{}, func(*lineGroup) error { return nil })
-	require.NoError(t, err)
-	target.commitWrites(newStartedWrite(formatProgressKey("import", digest)))
-	_, err = target.Import(t.Context(), target.client, writeFileWithAge(t, content, time.Hour), ConflictFail, newResumeOptions().Options)
-	require.NoError(t, err)
-	require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange)
-	target.requireCounter(1)
+	c, idTime := startCluster(t, 1), time.Now().Add(-time.Minute)
+	err := c.importFromSource(generateLines(1), SourceUnspecified, newOptions())
+	require.ErrorIs(t, err, ErrInvalidInput)
+	require.ErrorContains(t, err, "--source=other")
+	require.ErrorContains(t, err, "--source=old-export")
+	require.Empty(t, c.listStoreKeys(record.DataKeyPrefix))
+	require.NoError(t, c.importFromSource(`{"key":"a","value":"","id_horizon":"2000-01-01T00:00:00Z"}`, SourceUnspecified, newOptions()))
+	require.NoError(t, c.commitRequest(newIncrement(idTime, 0)))
+}
+
+// createImportProgress stores the progress item of an import of lines that has loaded nothing.
+func (c *testCluster) createImportProgress(lines string, fields map[string][]byte) {
+	digest, err := parseItems(c.t.Context(), strings.NewReader(lines), partitioning{}, func(*lineGroup) error { return nil })
+	require.NoError(c.t, err)
+	key := formatProgressKey("import", digest)
+	c.commitWrites(jubilee.PutItem(key, nil, fields, nil), newStartedWrite(key))
+}
+
+func TestResumedImportOfAnEarlierReleaseExpiresTheIDsOfItsFile(t *testing.T) {
+	for release, fields := range map[string]map[string][]byte{"0.3.0": nil, "0.4.0": {idsExpiredField: nil}} {
+		synctest.Test(t, func(t *testing.T) {
+			source, target, increment := startCluster(t, 1), startCluster(t, 1), newIncrement(time.Now().Add(5*time.Minute), 0)
+			require.NoError(t, source.commitRequest(increment))
+			content := source.exportLines()
+			target.createImportProgress(content, fields)
+			require.NoError(t, target.importFromSource(content, SourceOldExport, newResumeOptions()), release)
+			require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange, release)
+			target.requireCounter(1)
+		})
+	}
+}
+
+func TestResumedImportRequiresSourceOnlyIfItsReleaseExpiredNoID(t *testing.T) {
+	t.Parallel()
+	c, idTime := startCluster(t, 1), time.Now().Add(-time.Minute)
+	c.createImportProgress(generateLines(1), nil)
+	require.ErrorIs(t, c.importFromSource(generateLines(1), SourceUnspecified, newResumeOptions()), errSourceRequired)
+	c.createImportProgress(generateLines(2), map[string][]byte{idsExpiredField: nil})
+	require.NoError(t, c.importFromSource(generateLines(2), SourceUnspecified, newResumeOptions()))
+	require.NoError(t, c.commitRequest(newIncrement(idTime, 0)))
+}
+
+func TestResumedImportOfOldExportDoesNotWaitAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.commitWrites(jubilee.PutValue("key0000", nil))
+		require.ErrorIs(t, c.importFromSource(generateLines(1), SourceOldExport, newOptions()), ErrConflict)
+		c.commitWrites(jubilee.DeleteKey("key0000"))
+		startTime := time.Now()
+		require.NoError(t, c.importFromSource(generateLines(1), SourceOldExport, newResumeOptions()))
+		require.Less(t, time.Since(startTime), time.Second)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -122,7 +121,7 @@ func (item *jsonItem) parseLine(line []byte) (jubilee.Write, error) {
 		}
 		return jubilee.Write{}, explainJSONError(err)
 	}
-	value, fields := item.ValueBase64, maps.Clone(item.FieldsBase64) // isExportedCounterLine needs item as it was decoded.
+	value, fields := item.ValueBase64, item.FieldsBase64
 	switch {
 	case item.Value != nil && value != nil:
 		return jubilee.Write{}, errors.New("value and value_base64 exclude each other")
@@ -148,16 +147,6 @@ func (item *jsonItem) parseLine(line []byte) (jubilee.Write, error) {
 		return jubilee.Write{}, fmt.Errorf("key %q is reserved for the progress of an import or restore", put.Key)
 	}
 	return put, refuseNullMembers(line)
-}
-
-// isExportedCounterLine reports whether line, the source of item, has counters and the bytes that an export writes.
-// Other programs rarely write integers as strings.
-func (item *jsonItem) isExportedCounterLine(line []byte) bool {
-	if len(item.Counters) == 0 || !bytes.HasSuffix(line, []byte(`"}}`)) {
-		return false
-	}
-	exported, err := json.Marshal(item, json.Deterministic(true))
-	return err == nil && bytes.Equal(exported, line)
 }
 
 // refuseNullMembers checks a valid line for the members that a jsonItem decodes as absent.

@@ -29,7 +29,7 @@ func TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget(t *testing.T) {
 	require.ErrorIs(t, err, jubilee.ErrOverloaded)
 
 	c.restartAgents()
-	_, err = c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), ConflictOverwrite, newOptions().Options)
+	_, err = c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), SourceOther, ConflictOverwrite, newOptions().Options)
 	require.NoError(t, err)
 	require.Equal(t, sortLines(lines), c.exportLines())
 }

@@ -40,11 +40,7 @@ type lineGroup struct {
 	byteCount int64
 	// idHorizonMs is the highest id_horizon, or 0.
 	idHorizonMs int64
-	// hasExportedCounter is set if isExportedCounterLine is true for one line.
-	hasExportedCounter bool
-	// firstKeys has at most sampledKeyCount keys.
-	firstKeys []string
-	err       error
+	err         error
 }
 
 // parseItems parses the lines of input in parallel, and passes their groups to visit in order. It returns
@@ -149,10 +145,6 @@ func (g *lineGroup) parseLines(partitioning partitioning) {
 		}
 		g.itemCount, g.byteCount = g.itemCount+1, g.byteCount+int64(byteCount)
 		g.idHorizonMs = max(g.idHorizonMs, item.IDHorizon.UnixMilli())
-		g.hasExportedCounter = g.hasExportedCounter || item.isExportedCounterLine(line)
-		if len(g.firstKeys) < sampledKeyCount {
-			g.firstKeys = append(g.firstKeys, write.Key)
-		}
 		if len(g.shares) > 0 {
 			index := partitioning.getPartition(write.Key)
 			g.shares[index] = append(g.shares[index], &loadItem{Write: write, position: lineNumber, byteCount: byteCount})

@@ -35,7 +35,7 @@ func isClosingRequest(m *message.Message) bool {
 
 func writeBackupOfLines(t *testing.T, lines string) string {
 	source := startCluster(t, 2)
-	source.importOldLines(lines)
+	source.importLines(lines)
 	return source.writeBackup()
 }
 

@@ -24,7 +24,7 @@ func TestRateAppliesOnlyUnderForegroundLoad(t *testing.T) {
 	options.Rate, options.IsClusterIdle = 1, traffic.IsClusterIdle
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout) // At Rate, each run would need 1,000 s.
 	defer cancel()
-	_, err := cluster.Import(ctx, client, writeTemporaryFile(t, lines), ConflictFail, options.Options)
+	_, err := cluster.Import(ctx, client, writeTemporaryFile(t, lines), SourceOther, ConflictFail, options.Options)
 	require.NoError(t, err)
 	_, err = cluster.ExportToFile(ctx, t.TempDir()+"/export", options)
 	require.NoError(t, err)
@@ -104,7 +104,7 @@ func TestLargeItemsInProgressAreBoundedUntilOneCommits(t *testing.T) {
 		}}, nil
 	})
 	options.Concurrency = 64
-	_, err := cluster.Import(ctx, client, writeTemporaryFile(t, lines), ConflictFail, options)
+	_, err := cluster.Import(ctx, client, writeTemporaryFile(t, lines), SourceOther, ConflictFail, options)
 	require.ErrorIs(t, err, context.Canceled)
 	require.LessOrEqual(t, keyCount.Load(), int64(2))
 }

@@ -16,7 +16,7 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations, leaseMutations)
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations, leaseMutations, refusalMutations)
 }
 
 // newMutation returns a mutation with one edit.
@@ -32,5 +32,11 @@ func newRedundantMutation(name, redundancy, file, original, replacement string) 
 // addEdit returns m with one more edit.
 func (m mutation) addEdit(file, original, replacement string) mutation {
 	m.edits = append(slices.Clip(m.edits), edit{file, original, replacement})
+	return m
+}
+
+// setTestPackage returns a copy of m whose detector is a test of testPackage.
+func (m mutation) setTestPackage(testPackage string) mutation {
+	m.testPackage = testPackage
 	return m
 }

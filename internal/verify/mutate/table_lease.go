@@ -8,9 +8,7 @@ func newLeaseMutation(name, detector, file, original, replacement string) mutati
 }
 
 func newEtcdMutation(name, detector, file, original, replacement string) mutation {
-	m := newMutation("etcd."+name, detector, "../kv/etcd/"+file, original, replacement)
-	m.testPackage = "./kv/etcd"
-	return m
+	return newMutation("etcd."+name, detector, "../kv/etcd/"+file, original, replacement).setTestPackage("./kv/etcd")
 }
 
 // leaseMutations break the takeovers, the limit on space and the detection of lost writes, which docs/own-store.md describes.
