@@ -244,11 +244,19 @@ func (c *nodeWaitStoppableCommand) Run(ctx context.Context, env *environment) er
 	})
 }
 
-type nodeBootstrapCommand struct{ changeFlags }
+// discardWritesFlag has no environment variable, which would also apply to later commands.
+type discardWritesFlag struct {
+	DiscardWrites bool `env:"-" help:"Continue even if saved writes are lost. First stop the hosts that you give up."`
+}
+
+type nodeBootstrapCommand struct {
+	changeFlags
+	discardWritesFlag
+}
 
 func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error {
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		shards, err := client.Bootstrap(ctx)
+		shards, err := client.Bootstrap(ctx, admin.LossPolicy(c.DiscardWrites))
 		if err != nil {
 			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
 		}
@@ -257,6 +265,7 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 }
 
 type nodeAcceptLossCommand struct {
+	discardWritesFlag
 	waitFlags
 	listenHostFlag
 	NewAddress map[topology.NodeID]string `placeholder:"ID=HOST[:PORT]" help:"Address at which a node now runs. It is stored as by set-address once the shards serve. Repeatable."`
@@ -277,7 +286,7 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 		if err := client.WaitUntilReachable(ctx, slices.Collect(maps.Keys(c.NewAddress))); err != nil {
 			return fmt.Errorf("check --new-address: %w", err)
 		}
-		shards, err := client.AcceptLoss(ctx, c.IDs)
+		shards, err := client.AcceptLoss(ctx, c.IDs, admin.LossPolicy(c.DiscardWrites))
 		if err != nil {
 			return fmt.Errorf("accept the loss of nodes %v, after resuming %d shards: %w", c.IDs, len(shards), err)
 		}

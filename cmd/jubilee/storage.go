@@ -22,7 +22,7 @@ type storageCommand struct {
 	serverFlags
 	NodeID              topology.NodeID   `name:"node-id" required:"" placeholder:"ID" help:"ID of this node, in storage_nodes or from 'node add'."`
 	DataDirectory       string            `name:"data-dir" required:"" placeholder:"DIRECTORY" help:"Directory of this node's data. It is created if it does not exist."`
-	RuntimeDirectory    string            `name:"runtime-dir" placeholder:"DIRECTORY" help:"Private directory in memory that outlasts the process. It reveals an old copy of the data directory, and lets two replicas restart while the third is down (default: /dev/shm/jubilee-UID)."`
+	RuntimeDirectory    string            `name:"runtime-dir" placeholder:"DIRECTORY" help:"Private directory on tmpfs or ramfs that outlasts the process. It reveals an old copy of the data directory, and lets two replicas restart while the third is down (default: /dev/shm/jubilee-UID)."`
 	LostNodes           []topology.NodeID `hidden:""` // Removed. It is parsed so that the error can name its replacement.
 	CacheMiB            int64             `name:"cache-mib" placeholder:"N" help:"Total size of the caches in MiB (default: a quarter to half of the memory budget, and at most 1536)."`
 	RebuildMiBPerSecond int64             `name:"rebuild-mib-per-second" default:"128" help:"Limit on the replica data that the node sends, and on what it receives, to move or rebuild shards."`

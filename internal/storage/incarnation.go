@@ -90,6 +90,8 @@ type incarnation struct {
 	totalAppendedBytes int64
 	// firstKeptSegment is the segment before which a purge truncates the log.
 	firstKeptSegment uint64
+	// dataTraces is DataEvidence.Traces. It is constant once the disk is open.
+	dataTraces []string
 	// hasDamagedState means that corrupt state is in quarantine until all replicas have caught up.
 	hasDamagedState bool
 	// damagedHistoryIDs has, for each shard, a lower bound of the history of that state.
@@ -144,7 +146,7 @@ func (inc *incarnation) openDisk() error {
 	}
 	inc.markRetainedReplicas()
 	inc.loadKnownCommits()
-	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers())
+	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers(), inc.findDataTraces())
 }
 
 // closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.

@@ -44,12 +44,13 @@ func (inc *incarnation) detectLongPause(now time.Time) error {
 	return fmt.Errorf("%w: it has not run for %v", errLongPause, now.Sub(*last).Round(time.Second))
 }
 
-// applyRecordsBeforePause lets two paused voters of a demotion resume even if they have no file of sync records.
+// applyRecordsBeforePause lets two paused voters of a demotion resume even if they have no file of sync records that vouches.
 // The incarnation keeps the records, since it may be paused before its first log write.
 func (inc *incarnation) applyRecordsBeforePause(records map[uint32]syncRecord) {
 	for shard, r := range inc.replicas {
-		_, isLoaded := inc.syncRecords.records[shard]
-		if record, exists := records[shard]; exists && !isLoaded && comparePositions(r.log.last, record.last) >= 0 {
+		loaded, isLoaded := inc.syncRecords.records[shard]
+		record, exists := records[shard]
+		if exists && (!isLoaded || loaded == record.revokeProof()) && comparePositions(r.log.last, record.last) >= 0 {
 			r.verifyDisk(record)
 			inc.syncRecords.setRecord(shard, record)
 		}

@@ -19,7 +19,8 @@ var errOutsideStore = fmt.Errorf("%w: the nodes of a cluster with an outside sto
 
 // AcceptLoss resumes each shard whose outage is due to lostNodes alone, from its two most recent running replicas.
 // It returns those shards once they serve. It refuses a shard that also waits for another node.
-func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (shards []int, err error) {
+// With KeepWrites, it resumes no shard while any of them may lose a saved write.
+func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, policy LossPolicy) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore
 	}
@@ -42,6 +43,7 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 			affectedShards = append(affectedShards, c.GetPlacement().GetShards(node)...)
 		}
 		var pendingErr, refusalErr error
+		var resumableShards []ShardReport
 		for _, report := range status.Shards {
 			shard, outage := report.Shard, report.Outage
 			isAffected := slices.Contains(affectedShards, shard) || slices.Contains(shards, shard) || outage.countNamedNodes(lostNodes) > 0
@@ -59,11 +61,17 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID) (s
 				if err := status.checkUnnamedNodes(outage, lostNodes); err != nil {
 					return err
 				}
-				if err := c.forceConfiguration(ctx, shard, outage); err != nil {
-					return err
-				}
-				shards, pendingErr = append(shards, shard), fmt.Errorf("shard %d is not serving", shard)
+				resumableShards = append(resumableShards, report)
 			}
+		}
+		if err := checkResumptionIsLossless(resumableShards); err != nil && policy == KeepWrites {
+			return err
+		}
+		for _, report := range resumableShards {
+			if err := c.forceConfiguration(ctx, report.Shard, report.Outage); err != nil {
+				return err
+			}
+			shards, pendingErr = append(shards, report.Shard), fmt.Errorf("shard %d is not serving", report.Shard)
 		}
 		return cmp.Or(pendingErr, refusalErr)
 	})
@@ -107,6 +115,7 @@ func (c *Client) forceConfiguration(ctx context.Context, shard int, outage *Shar
 	defer cancel()
 	_, err := c.sendRequest(ctx, outage.survivors[0], &adminpb.Request{Body: &adminpb.Request_ForceConfiguration{ForceConfiguration: &adminpb.ForcedConfiguration{
 		Shard: uint32(shard), ExpectedGeneration: outage.generation, SecondVoter: outage.survivors[1], UnixTimeUs: time.Now().UnixMicro(),
+		IsLossChecked: true,
 	}}})
 	return err
 }

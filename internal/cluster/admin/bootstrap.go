@@ -14,23 +14,25 @@ import (
 
 // Bootstrap starts the shards of which no replica has data as empty ones, and returns them once they
 // serve. It first waits for every node that is not marked dead, since one may know where their data is.
-func (c *Client) Bootstrap(ctx context.Context) (shards []int, err error) {
-	return c.bootstrapShards(ctx, false)
+// With KeepWrites, it refuses if any node has evidence of earlier writes, or cannot state that it has none.
+func (c *Client) Bootstrap(ctx context.Context, policy LossPolicy) (shards []int, err error) {
+	return c.bootstrapShards(ctx, policy, false)
 }
 
 // BootstrapNewCluster is Bootstrap, but is refused unless it consumes a recent permit.
 func (c *Client) BootstrapNewCluster(ctx context.Context) error {
-	_, err := c.bootstrapShards(ctx, true)
+	_, err := c.bootstrapShards(ctx, KeepWrites, true)
 	return err
 }
 
-func (c *Client) bootstrapShards(ctx context.Context, requiresPermit bool) (shards []int, err error) {
+func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, requiresPermit bool) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, fmt.Errorf("%w: a cluster with an outside store needs no bootstrap", ErrRefused)
 	}
 	shards, isNewCluster, hasServed := []int{}, false, map[int]bool{}
+	var requestedShards []int // Unlike shards, it includes those of a request whose reply is lost.
 	err = repeatUntilSuccess(ctx, func() error {
-		status := c.GetClusterStatus(ctx, nil)
+		status := c.GetClusterStatus(ctx, &adminpb.StatusOptions{IncludeDataEvidence: true})
 		for _, report := range status.Shards {
 			hasServed[report.Shard] = hasServed[report.Shard] || report.IsServing
 		}
@@ -49,12 +51,25 @@ func (c *Client) bootstrapShards(ctx context.Context, requiresPermit bool) (shar
 				return fmt.Errorf("%w: the bootstrap permit has been used, has expired, or cannot be deleted", ErrRefused)
 			}
 		}
-		for node, generations := range status.selectEmptyShards() {
+		selected := status.selectEmptyShards()
+		for _, generations := range selected {
 			// A shard that has served during this call, or has lost the configuration from it, is a later loss.
 			maps.DeleteFunc(generations, func(shard uint32, generation uint64) bool {
 				return hasServed[int(shard)] || (generation == 0 && slices.Contains(shards, int(shard)))
 			})
-			options := &adminpb.BootstrapOptions{ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro(), IsNewCluster: isNewCluster}
+		}
+		if policy == KeepWrites {
+			if err := status.checkBootstrapIsLossless(listSelectedShards(selected), requestedShards, isNewCluster); err != nil {
+				return err
+			}
+		}
+		for node, generations := range selected {
+			for shard := range generations {
+				requestedShards = append(requestedShards, int(shard))
+			}
+			options := &adminpb.BootstrapOptions{
+				ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro(), IsNewCluster: isNewCluster, IsLossChecked: true,
+			}
 			if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: options}}); err != nil {
 				return fmt.Errorf("storage node %d: %w", node, err)
 			}
@@ -69,6 +84,17 @@ func (c *Client) bootstrapShards(ctx context.Context, requiresPermit bool) (shar
 	})
 	slices.Sort(shards)
 	return slices.Compact(shards), err
+}
+
+// listSelectedShards returns the shards in a result of selectEmptyShards, in ascending order.
+func listSelectedShards(selected map[topology.NodeID]map[uint32]uint64) (shards []int) {
+	for _, generations := range selected {
+		for shard := range generations {
+			shards = append(shards, int(shard))
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 // selectEmptyShards assigns each shard of which no node has data to one node that awaits its bootstrap. It

@@ -26,6 +26,11 @@ type ShardOutage struct {
 	copiedNodes []topology.NodeID
 	// survivors lists the running nodes that have a replica or should have one, in the order of sortSurvivors.
 	survivors []topology.NodeID
+	// partialNodes lists the survivors whose replicas are empty, incomplete or unconfirmed copies. intactCount counts the other replicas.
+	partialNodes []topology.NodeID
+	intactCount  int
+	// isLossReported means that a replica has found from the voters' reports that a commit may be missing.
+	isLossReported bool
 	// hasData means that the log of the first survivor is not empty.
 	hasData bool
 	// generation is the highest among the survivors. isConverged means that all their replicas have it.
@@ -111,7 +116,7 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 	}
 	isBlocked := slices.ContainsFunc(latest.Voters, isDown)
 	for _, replica := range replicas {
-		outage.survivors = append(outage.survivors, replica.node)
+		outage.addSurvivor(replica)
 		if replica.Generation != latest.Generation || !slices.Contains(latest.Voters, replica.node) {
 			continue
 		}
@@ -141,6 +146,15 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 		}
 	}
 	return outage
+}
+
+func (o *ShardOutage) addSurvivor(replica nodeReplica) {
+	o.survivors, o.isLossReported = append(o.survivors, replica.node), o.isLossReported || replica.IsQuorumIncomplete
+	if replica.LastIndex == 0 || replica.IsIncomplete || replica.IsUnconfirmedCopy {
+		o.partialNodes = append(o.partialNodes, replica.node)
+	} else {
+		o.intactCount++
+	}
 }
 
 // isKnownCommitLost reports whether each of voters lacks a commit that its node has heard of.

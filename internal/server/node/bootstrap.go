@@ -15,6 +15,9 @@ import (
 	"jubilee.example/jubilee/internal/storage"
 )
 
+var errUncheckedLoss = errors.New("the command is from a release before 0.5.0, which does not check whether it discards saved writes: " +
+	"run it with the jubilee executable of this node")
+
 // bootstrapNewCluster acts on the first initial node, if that runs from the directory in which the cluster has just been created.
 func (n *Node) bootstrapNewCluster(ctx context.Context) {
 	cluster := n.config.Cluster
@@ -42,11 +45,24 @@ func describeBootstrapWait(shards []storage.ShardStatus) string {
 	return fmt.Sprintf("no replica of shard %d has data; if the cluster is new, or no data directory can be restored, `jubilee node bootstrap` starts such shards empty", shards[index].Shard)
 }
 
+// getDataEvidence returns NodeStatus.DataEvidence.
+func (n *Node) getDataEvidence(options *adminpb.StatusOptions) *adminpb.DataEvidence {
+	if store := n.store.Load(); store != nil && options.GetIncludeDataEvidence() {
+		if evidence := store.GetDataEvidence(); evidence != nil {
+			return &adminpb.DataEvidence{Traces: evidence.Traces, CommittedShards: evidence.CommittedShards}
+		}
+	}
+	return nil
+}
+
 // Bootstrap implements admin.Member.
 func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions) error {
 	store := n.store.Load()
 	if store == nil {
 		return errors.New("a cluster with an outside store needs no bootstrap")
+	}
+	if !request.GetIsLossChecked() && !request.GetIsNewCluster() {
+		return errUncheckedLoss
 	}
 	var errs []error
 	for shard, generation := range request.GetExpectedGenerations() {
@@ -62,6 +78,9 @@ func (n *Node) ForceConfiguration(ctx context.Context, request *adminpb.ForcedCo
 	store := n.store.Load()
 	if store == nil {
 		return errors.New("a cluster with an outside store has no Raft configurations")
+	}
+	if !request.GetIsLossChecked() {
+		return errUncheckedLoss
 	}
 	if err := checkNodeIDs(n.GetPlacement(), []topology.NodeID{request.SecondVoter}); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -33,7 +34,7 @@ func (c *testCluster) bootstrapByMistake() (originalDirectory string) {
 		require.NoError(c.t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{id}))
 	}
 	c.restartInDirectory(c.t.TempDir(), ids...)
-	_, err := c.admin.Bootstrap(c.ctx)
+	_, err := c.admin.Bootstrap(c.ctx, admin.DiscardWrites)
 	require.NoError(c.t, err)
 	c.waitForRecordedHistories()
 	c.resetTimeout()
@@ -61,7 +62,7 @@ func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
 	c.commitValue("card", "saved")
 	originalDirectory := c.directory
 	c.restartInDirectory(t.TempDir(), ids...)
-	_, err := c.admin.Bootstrap(c.ctx)
+	_, err := c.admin.Bootstrap(c.ctx, admin.DiscardWrites)
 	require.NoError(t, err)
 	c.commitValue("card", "given up")
 	transporttest.WaitUntil(t, "the table has the new histories", func() bool {
@@ -74,7 +75,7 @@ func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
 		text := c.admin.GetClusterStatus(c.ctx, nil).Format(false)
 		return strings.Contains(text, "Shards [0 1 2] wait") && strings.Contains(text, "`jubilee node accept-loss 1 2 3`")
 	})
-	_, err = c.admin.AcceptLoss(c.ctx, ids)
+	_, err = c.admin.AcceptLoss(c.ctx, ids, admin.DiscardWrites)
 	require.NoError(t, err)
 	require.Equal(t, "saved", c.readValue("card"))
 }

@@ -47,6 +47,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		DiskError:              storeStatus.DiskError,
 		SnapshotError:          storeStatus.SnapshotError,
 		BootstrapError:         describeBootstrapWait(storeStatus.Shards),
+		DataEvidence:           n.getDataEvidence(options),
 		HasUnverifiedFiles:     storeStatus.HasUnverifiedFiles,
 		LogBytes:               uint64(storeStatus.LogBytes),
 		EngineBytes:            uint64(storeStatus.EngineBytes),

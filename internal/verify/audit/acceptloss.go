@@ -25,7 +25,7 @@ func (i *injector) returnGivenUpNodes(nodes []*node, suspend, resume func(*node)
 	signal := selectElement(i.random, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}) // The latter flushes the writes.
 	i.restartNodes(signal, restarted, func(n *node) error { return errors.Join(saveCopy(n), n.Wipe()) })
 	if i.startNodes(survivor); i.err == nil {
-		i.runCommand("node", "accept-loss", fmt.Sprint(restarted[0].ID), fmt.Sprint(absent[0].ID))
+		i.runCommand("node", "accept-loss", "--discard-writes", fmt.Sprint(restarted[0].ID), fmt.Sprint(absent[0].ID))
 	}
 	i.load.pauseMutex.Unlock()
 

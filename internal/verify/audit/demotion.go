@@ -52,7 +52,8 @@ func (i *injector) acceptDocumentedLoss(deadID uint32, demotableIDs []uint32) {
 	})
 	if len(blockedShards) > 0 {
 		i.logger.Printf("shards %v wait for node %d, which failed after a demotion among nodes %v", blockedShards, deadID, demotableIDs)
-		i.runCommand("node", "accept-loss", fmt.Sprint(deadID))
+		// The learner may be incomplete, which requires the flag. The checker still reports any lost write.
+		i.runCommand("node", "accept-loss", "--discard-writes", fmt.Sprint(deadID))
 	}
 }
 

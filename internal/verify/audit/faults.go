@@ -110,7 +110,7 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	untoleratedFault: func(i *injector, nodes []*node) {
 		i.restoreOldCopies(nodes)
 		time.Sleep(longOutageTime) // The nodes start, and report the loss.
-		arguments := []string{"node", "accept-loss"}
+		arguments := []string{"node", "accept-loss", "--discard-writes"}
 		for _, n := range nodes {
 			arguments = append(arguments, fmt.Sprint(n.ID))
 		}

@@ -16,7 +16,7 @@ type mutation struct {
 }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations, leaseMutations, refusalMutations)
+	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations, dataLossMutations, leaseMutations, refusalMutations)
 }
 
 // newMutation returns a mutation with one edit.

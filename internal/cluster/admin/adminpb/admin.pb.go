@@ -284,7 +284,9 @@ type BootstrapOptions struct {
 	// As in ForcedConfiguration.
 	UnixTimeUs int64 `protobuf:"varint,2,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
 	// The cluster has never served, so no disk of an earlier history exists.
-	IsNewCluster  bool `protobuf:"varint,3,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
+	IsNewCluster bool `protobuf:"varint,3,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
+	// As in ForcedConfiguration.
+	IsLossChecked bool `protobuf:"varint,4,opt,name=is_loss_checked,json=isLossChecked,proto3" json:"is_loss_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *BootstrapOptions) GetIsNewCluster() bool {
 	return false
 }
 
+func (x *BootstrapOptions) GetIsLossChecked() bool {
+	if x != nil {
+		return x.IsLossChecked
+	}
+	return false
+}
+
 // ForcedConfiguration makes the node and one other the only replicas of a shard that has no leader.
 type ForcedConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +357,9 @@ type ForcedConfiguration struct {
 	ExpectedGeneration uint64 `protobuf:"varint,2,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
 	SecondVoter        uint32 `protobuf:"varint,3,opt,name=second_voter,json=secondVoter,proto3" json:"second_voter,omitempty"`
 	// The administrator's clock, which orders requests that were made without knowledge of each other.
-	UnixTimeUs    int64 `protobuf:"varint,4,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	UnixTimeUs int64 `protobuf:"varint,4,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	// The sender has found that no saved write is lost, or has --discard-writes. Releases before 0.5.0 do not check that.
+	IsLossChecked bool `protobuf:"varint,5,opt,name=is_loss_checked,json=isLossChecked,proto3" json:"is_loss_checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +422,13 @@ func (x *ForcedConfiguration) GetUnixTimeUs() int64 {
 	return 0
 }
 
+func (x *ForcedConfiguration) GetIsLossChecked() bool {
+	if x != nil {
+		return x.IsLossChecked
+	}
+	return false
+}
+
 type StatusOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Scans the status records of every shard that the node serves, which is costly.
@@ -420,9 +438,11 @@ type StatusOptions struct {
 	// If not empty, the node that serves this key fills NodeStatus.key.
 	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// Asks each Raft peer for a frame, and waits up to 1 s. NodeStatus.connected_nodes then counts no earlier frame.
-	ProbePeers    bool `protobuf:"varint,4,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbePeers bool `protobuf:"varint,4,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
+	// Fills NodeStatus.data_evidence.
+	IncludeDataEvidence bool `protobuf:"varint,20,opt,name=include_data_evidence,json=includeDataEvidence,proto3" json:"include_data_evidence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StatusOptions) Reset() {
@@ -479,6 +499,13 @@ func (x *StatusOptions) GetKey() string {
 func (x *StatusOptions) GetProbePeers() bool {
 	if x != nil {
 		return x.ProbePeers
+	}
+	return false
+}
+
+func (x *StatusOptions) GetIncludeDataEvidence() bool {
+	if x != nil {
+		return x.IncludeDataEvidence
 	}
 	return false
 }
@@ -735,6 +762,8 @@ type NodeStatus struct {
 	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
 	// Why a shard of which no replica has data does not start, if there is one.
 	BootstrapError string `protobuf:"bytes,50,opt,name=bootstrap_error,json=bootstrapError,proto3" json:"bootstrap_error,omitempty"`
+	// Set if it was requested and the disk is open, but never by a release before 0.5.0.
+	DataEvidence *DataEvidence `protobuf:"bytes,120,opt,name=data_evidence,json=dataEvidence,proto3" json:"data_evidence,omitempty"`
 	// The storage nodes from which a frame has arrived in the last second.
 	ConnectedNodes []uint32 `protobuf:"varint,71,rep,packed,name=connected_nodes,json=connectedNodes,proto3" json:"connected_nodes,omitempty"`
 	// The node has not verified all its table files since its start, so its replicas do not count as intact copies.
@@ -914,6 +943,13 @@ func (x *NodeStatus) GetBootstrapError() string {
 	return ""
 }
 
+func (x *NodeStatus) GetDataEvidence() *DataEvidence {
+	if x != nil {
+		return x.DataEvidence
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetConnectedNodes() []uint32 {
 	if x != nil {
 		return x.ConnectedNodes
@@ -1019,6 +1055,61 @@ func (x *NodeStatus) GetKey() *KeyStatus {
 	return nil
 }
 
+// DataEvidence is what a node knows of earlier writes, apart from the logs of its replicas.
+type DataEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the node found when it last opened its disk, such as "sync records".
+	Traces []string `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
+	// The shards of which it knows a commit.
+	CommittedShards []uint32 `protobuf:"varint,2,rep,packed,name=committed_shards,json=committedShards,proto3" json:"committed_shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DataEvidence) Reset() {
+	*x = DataEvidence{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataEvidence) ProtoMessage() {}
+
+func (x *DataEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataEvidence.ProtoReflect.Descriptor instead.
+func (*DataEvidence) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DataEvidence) GetTraces() []string {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+func (x *DataEvidence) GetCommittedShards() []uint32 {
+	if x != nil {
+		return x.CommittedShards
+	}
+	return nil
+}
+
 // CAs are named by the first 16 hexadecimal digits of their certificate's SHA-256 hash.
 type CertificateStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1125,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1137,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1150,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -1096,7 +1187,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1199,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1212,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -1169,7 +1260,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1272,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1285,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -1242,7 +1333,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1345,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1358,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -1320,7 +1411,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1423,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1436,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1528,7 +1619,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1631,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1644,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1692,7 +1783,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1795,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1808,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1757,27 +1848,30 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x92\x02\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\xba\x02\n" +
 	"\x10BootstrapOptions\x12n\n" +
 	"\x14expected_generations\x18\x01 \x03(\v2;.jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntryR\x13expectedGenerations\x12 \n" +
 	"\funix_time_us\x18\x02 \x01(\x03R\n" +
 	"unixTimeUs\x12$\n" +
-	"\x0eis_new_cluster\x18\x03 \x01(\bR\fisNewCluster\x1aF\n" +
+	"\x0eis_new_cluster\x18\x03 \x01(\bR\fisNewCluster\x12&\n" +
+	"\x0fis_loss_checked\x18\x04 \x01(\bR\risLossChecked\x1aF\n" +
 	"\x18ExpectedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x13ForcedConfiguration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12!\n" +
 	"\fsecond_voter\x18\x03 \x01(\rR\vsecondVoter\x12 \n" +
 	"\funix_time_us\x18\x04 \x01(\x03R\n" +
-	"unixTimeUs\"\xa4\x01\n" +
+	"unixTimeUs\x12&\n" +
+	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\"\xd8\x01\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1f\n" +
 	"\vprobe_peers\x18\x04 \x01(\bR\n" +
-	"probePeers\"\xfc\x03\n" +
+	"probePeers\x122\n" +
+	"\x15include_data_evidence\x18\x14 \x01(\bR\x13includeDataEvidence\"\xfc\x03\n" +
 	"\x06Faults\x12)\n" +
 	"\x10drop_probability\x18\x01 \x01(\x01R\x0fdropProbability\x123\n" +
 	"\x15duplicate_probability\x18\x02 \x01(\x01R\x14duplicateProbability\x12/\n" +
@@ -1796,7 +1890,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xa8\v\n" +
+	"durationMs\"\xed\v\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1821,7 +1915,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0esnapshot_error\x18Z \x01(\tR\rsnapshotError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
 	"storeError\x12'\n" +
-	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12'\n" +
+	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12C\n" +
+	"\rdata_evidence\x18x \x01(\v2\x1e.jubilee.admin.v1.DataEvidenceR\fdataEvidence\x12'\n" +
 	"\x0fconnected_nodes\x18G \x03(\rR\x0econnectedNodes\x120\n" +
 	"\x14has_unverified_files\x18F \x01(\bR\x12hasUnverifiedFiles\x12\x1b\n" +
 	"\tlog_bytes\x18\t \x01(\x04R\blogBytes\x12!\n" +
@@ -1840,7 +1935,10 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"controller\x18\x1f \x01(\v2\".jubilee.admin.v1.ControllerStatusR\n" +
 	"controller\x12G\n" +
 	"\fcertificates\x18( \x01(\v2#.jubilee.admin.v1.CertificateStatusR\fcertificates\x12-\n" +
-	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\"\xfd\x01\n" +
+	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\"Q\n" +
+	"\fDataEvidence\x12\x16\n" +
+	"\x06traces\x18\x01 \x03(\tR\x06traces\x12)\n" +
+	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"\xfd\x01\n" +
 	"\x11CertificateStatus\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12/\n" +
 	"\x13trusted_authorities\x18\x02 \x03(\tR\x12trustedAuthorities\x12]\n" +
@@ -1936,7 +2034,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
@@ -1947,42 +2045,44 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*PurgeOptions)(nil),        // 6: jubilee.admin.v1.PurgeOptions
 	(*ProfileOptions)(nil),      // 7: jubilee.admin.v1.ProfileOptions
 	(*NodeStatus)(nil),          // 8: jubilee.admin.v1.NodeStatus
-	(*CertificateStatus)(nil),   // 9: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),           // 10: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),          // 11: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),    // 12: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),       // 13: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),         // 14: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),              // 15: jubilee.admin.v1.HotKey
-	nil,                         // 16: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	nil,                         // 17: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 18: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 19: jubilee.topology.v1.Change
+	(*DataEvidence)(nil),        // 9: jubilee.admin.v1.DataEvidence
+	(*CertificateStatus)(nil),   // 10: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),           // 11: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),          // 12: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),    // 13: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),       // 14: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),         // 15: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),              // 16: jubilee.admin.v1.HotKey
+	nil,                         // 17: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 18: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 19: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 20: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
 	5,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
 	7,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
 	6,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
-	19, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	20, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 5: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
 	3,  // 6: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
 	8,  // 7: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	16, // 8: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	13, // 9: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	12, // 10: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	9,  // 11: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	10, // 12: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	17, // 13: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	11, // 14: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	14, // 15: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	15, // 16: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	18, // 17: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 8: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	9,  // 9: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
+	14, // 10: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	13, // 11: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	10, // 12: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	11, // 13: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	18, // 14: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	12, // 15: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	15, // 16: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	16, // 17: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	19, // 18: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -1999,14 +2099,14 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_Bootstrap)(nil),
 		(*Request_ForceConfiguration)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

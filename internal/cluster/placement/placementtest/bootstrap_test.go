@@ -53,7 +53,8 @@ func TestErasedInitialNodesDoNotFormANewCluster(t *testing.T) {
 	c.restartEmpty(c.StorageNodes)
 	key := c.requireBlocked(c.StorageNodes)
 
-	require.Contains(t, c.runNodeCommand("bootstrap"), "3 shards were started empty")
+	c.requireDiscardRefusal("nodes [1 2 3] have sync records", "bootstrap")
+	require.Contains(t, c.runNodeCommand("bootstrap", "--discard-writes"), "3 shards were started empty")
 	result, err := c.openClient(c.ConfigPath).NewSession().Read(c.ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{{Key: key}}})
 	require.NoError(t, err)
 	require.Empty(t, result.Items[0].Value)
@@ -91,7 +92,7 @@ func TestAddedNodePreventsABootstrapOfItsShards(t *testing.T) {
 	for len(shards) == 0 {
 		require.NoError(t, c.ctx.Err())
 		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
-		shards, err = client.Bootstrap(ctx)
+		shards, err = client.Bootstrap(ctx, admin.DiscardWrites)
 		cancel()
 		require.Error(t, err, "the shards of the added node wait for accept-loss")
 	}
@@ -108,12 +109,12 @@ func TestBootstrapWaitsForEveryNodeAndStartsAHistoryDespiteAPermit(t *testing.T)
 	require.NoError(t, bootstrap.CreatePermit(c.Config.CredentialsDirectory))
 	ctx, cancel := context.WithTimeout(c.ctx, 7*time.Second)
 	defer cancel()
-	shards, err := c.admin.Bootstrap(ctx)
+	shards, err := c.admin.Bootstrap(ctx, admin.DiscardWrites)
 	require.Error(t, err)
 	require.Empty(t, shards, "node 5 is down")
 
 	require.NoError(t, c.getNode(5).Start())
-	shards, err = c.admin.Bootstrap(c.ctx)
+	shards, err = c.admin.Bootstrap(c.ctx, admin.DiscardWrites)
 	require.NoError(t, err)
 	require.Len(t, shards, 5)
 	require.False(t, bootstrap.HasRecentPermit(c.Config.CredentialsDirectory))

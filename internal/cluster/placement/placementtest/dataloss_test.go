@@ -39,12 +39,13 @@ func TestErasedMajorityStaysDownUntilTheLossIsAccepted(t *testing.T) {
 	require.Error(t, err, "read of a key that only the erased replicas held")
 
 	for expected, lostNodes := range map[string][]topology.NodeID{"nodes [1 2] have lost their data": {1}, "no node with id 9": {1, 2, 9}} {
-		shards, err := c.admin.AcceptLoss(c.ctx, lostNodes)
+		shards, err := c.admin.AcceptLoss(c.ctx, lostNodes, admin.DiscardWrites)
 		require.ErrorIs(t, err, admin.ErrRefused)
 		require.ErrorContains(t, err, expected)
 		require.Empty(t, shards)
 	}
-	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2), "3 shards were resumed")
+	c.requireDiscardRefusal("only on the original disks of nodes [1 2]", "accept-loss", "1", "2")
+	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2, "--discard-writes"), "3 shards were resumed")
 	result, err := c.client.NewSession().Read(c.ctx, request)
 	require.NoError(t, err)
 	require.Empty(t, result.Items[0].Value)
@@ -63,7 +64,7 @@ func TestLostMajorityResumesWithANodeAtAnotherAddress(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.getNode(4).DataDirectory))
 	address := transporttest.ReserveAddress(t)
 	c.startCopiedNode(4, "--listen-address", address)
-	require.Contains(t, c.runNodeCommand("accept-loss", 2, 4, "--new-address", "4="+address), "3 shards were resumed")
+	require.Contains(t, c.runNodeCommand("accept-loss", 2, 4, "--discard-writes", "--new-address", "4="+address), "3 shards were resumed")
 	c.checkMarkers(c.client)
 	c.startNodes(2)
 	c.runNodeCommand("wait-balanced")
@@ -76,7 +77,7 @@ func TestAcceptLossDoesNotSkipAShardWhoseLeaderHasNoQuorum(t *testing.T) {
 	leader := c.admin.GetClusterStatus(c.ctx, nil).Shards[0].Leader
 	followers := slices.DeleteFunc([]topology.NodeID{1, 2, 3}, func(id topology.NodeID) bool { return id == leader })
 	require.NoError(t, errors.Join(c.getNode(followers[0]).Kill(), c.getNode(followers[1]).Kill()))
-	_, err := c.admin.AcceptLoss(c.ctx, followers)
+	_, err := c.admin.AcceptLoss(c.ctx, followers, admin.DiscardWrites)
 	require.ErrorContains(t, err, "start one with an empty data directory")
 }
 

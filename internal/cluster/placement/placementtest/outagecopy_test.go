@@ -66,6 +66,6 @@ func TestCopiesFromAnOutageStayDownIfTheThirdNodeLacksACommit(t *testing.T) {
 		return status.ServingShardCount > 0 || strings.Contains(status.Format(false), "Shards [0 1 2] wait: nodes [1 2] have lost their data.")
 	})
 	require.Zero(t, status.ServingShardCount)
-	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2), "3 shards were resumed")
+	require.Contains(t, c.runNodeCommand("accept-loss", 1, 2, "--discard-writes"), "3 shards were resumed")
 	c.checkMarkers(c.client)
 }

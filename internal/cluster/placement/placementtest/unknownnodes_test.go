@@ -33,7 +33,7 @@ func TestBootstrapDeletesNoReplicaOfAnUnknownNode(t *testing.T) {
 	require.NotContains(t, client.GetClusterStatus(c.ctx, nil).Format(false), "node bootstrap")
 	ctx, cancel := context.WithTimeout(c.ctx, 7*time.Second)
 	defer cancel()
-	shards, err := client.Bootstrap(ctx)
+	shards, err := client.Bootstrap(ctx, admin.DiscardWrites)
 	require.Error(t, err)
 	require.Empty(t, shards)
 
@@ -47,7 +47,7 @@ func TestBootstrapDeletesNoReplicaOfAnUnknownNode(t *testing.T) {
 			require.NoError(t, os.Symlink(filepath.Join(c.Config.CredentialsDirectory, name), filepath.Join(config.CredentialsDirectory, name)))
 		}
 	}
-	shards, err = c.openAdminClient(&config).Bootstrap(c.ctx)
+	shards, err = c.openAdminClient(&config).Bootstrap(c.ctx, admin.DiscardWrites)
 	require.NoError(t, err)
 	require.Len(t, shards, 4)
 	require.NoError(t, added.Start())

@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// DataEvidence is what a node knows of earlier writes, apart from the logs of its replicas.
+// journal/bug-bootstrap-discards-saved-data.md has the argument.
+type DataEvidence struct {
+	// Traces describes what the node found when it last opened its disk. A node of a new cluster finds nothing.
+	Traces []string
+	// CommittedShards lists the shards of which the node knows a commit.
+	CommittedShards []uint32
+}
+
+// GetDataEvidence returns nil while the disk is not open.
+func (n *Node) GetDataEvidence() *DataEvidence {
+	inc := n.current.Load()
+	if inc == nil {
+		return nil
+	}
+	evidence := &DataEvidence{Traces: inc.dataTraces}
+	for shard := range n.shards {
+		if n.config.KnownCommits.GetLatestCommit(shard).Index > 0 {
+			evidence.CommittedShards = append(evidence.CommittedShards, uint32(shard))
+		}
+	}
+	return evidence
+}
+
+// findDataTraces sets dataTraces. It follows loadSyncRecords, and runs before the Raft loop.
+func (inc *incarnation) findDataTraces() error {
+	f, directory := inc.syncRecords, inc.node.directory
+	addTrace := func(format string, arguments ...any) {
+		inc.dataTraces = append(inc.dataTraces, fmt.Sprintf(format, arguments...))
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(f.records)), func(record syncRecord) bool { return record.last != position{} }) {
+		addTrace("sync records")
+	}
+	if _, err := inc.config.RuntimeFS.Stat(f.path); f.path != "" && err == nil && len(f.records) == 0 {
+		addTrace("sync records of another data directory")
+	}
+	replicas := slices.Collect(maps.Values(inc.replicas))
+	if slices.ContainsFunc(replicas, func(r *replica) bool { return r.log.last.Index > 0 }) {
+		addTrace("data from before their start")
+	}
+	if slices.ContainsFunc(replicas, func(r *replica) bool {
+		return r.recovery.rollbackFloor != position{} || r.recovery.rebuildFloor != position{}
+	}) {
+		addTrace("a stored position of lost entries")
+	}
+	names, err := directory.fs.List(directory.path)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, retainedPrefix) {
+			addTrace("the directory %s", name)
+		}
+	}
+	return err
+}
