@@ -41,6 +41,7 @@ func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
 	require.NoError(t, os.WriteFile(inputPath, []byte(export), 0o600))
 	require.NoError(t, os.Rename(filepath.Join(filepath.Dir(source.Config), "credentials", "admin.key"), filepath.Join(directory, "admin.key")))
 	source.runClient(t, exitSuccess, "", "import", "--on-conflict=skip", inputPath)
+	require.Contains(t, target.runClient(t, exitSuccess, export, "import", "-").stdout, "1 existed unchanged")
 	require.Contains(t, target.runClient(t, exitUsage, "", "export", inputPath).stderr, "already exists")
 }
 

@@ -17,15 +17,12 @@ func init() {
 
 type importCommand struct {
 	transferFlags
-	File       string                `arg:"" help:"File with one item per line, plain or compressed with gzip."`
+	File       string                `arg:"" help:"File with one item per line, plain or compressed with gzip, or - for standard input."`
 	Source     backup.Source         `env:"-" default:"" enum:",other,old-export" placeholder:"other|old-export" help:"Origin of a file without id_horizon: other for your own file or another store's dump, old-export for lines from 'jubilee export'."`
 	OnConflict backup.ConflictPolicy `default:"fail" enum:"fail,skip,overwrite" help:"What to do with an item whose key exists with different content: fail, skip or overwrite."`
 }
 
 func (c *importCommand) Run(ctx context.Context, env *environment) error {
-	if c.File == "-" {
-		return withExitCode(exitUsage, errors.New("import reads its input twice, so it needs a file instead of standard input"))
-	}
 	defer memlimit.AllocateBallast(loadBallastBytes)()
 	cluster, config, err := c.connectCluster(router.NewClient)
 	if err != nil {
@@ -41,7 +38,12 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	result, err := cluster.Import(ctx, client, c.File, c.Source, c.OnConflict, options)
+	var result backup.Result
+	if c.File == "-" {
+		result, err = cluster.ImportFromStream(ctx, client, env.Stdin, c.Source, c.OnConflict, options)
+	} else {
+		result, err = cluster.Import(ctx, client, c.File, c.Source, c.OnConflict, options)
+	}
 	if errors.Is(err, backup.ErrConflict) {
 		return fmt.Errorf("import %s: %w; continue with --resume and --on-conflict=skip or --on-conflict=overwrite", c.File, err)
 	}

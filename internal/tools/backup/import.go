@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -41,6 +42,29 @@ func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path strin
 		return Result{}, fmt.Errorf("%w: %w", ErrInvalidInput, err)
 	}
 	defer file.Close()
+	return c.importOpenFile(ctx, client, file, source, policy, options)
+}
+
+// ImportFromStream is Import for a stream. It reads the stream into an unlinked temporary file, so that
+// an invalid line writes nothing, and the same content can resume the import.
+func (c *Cluster) ImportFromStream(ctx context.Context, client *jubilee.Client, stream io.Reader, source Source, policy ConflictPolicy, options Options) (Result, error) {
+	file, err := os.CreateTemp("", "jubilee-import-")
+	if err == nil {
+		defer file.Close()
+		err = os.Remove(file.Name())
+	}
+	if err == nil {
+		_, err = wait.ForCallback(ctx, func(done func(int64, error)) {
+			go func() { done(io.Copy(file, stream)) }() // ctx cannot interrupt a read.
+		})
+	}
+	if err != nil {
+		return Result{}, fmt.Errorf("copy the input to a temporary file in TMPDIR: %w", err)
+	}
+	return c.importOpenFile(ctx, client, file, source, policy, options)
+}
+
+func (c *Cluster) importOpenFile(ctx context.Context, client *jubilee.Client, file *os.File, source Source, policy ConflictPolicy, options Options) (Result, error) {
 	input := &importFile{File: file}
 	validation, err := input.validateLines(ctx, options)
 	if err != nil {
@@ -81,7 +105,7 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 		return Result{}, err
 	}
 	if !info.Mode().IsRegular() {
-		return Result{}, fmt.Errorf("%w: %s is not a regular file; an import reads its input twice", ErrInvalidInput, f.Name())
+		return Result{}, fmt.Errorf("%w: %s is not a regular file; pass - to read a pipe from standard input", ErrInvalidInput, f.Name())
 	}
 	meter := startMeter("validate", Options{Logger: options.Logger})
 	meter.totalSteps.Store(info.Size())

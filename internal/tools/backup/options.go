@@ -72,6 +72,7 @@ type meter struct {
 	itemCount, byteCount         atomic.Int64
 	unchangedCount, skippedCount atomic.Int64
 	// completedSteps of totalSteps are done. A step is a shard, or a byte or an item of the input.
+	// totalSteps is 0 while it is unknown.
 	completedSteps, totalSteps atomic.Int64
 	stopLogging                func()
 }
@@ -82,8 +83,11 @@ func startMeter(operation string, options Options) *meter {
 	var group sync.WaitGroup
 	group.Go(func() {
 		for wait.ForDuration(ctx, progressInterval) == nil {
-			options.Logger.Info("progress", "operation", operation, "item_count", m.itemCount.Load(), "byte_count", m.byteCount.Load(),
-				"percent", 100*m.completedSteps.Load()/max(m.totalSteps.Load(), 1), "is_rate_limited", m.isRateLimited())
+			attributes := []any{"operation", operation, "item_count", m.itemCount.Load(), "byte_count", m.byteCount.Load()}
+			if totalSteps := m.totalSteps.Load(); totalSteps > 0 {
+				attributes = append(attributes, "percent", min(100*m.completedSteps.Load()/totalSteps, 99))
+			}
+			options.Logger.Info("progress", append(attributes, "is_rate_limited", m.isRateLimited())...)
 		}
 	})
 	m.stopLogging = func() {
@@ -107,13 +111,22 @@ func (m *meter) getBatchSize() int {
 
 // waitForRate blocks until Options.Rate permits itemCount items of byteCount bytes.
 func (m *meter) waitForRate(ctx context.Context, itemCount, byteCount int) error {
-	for units := max(itemCount, byteCount/rateUnitBytes); units > 0 && m.isRateLimited(); units -= m.limiter.Burst() {
+	for units := countRateUnits(itemCount, byteCount); units > 0 && m.isRateLimited(); units -= m.limiter.Burst() {
 		if err := m.limiter.WaitN(ctx, min(units, m.limiter.Burst())); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// reserveRate is waitForRate without the wait, which it adds to that of later calls.
+func (m *meter) reserveRate(itemCount, byteCount int) {
+	for units := countRateUnits(itemCount, byteCount); units > 0 && m.isRateLimited(); units -= m.limiter.Burst() {
+		m.limiter.ReserveN(time.Now(), min(units, m.limiter.Burst()))
+	}
+}
+
+func countRateUnits(itemCount, byteCount int) int { return max(itemCount, byteCount/rateUnitBytes) }
 
 func (m *meter) countItems(itemCount, byteCount int) {
 	m.itemCount.Add(int64(itemCount))

@@ -21,7 +21,9 @@ func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter st
 
 func (r *snapshotReader) scanPages(ctx context.Context, action message.SnapshotRequest_Action, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
 	s := &shardScan{snapshotReader: r, action: action, shard: shard, maxPageSize: r.options.BatchSize}
-	for hasMore := true; hasMore; {
+	isCopy := r.estimator != nil && action == message.SnapshotRequest_SCAN
+	isWholeShard, itemCount := startAfter == "", 0
+	for pageNumber, hasMore := 1, true; hasMore; pageNumber++ {
 		page, err := s.readPage(ctx, startAfter)
 		if err != nil {
 			return err
@@ -32,10 +34,17 @@ func (r *snapshotReader) scanPages(ctx context.Context, action message.SnapshotR
 			return err
 		}
 		r.meter.countItems(len(page.Items), byteCount)
-		if err := r.meter.waitForRate(ctx, len(page.Items)+len(page.DecidedIds), byteCount); err != nil {
+		itemCount += len(page.Items)
+		r.meter.completedSteps.Add(int64(len(page.Items)))
+		if isCopy && r.estimator.shouldSkipWait(shard, pageNumber) {
+			r.meter.reserveRate(len(page.Items), byteCount)
+		} else if err := r.meter.waitForRate(ctx, len(page.Items)+len(page.DecidedIds), byteCount); err != nil {
 			return err
 		}
 		startAfter, hasMore = page.NextStartAfter, page.NextStartAfter != ""
+	}
+	if isCopy {
+		r.estimator.addCompletedShard(itemCount, isWholeShard)
 	}
 	return nil
 }

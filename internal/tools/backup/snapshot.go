@@ -55,6 +55,8 @@ type snapshotReader struct {
 	isCopied func(shard int) bool
 	// pageWindow counts each page as maxBatchBytes.
 	pageWindow *byteWindow
+	// estimator is nil outside copyShards.
+	estimator *progressEstimator
 }
 
 func (c *Cluster) newSnapshotReader(operation string, options SnapshotOptions) snapshotReader {
@@ -158,14 +160,13 @@ func (r *snapshotReader) copyShards(ctx context.Context, shards []int, copyShard
 		stopRenewal[shard] = stop
 		renewals.Go(func() { r.renewLease(renewalCtx, shard, cancel) })
 	}
-	r.meter.completedSteps.Store(0)
-	r.meter.totalSteps.Store(int64(len(shards)))
+	r.estimator = newProgressEstimator(r.meter, shards)
+	defer func() { r.estimator = nil }()
 	err := visitShards(ctx, shards, r.options.Concurrency, func(ctx context.Context, shard int) error {
 		err := copyShard(ctx, shard)
 		if err == nil {
 			stopRenewal[shard]()
 			r.releaseShard(ctx, shard)
-			r.meter.completedSteps.Add(1)
 		}
 		return err
 	})
