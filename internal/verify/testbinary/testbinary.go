@@ -28,10 +28,13 @@ var buildBinary = sync.OnceValues(func() ([]byte, error) {
 	return exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "jubilee.example/jubilee/cmd/jubilee").CombinedOutput()
 })
 
-// GetPath returns the path of the executable, which it builds on the first call.
+// GetPath returns the path of the executable, which it builds on the first call unless TEST_JUBILEE_BINARY names one.
 func GetPath(t testing.TB) string {
 	t.Helper()
 	require.NotEmpty(t, binaryPath, "TestMain does not call RunTests")
+	if prebuiltPath := os.Getenv("TEST_JUBILEE_BINARY"); prebuiltPath != "" {
+		return prebuiltPath
+	}
 	output, err := buildBinary()
 	require.NoError(t, err, "%s", output)
 	return binaryPath
