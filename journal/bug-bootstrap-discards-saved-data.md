@@ -59,3 +59,4 @@ Released tests that give up data now pass the flag. `TestErasedInitialNodesDoNot
 
 On three processes, once each: the reproduction exits with 2, and the original directories serve the key. A wrong `--data-dir`, an old node after a reboot of all, an old command and a lossy `accept-loss` are refused.
 A first bootstrap after a restart, its repetition, and a lossless `accept-loss` in a mixed cluster need no flag.
+On nine processes, a first bootstrap was killed after 6 of 18 shards, and its repetition started the other 12 without the flag.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/storage"
 )
 
 func TestCommandsOfEarlierReleasesCannotDiscardWrites(t *testing.T) {
@@ -43,4 +45,25 @@ func TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites(t *testing.T) {
 	shards, err = bootstrapEmptyNodes()
 	require.ErrorIs(t, err, admin.ErrRefused)
 	require.Empty(t, shards)
+}
+
+func TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites(t *testing.T) {
+	t.Parallel()
+	c, lostNodes := startTestCluster(t, false), []uint32{1, 2}
+	transporttest.WaitUntil(t, "node 3 has an entry of every shard", func() bool {
+		return !slices.ContainsFunc(c.nodes[3].getStoreStatus().Shards, func(shard storage.ShardStatus) bool { return shard.LastIndex == 0 })
+	})
+	for _, id := range lostNodes {
+		c.stopNode(id)
+		require.NoError(t, os.RemoveAll(c.getDataDirectory(id)))
+	}
+	for _, id := range lostNodes {
+		c.startNode(id, false)
+	}
+	shards, err := c.admin.AcceptLoss(c.ctx, lostNodes, admin.KeepWrites)
+	require.ErrorContains(t, err, "--discard-writes")
+	require.Empty(t, shards)
+	shards, err = c.admin.AcceptLoss(c.ctx, lostNodes, admin.DiscardWrites)
+	require.NoError(t, err)
+	require.Len(t, shards, testShardCount)
 }

@@ -46,6 +46,8 @@ var dataLossMutations = []mutation{
 		addEdit("server/node/bootstrap.go", "if !request.GetIsLossChecked() {", "if false {"),
 	newPackageMutation("discard.bootstrap", "TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites", "server/node").
 		addEdit("cluster/admin/bootstrap.go", "policy == KeepWrites", "false"),
+	newPackageMutation("discard.acceptLoss", "TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites", "server/node").
+		addEdit("cluster/admin/acceptloss.go", "policy == KeepWrites", "false"),
 }
 
 // newPackageMutation returns a mutation without edits, whose detector is in packagePath below internal.
