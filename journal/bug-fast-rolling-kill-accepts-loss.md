@@ -12,3 +12,5 @@ State: fixed.
 - **Cost.** If the store is unreachable at the start, and the agents were killed or could not reach it at the stop, they report the loss once more.
 - **Remainder.** [A store that answers the first reads](bug-unobserved-rolling-restart-accepts-loss.md).
 - **Tests.** `TestRollingKillWithoutDelayAcceptsNoLoss`, `TestSavedHaltDoesNotStopAClusterThatHasResumed`, and the mutations `lease.saveHalt` and `lease.discardSavedHalt`.
+
+Since 0.5.0, [an explicit command](bug-restart-accepts-loss.md) replaces the acceptance by a restart. That entry lists the rules, tests and mutations that changed.

@@ -9,3 +9,5 @@ State: fixed.
 - **Result.** On real processes, the first rolling restart accepted the loss before, and none of 16 after.
 - **Cost.** A halted agent needs about 1 s to exit. Other agents exit as before.
 - **Tests.** `TestRollingRestartWithoutDelayAcceptsNoLoss` and the mutation `lease.sendFinalReports`.
+
+Since 0.5.0, [an explicit command](bug-restart-accepts-loss.md) replaces the acceptance by a restart. That entry lists the rules, tests and mutations that changed.

@@ -9,3 +9,5 @@ State: fixed.
 - **Result.** On real processes, 2 of 2 runs served old values before, and 0 of 4 after.
 - **Cost.** If the same backup is restored again after the report, the agents report it once more.
 - **Tests.** `TestMarkAcceptsNoLossInAnUnmarkedCopy` and the mutation `lease.verifyUnmarkedCopy`.
+
+Since 0.5.0, [an explicit command](bug-restart-accepts-loss.md) replaces the acceptance by a restart. That entry lists the rules, tests and mutations that changed.

@@ -13,3 +13,5 @@ Without clocks, this execution equals one in which agents 1 and 2 wrote before t
 **Cost:** an agent whose clock was ahead can report an accepted loss once more. A mark from a clock that is ahead covers the writes until that time.
 
 Test: `TestEarlierMarkAcceptsNoLossOfLaterWrites` in `internal/cluster/lease`.
+
+Since 0.5.0, [an explicit command](bug-restart-accepts-loss.md) replaces the acceptance by a restart. That entry lists the rules, tests and mutations that changed.

@@ -103,3 +103,5 @@ A candidate whose reply was late can miss the last counts, since one agent must 
 `guard_test.go`, `counter_test.go`, `peercounts_test.go`, `missedcounts_test.go` and `statefile_test.go` in `internal/cluster/lease`, `TestFailoverThatLosesOneWriteIsDetected` in `kv/postgres`, and `TestOtherCopyIsRefusedAndItsLowerRevisionIsALoss` in `kv/etcd`.
 The mutations `lease.*` break each step of the exchange of counts.
 `TestOnlyOneOfTwoPrimariesServesDuringAPartition`, `TestLossThatOnlyItsStoppedWriterKnewOfIsNotServed`, `TestLossBeforeTheOldestRecordedGapIsNotServed` and `TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites` are expected to fail.
+
+Since 0.5.0, [an explicit command](bug-restart-accepts-loss.md) replaces the acceptance by a restart. That entry lists the rules, tests and mutations that changed.

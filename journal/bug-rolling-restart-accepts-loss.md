@@ -11,3 +11,5 @@ State: fixed.
 - **Result.** On real processes, each of the two cases served the old value in its one run before, and in none of two after. 40 random faults, with one accepted loss between them, caused no false halt.
 - **Cost.** If some agents stay down after a loss, the others resume up to 2 s later. While one agent is halted on another copy, the restart of another agent halts the cluster.
 - **Tests.** `halt_test.go` in `internal/cluster/lease`, and the mutations `lease.reportHalt`, `lease.ignoreHalt` and `lease.awaitFirstReport`.
+
+Since 0.5.0, [an explicit command](bug-restart-accepts-loss.md) replaces the acceptance by a restart. That entry lists the rules, tests and mutations that changed.

@@ -67,7 +67,7 @@ type Options struct {
 	ConfigPath string
 	NodeID     uint32
 	// StateDirectory holds the file with which the node detects, after a restart, that the store has gone back.
-	// It defaults to the directory of ConfigPath.
+	// It defaults to the directory of ConfigPath. Start fails if it cannot read or write the file.
 	StateDirectory string
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.
 	Listener net.Listener
@@ -84,6 +84,9 @@ type Node struct {
 
 // Start verifies that store holds the cluster's shards, and serves until Close. It does not wait for
 // the other nodes, nor for more than 5 s for the store.
+//
+// A node halts if the store loses writes. After `jubilee node accept-loss --store`, close the node,
+// and call Start with a newly opened store.
 func Start(store kv.Store, options Options) (*Node, error) {
 	if store == nil {
 		return nil, fmt.Errorf("start agent node %d: %w", options.NodeID, errNilStore)

@@ -269,10 +269,17 @@ type nodeAcceptLossCommand struct {
 	waitFlags
 	listenHostFlag
 	NewAddress map[topology.NodeID]string `placeholder:"ID=HOST[:PORT]" help:"Address at which a node now runs. It is stored as by set-address once the shards serve. Repeatable."`
-	IDs        []topology.NodeID          `arg:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them."`
+	IDs        []topology.NodeID          `arg:"" optional:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them. With --store, IDs of the agent nodes whose processes have ended."`
+	Store      bool                       `env:"-" help:"Let halted agent nodes serve what their outside store holds now."`
 }
 
 func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error {
+	if c.Store {
+		return c.acceptStoreLoss(ctx, env)
+	}
+	if len(c.IDs) == 0 {
+		return withExitCode(exitUsage, errors.New("expected the IDs of storage nodes, or --store"))
+	}
 	addresses := map[topology.NodeID]string{}
 	var requests []*topologypb.Change_SetAddress
 	for id, host := range c.NewAddress {

@@ -40,7 +40,10 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 		if status.ReachableNodeCount == 0 {
 			return fmt.Errorf("none of the %d storage nodes answered: %s", len(status.Nodes), status.Nodes[0].Error)
 		}
-		if err := env.printResult(status, status.Format(c.Verbose)); err != nil || !c.Check || len(status.UnavailableShards)+status.ClosedShardCount == 0 {
+		if err := env.printResult(status, status.Format(c.Verbose)); err != nil || !c.Check {
+			return err
+		}
+		if err := status.CheckNoAgentHalted(); err != nil || len(status.UnavailableShards)+status.ClosedShardCount == 0 {
 			return err
 		}
 		if len(status.UnavailableShards) == 0 {

@@ -94,6 +94,11 @@ func (s *Server) executeRequest(ctx context.Context, request *adminpb.Request) (
 		if purger, isPurger := s.node.(Purger); isPurger {
 			err = purger.Purge(ctx)
 		}
+	case *adminpb.Request_AcceptStoreLoss:
+		err = errors.New("the node has no outside store")
+		if acceptor, isAcceptor := s.node.(StoreLossAcceptor); isAcceptor {
+			err = acceptor.AcceptStoreLoss(ctx, body.AcceptStoreLoss)
+		}
 	case *adminpb.Request_ChangeMembership:
 		err = errors.New("the node does not support membership changes")
 		if member, isMember := s.node.(Member); isMember {

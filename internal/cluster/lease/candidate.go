@@ -61,7 +61,9 @@ type Config struct {
 	OnChange func(holder topology.NodeID, isHolder bool)
 	// OnDuplicate reports that another process renews the lease as NodeID.
 	OnDuplicate func(cause error)
-	Logger      *slog.Logger
+	// OnLossAccepted reports, in every poll, that an acceptance has ended the halt, so that the node should restart.
+	OnLossAccepted func()
+	Logger         *slog.Logger
 }
 
 // Status is a Candidate's view of its lease.
@@ -97,8 +99,8 @@ type Candidate struct {
 	markOffset int
 	// archivedTerm is the last term for which archiveTerms has succeeded.
 	archivedTerm uint64
-	// hasPolled is false during the first poll. hasObservedWrite is set once a read has found a higher WriteCount than an earlier one.
-	hasPolled, hasObservedWrite bool
+	// hasObservedWrite is set once a read has found a higher WriteCount than an earlier one.
+	hasObservedWrite bool
 }
 
 // NewCandidate returns a Candidate that does nothing until Run.
@@ -121,7 +123,7 @@ func (c *Candidate) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := c.runPollWithTimeout(pollContext, requestTimeout+callsPerPoll*min(pollDuration, requestTimeout))
-		pollDuration, c.hasPolled = time.Since(startTime), true
+		pollDuration = time.Since(startTime)
 		c.config.Guard.histories[c.config.Shard].hasPollFailed.Store(err != nil)
 		if err != nil {
 			c.handleFailure(err)
@@ -132,7 +134,7 @@ func (c *Candidate) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	c.releaseLease(true)
+	c.releaseLease()
 }
 
 var processStartTime = time.Now()
@@ -178,12 +180,7 @@ func (c *Candidate) isSuperseded() bool {
 func (c *Candidate) runPoll(ctx context.Context) error {
 	if err := c.config.Guard.getHaltCause(); err != nil {
 		c.handleFailure(err)
-		c.markHalt(ctx, c.config.Shard)
-		// Transactions also span the shards of nodes that share none with this one.
-		shardCount := c.config.Guard.cluster.ShardCount
-		if c.markOffset = (c.markOffset + 1) % shardCount; c.markOffset > 0 {
-			c.markHalt(ctx, (c.config.Shard+c.markOffset)%shardCount)
-		}
+		c.runHaltedPoll(ctx)
 		return err
 	}
 	if err := c.config.Guard.stateFile.getFailure(); err != nil {
@@ -206,13 +203,10 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 		c.slowerSince = time.Now()
 	}
 	isAvailable, isPreempting := c.isLeaseAvailable(), isIsolated || c.config.Rank == 0 && c.healthyPolls >= c.failbackPolls
-	if err := c.resolveSavedHalt(isAvailable || isPreempting); err != nil {
-		return err
-	}
 	switch {
 	case c.isHolder() && isSlower && time.Since(c.slowerSince) >= slowDiskReleaseDelay && time.Since(c.slowAcquisitionAt) >= slowDiskTermDuration:
 		c.config.Logger.Warn("releasing the lease, since syncs of the state file are slow", "shard_id", c.config.Shard, "max_latency", slowSyncLatency)
-		c.releaseLease(false)
+		c.releaseLease()
 		c.version, c.heldPolls = 0, 0
 	case c.isHolder():
 		return c.writeLease(ctx, c.record, true)
@@ -225,33 +219,12 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 	return nil
 }
 
-// markHalt stops the processes that do not know of the divergence, or that start while this one runs. After an error, the next poll repeats it.
-func (c *Candidate) markHalt(ctx context.Context, shard int) (isMarked bool) {
-	for guard := c.config.Guard; ; {
-		current, version, err := readRecord(ctx, guard.store, guard.cluster, shard)
-		if err != nil {
-			return false
-		}
-		wasHalted := current.IsHalted
-		current.HistoryID = guard.chooseHistoryID(shard, &current)
-		current.Holder, current.IsHalted, current.WriteCount = 0, true, current.WriteCount+1
-		result, err := executeOperation(ctx, guard.store, shard, current.newSwap(version))
-		if err != nil {
-			return false
-		}
-		if !result.Mismatch || wasHalted {
-			guard.recordMark(ctx, shard, current.HistoryID)
-			return true
-		}
-	}
-}
-
 // isLeaseAvailable gives each rank two polls more than the one before it, so that the preferred live
 // candidate wins. A released lease is available at once, and an unused one to the preferred candidate.
 func (c *Candidate) isLeaseAvailable() bool {
 	// A halted process may run without a store. An older copy may then have no mark, and this node may never have known of one.
 	isIdle := c.record.Term > 0 && !c.hasObservedWrite
-	if (c.record.IsHalted || isIdle) && c.config.Peers.isFirstReportPending() {
+	if isIdle && c.config.Peers.isFirstReportPending() {
 		return false
 	}
 	requiredPolls := expiryPolls + 2*int(c.record.WritePolls) + 2*max(c.config.Rank-1, 0)
@@ -262,7 +235,7 @@ func (c *Candidate) isLeaseAvailable() bool {
 	if !c.slowerSince.IsZero() {
 		return c.unchangedPolls >= requiredPolls+slowDiskPolls
 	}
-	if c.record.Holder == 0 && !c.record.IsHalted && (c.record.Term > 0 || c.config.Rank == 0) {
+	if c.record.Holder == 0 && (c.record.Term > 0 || c.config.Rank == 0) {
 		return true
 	}
 	return c.unchangedPolls >= requiredPolls
@@ -338,8 +311,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	guard, startTime := c.config.Guard, time.Now()
 	_, floor := guard.getPositions(c.config.Shard)
 	history := &guard.histories[c.config.Shard]
-	next.HistoryID = max(next.HistoryID, history.saved.HistoryID) // The node's mark of an accepted loss may be in another copy.
-	next.WriteCount, next.WritePolls, next.IsHalted = next.WriteCount+1, c.writePolls, false
+	next.WriteCount, next.WritePolls = next.WriteCount+1, c.writePolls
 	next.RankWriteCounts[c.config.Rank]++
 	if !c.isHolder() { // The store is as slow for the successor.
 		next.WritePolls = max(c.record.WritePolls, c.writePolls)
@@ -384,7 +356,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 // it stops the agent, so that clients look for a node that can reach the store.
 func (c *Candidate) handleFailure(err error) {
 	c.version, c.unchangedPolls, c.healthyPolls, c.heldPolls = 0, 0, 0, 0
-	if !c.GetStatus().IsHolder || c.isSuperseded() || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || errors.Is(err, errDiverged) || errors.Is(err, errStateFile) {
+	if !c.GetStatus().IsHolder || c.isSuperseded() || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || c.config.Guard.IsHalted() || errors.Is(err, errStateFile) {
 		c.publishStatus(Status{Term: c.record.Term, Err: err})
 	}
 }
@@ -402,14 +374,13 @@ func (c *Candidate) publishStatus(status Status) {
 	}
 }
 
-func (c *Candidate) releaseLease(isShutdown bool) {
+func (c *Candidate) releaseLease() {
 	c.publishStatus(Status{Term: c.record.Term})
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	if c.config.Guard.getHaltCause() != nil { // No poll may have followed the halt.
-		if c.markHalt(ctx, c.config.Shard) && isShutdown {
-			c.config.Guard.recordFinalMark(ctx, c.config.Shard)
-		}
+		c.config.Guard.awaitSync(ctx)
+		c.config.Guard.markHalt(ctx, c.config.Shard)
 	} else if c.version != 0 && c.isHolder() {
 		c.record.Holder = 0
 		_, _ = executeOperation(ctx, c.config.Guard.store, c.config.Shard, c.record.newSwap(c.version)) // Otherwise the lease expires.

@@ -33,6 +33,7 @@ type testNode struct {
 	isReadOnly, hasAtomicBatches     atomic.Bool
 	readDelay, writeDelay            atomic.Int64
 	sendDelay                        atomic.Int64
+	isLossAccepted                   atomic.Bool
 	changeCount                      atomic.Int32
 }
 
@@ -82,16 +83,24 @@ func (n *testNode) startProcess(nodes []*testNode, rank int) {
 			}
 		}
 	})
-	n.peers.Store(peers)
+	n.isLossAccepted.Store(false)
 	n.candidate = NewCandidate(Config{
 		Guard: guard, Peers: peers, NodeID: self, Incarnation: rand.Uint64(), Rank: rank,
 		OnChange: func(topology.NodeID, bool) { n.changeCount.Add(1) }, Logger: logger,
+		OnLossAccepted: func() { n.isLossAccepted.Store(true) },
 	})
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
 	if n.stateDirectory != "" {
-		go LoadStateFile(guard, n.stateDirectory, self).Run(ctx)
+		file, err := LoadStateFile(ctx, guard, n.stateDirectory, self)
+		if err := errors.Join(err, file.SaveState()); err != nil {
+			panic(err)
+		}
+		go file.Run(ctx)
+	} else {
+		guard.restoreState(ctx, savedState{})
 	}
+	n.peers.Store(peers)
 	go n.candidate.Run(ctx)
 	n.reporter.Go(func() { peers.Run(ctx) })
 }

@@ -115,7 +115,6 @@ func (g *GuardedStore) releaseCounter(shard int, counter *batchCounter, results 
 	if counter.isBusy, counter.isLoaded = false, isApplied; isApplied {
 		counter.count, counter.gaps = counter.getNextValue()
 		counter.gapSize, counter.version = 0, results[0].Version
-		history.observedAtMs = getUnixTimeMs()
 	}
 	count := batchCount{uint32(shard), uint8(counter.index), counter.count}
 	history.mutex.Unlock()

@@ -55,6 +55,7 @@ func TestLossOfTheLastWriteBeforeAllAgentsCrashIsDetected(t *testing.T) {
 					restartNodes(nodes, store, crashDirectory)
 					requireHolders(t, nodes, 3*time.Second)
 					require.ErrorContains(t, nodes[0].candidate.GetStatus().Err, "batches of writes")
+					acceptLoss(t, nodes)
 				}
 				for round := range 2 {
 					restartNodes(nodes, store, crashDirectory)
@@ -146,10 +147,11 @@ func TestHungStateFileFailsWrites(t *testing.T) {
 	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()
 	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
 	guard, pipePath := NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler)), filepath.Join(directory, "agent-1.leases.tmp")
-	LoadStateFile(guard, directory, 1)
+	_, err := LoadStateFile(t.Context(), guard, directory, 1)
+	require.NoError(t, err)
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600)) // Opening it blocks until it has a reader.
 	requireWriteRefused(t, guard, "da")
 	requireWriteRefused(t, guard, "db")
-	_, err := os.ReadFile(pipePath)
+	_, err = os.ReadFile(pipePath)
 	require.NoError(t, err)
 }

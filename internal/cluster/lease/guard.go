@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -15,9 +14,6 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
-
-// errDiverged ends the service of a process for good. journal/bug-outside-store-rollback-undetected.md has the argument.
-var errDiverged = errors.New("the store has lost acknowledged writes, or the agents use different copies of it")
 
 // position is a point in the history of one lease. In one history, Term and the counts never decrease, and a Term has one Incarnation.
 type position struct {
@@ -31,15 +27,9 @@ type shardHistory struct {
 	// observed is from this process's own results, if isObserved is set. floor includes those of other agent nodes.
 	observed, floor position
 	isObserved      bool
-	// isObservedUnmarked is set if observed includes a record without IsHalted.
-	isObservedUnmarked bool
-	// observedAtMs is the next savedShard.ObservedAtMs.
-	observedAtMs uint64
 	// saved is the floor of an earlier process.
-	saved savedShard
-	// markedHistoryID is 0 until this process has marked the lease as halted.
-	markedHistoryID uint64
-	counters        []*batchCounter
+	saved    savedShard
+	counters []*batchCounter
 	// uncountedBatches holds the completions of the batches that wait for an idle counter.
 	uncountedBatches []func(error)
 	held             atomic.Pointer[HeldTerm]
@@ -64,16 +54,6 @@ func (g *GuardedStore) GetHeldTerm(shard int) HeldTerm {
 	return HeldTerm{}
 }
 
-// mustContinueSaved reports whether the mark with historyID precedes saved, and so cannot accept its loss.
-func (h *shardHistory) mustContinueSaved(historyID uint64) bool {
-	if h.saved.IsMarked {
-		return historyID < h.saved.HistoryID && historyID <= h.saved.ObservedAtMs
-	}
-	return historyID <= max(h.saved.HistoryID, h.saved.ObservedAtMs)
-}
-
-func getUnixTimeMs() uint64 { return uint64(time.Now().UnixMilli()) }
-
 // GuardedStore is the store of an agent node's agents. An agent reads the shard record before it serves and
 // before each reply. Such a batch fails unless the store has the shard, and continues the history that is known.
 // Other batches, and scans, fail if the shard is missing.
@@ -87,8 +67,9 @@ type GuardedStore struct {
 	stateFile        *StateFile                  // May be nil.
 	peers            *Peers                      // May be nil.
 	slowRenewalTimes []atomic.Pointer[time.Time] // By server.
-	// hasSavedHalt is the savedState.IsHalted of an earlier process, until resolveSavedHalt discards it. recordFinalMark sets hasFinalMark.
-	hasSavedHalt, hasFinalMark atomic.Bool
+	// acceptanceNumber changes only at the start and during a halt, under acceptanceMutex.
+	acceptanceNumber atomic.Uint64
+	acceptanceMutex  sync.Mutex
 }
 
 // getSlowRenewalTime returns the last time at which a renewal of any lease on the server of shard exceeded slowRenewalLatency, or nil.
@@ -108,26 +89,6 @@ func NewGuardedStore(store kv.Store, cluster *topology.Config, logger *slog.Logg
 	}
 }
 
-func (g *GuardedStore) haltService(evidence error) {
-	cause := fmt.Errorf("%w (%w); to serve what it holds now, stop all agents, and then start them", errDiverged, evidence)
-	if g.haltCause.CompareAndSwap(nil, &cause) {
-		g.logger.Error("this node serves no shard", "error", cause)
-	}
-}
-
-// getHaltCause returns nil until a divergence is known.
-func (g *GuardedStore) getHaltCause() error {
-	if detector, isDetector := g.store.(kv.LossDetector); isDetector && g.haltCause.Load() == nil {
-		if evidence := detector.GetLoss(); evidence != nil {
-			g.haltService(evidence)
-		}
-	}
-	if cause := g.haltCause.Load(); cause != nil {
-		return *cause
-	}
-	return nil
-}
-
 func (g *GuardedStore) getPositions(shard int) (observed, floor position) {
 	history := &g.histories[shard]
 	history.mutex.Lock()
@@ -136,12 +97,11 @@ func (g *GuardedStore) getPositions(shard int) (observed, floor position) {
 }
 
 // getStateToSave returns the floor, unless that would replace a saved position which no record has been compared with.
-// Once the store has this process's mark of a divergence, it returns the state before the halt, which applies only to copies without a mark.
 func (g *GuardedStore) getStateToSave(shard int) savedShard {
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
-	state, saved := savedShard{position: history.floor, ObservedAtMs: history.observedAtMs}, history.saved
+	state, saved := savedShard{position: history.floor}, history.saved
 	state.PeerCounts = history.getUncoveredCounts()
 	if history.isObserved {
 		for _, counter := range history.counters {
@@ -149,52 +109,23 @@ func (g *GuardedStore) getStateToSave(shard int) savedShard {
 		}
 	}
 	switch {
-	case history.markedHistoryID > 0: // A complete copy lacks the writes of marks, which the floor can include.
-		if state.position = history.observed; !history.isObservedUnmarked {
-			state = saved
-		}
-		state.HistoryID, state.IsMarked = history.markedHistoryID, true
-	case history.isObserved:
-	case saved.Term == 0 || !history.mustContinueSaved(state.HistoryID):
+	case history.isObserved, saved.Term == 0:
 	case state.Incarnation == saved.Incarnation && state.WriteCount >= saved.WriteCount:
-		state.BatchCounts, state.ObservedAtMs, state.IsMarked = saved.BatchCounts, saved.ObservedAtMs, saved.IsMarked
+		state.BatchCounts = saved.BatchCounts
 		state.PeerCounts = state.PeerCounts.mergeCounts(saved.PeerCounts)
 	default:
 		saved.PeerCounts = state.PeerCounts.mergeCounts(saved.PeerCounts)
-		return saved
+		state = saved
 	}
-	state.HistoryID = max(state.HistoryID, saved.HistoryID)
+	state.HistoryID = max(state.HistoryID, saved.HistoryID, getFirstHistoryID(g.acceptanceNumber.Load()))
 	return state
 }
 
-// chooseHistoryID returns the HistoryID for a mark that replaces current. The first mark of a process exceeds all that it knows.
-func (g *GuardedStore) chooseHistoryID(shard int, current *leaseRecord) uint64 {
-	history := &g.histories[shard]
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	if history.markedHistoryID > 0 && current.IsHalted {
-		return max(current.HistoryID, history.markedHistoryID)
-	}
-	return max(current.HistoryID, history.floor.HistoryID, history.saved.HistoryID, history.markedHistoryID, getUnixTimeMs()) + 1
-}
-
-// recordMark waits, until ctx ends, for the StateFile to have a new historyID. The process may be about to exit.
-func (g *GuardedStore) recordMark(ctx context.Context, shard int, historyID uint64) {
-	history := &g.histories[shard]
-	history.mutex.Lock()
-	isNew := historyID > history.markedHistoryID
-	history.markedHistoryID = max(history.markedHistoryID, historyID)
-	history.mutex.Unlock()
-	if isNew {
-		g.awaitSync(ctx, shard)
-	}
-}
-
-// awaitSync waits until the StateFile has the current state of shard, its sync fails, or ctx ends.
-func (g *GuardedStore) awaitSync(ctx context.Context, shard int) {
+// awaitSync waits until the StateFile has the halt and the acceptance number, its sync fails, or ctx ends.
+func (g *GuardedStore) awaitSync(ctx context.Context) {
 	if g.stateFile != nil {
 		ctx, cancel := context.WithCancel(ctx)
-		g.stateFile.syncShard(shard, func(error) { cancel() })
+		g.stateFile.syncShard(numberShard, func(error) { cancel() })
 		<-ctx.Done()
 	}
 }
@@ -243,7 +174,7 @@ func (g *GuardedStore) verifyHistory(ctx context.Context, shard int, floor posit
 	history := &g.histories[shard]
 	history.mutex.Lock()
 	known := savedShard{position: history.observed}
-	if !history.isObserved && history.mustContinueSaved(current.HistoryID) {
+	if !history.isObserved {
 		known = history.saved
 	}
 	history.mutex.Unlock()
@@ -258,7 +189,7 @@ func (g *GuardedStore) verifyHistory(ctx context.Context, shard int, floor posit
 	if err := g.verifyPeerCounts(ctx, shard, known.PeerCounts); err != nil {
 		return err
 	}
-	g.addPeerCounts(shard, known.PeerCounts) // Not earlier: they may precede an accepted loss, and must then not be relayed.
+	g.addPeerCounts(shard, known.PeerCounts)
 	return g.verifyRecord(shard, floor, current, true)
 }
 
@@ -271,15 +202,12 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 		return fmt.Errorf("the lease of shard %d has advanced from term %d to %d", shard, history.observed.Term, current.Term)
 	}
 	reached := position{current.Term, current.Incarnation, current.WriteCount, current.HistoryID, current.RankWriteCounts}
-	if saved := history.saved.position; history.mustContinueSaved(current.HistoryID) {
-		g.mergePosition(shard, &floor, saved)
-		g.mergePosition(shard, &saved, reached) // Compares the incarnations.
-		g.verifyEndedTerm(shard, history.saved.position, &current)
-	}
+	saved := history.saved.position
+	g.mergePosition(shard, &floor, saved)
+	g.mergePosition(shard, &saved, reached) // Compares the incarnations.
+	g.verifyEndedTerm(shard, history.saved.position, &current)
 	if current.Term < floor.Term || current.WriteCount < floor.WriteCount {
 		g.haltService(fmt.Errorf("the lease of shard %d has term %d and write count %d, but had %d and %d", shard, current.Term, current.WriteCount, floor.Term, floor.WriteCount))
-	} else if current.IsHalted && history.isObserved && current.WriteCount > history.observed.WriteCount {
-		g.haltService(fmt.Errorf("another running agent node has marked the lease of shard %d", shard))
 	}
 	for rank, count := range current.RankWriteCounts {
 		if count < floor.RankWriteCounts[rank] {
@@ -288,6 +216,7 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	}
 	g.verifyEndedTerm(shard, floor, &current)
 	g.verifyEndedTerm(shard, history.observed, &current) // A report may have replaced its term in floor.
+	g.verifyAcceptance(shard, &current)
 	nextFloor := history.floor
 	g.mergePosition(shard, &nextFloor, reached)
 	if err := g.getHaltCause(); err != nil {
@@ -295,8 +224,7 @@ func (g *GuardedStore) verifyRecord(shard int, floor position, current leaseReco
 	}
 	history.floor = nextFloor
 	g.mergePosition(shard, &history.observed, reached)
-	history.isObserved, history.observedAtMs = true, getUnixTimeMs()
-	history.isObservedUnmarked = history.isObservedUnmarked || !current.IsHalted
+	history.isObserved = true
 	return nil
 }
 

@@ -42,7 +42,7 @@ func requireHalt(t *testing.T, nodes ...*testNode) {
 	}
 }
 
-func TestRollbackStopsTheAgentsUntilAllHaveStopped(t *testing.T) {
+func TestRollbackStopsTheAgentsUntilTheLossIsAccepted(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		older := copyStore(t, nodes[0])
 		requireHolders(t, nodes, time.Second+pollInterval/2, 1)
@@ -57,13 +57,7 @@ func TestRollbackStopsTheAgentsUntilAllHaveStopped(t *testing.T) {
 			n.startProcess(nodes, rank)
 			requireHalt(t, nodes...)
 		}
-		for _, n := range nodes {
-			n.stop()
-		}
-		time.Sleep(time.Second)
-		for rank, n := range nodes {
-			n.startProcess(nodes, rank)
-		}
+		acceptLoss(t, nodes)
 		requireHolders(t, nodes, time.Minute, 1)
 		require.NoError(t, checkOwnership(t, nodes[0].candidate.config.Guard))
 	})

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // haltOnOlderCopy starts all nodes on an older copy, so that they halt at their first read and report no position.
@@ -42,7 +40,7 @@ func TestRollingRestartDuringAnOutageOfTheStoreAcceptsNoLoss(t *testing.T) {
 		}
 		setCutOff(nodes, false)
 		requireHalt(t, nodes...)
-		restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+		acceptLoss(t, nodes)
 		requireHolders(t, nodes, 12*time.Second, 1)
 	})
 }
@@ -65,12 +63,14 @@ func TestAgentThatStartsBesideHaltedOnesWithoutAStoreNeverServes(t *testing.T) {
 	}
 }
 
-func TestOneAgentAloneResumesAfterAllHaveStopped(t *testing.T) {
+func TestOneAgentAloneResumesAfterAnAcceptance(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		haltOnOlderCopy(t, nodes)
 		nodes[0].stop()
 		nodes[1].stop()
 		restartNode(nodes, 2)
+		writeAcceptance(t, nodes[2].getGuard())
+		restartAcceptedNodes(nodes)
 		requireHolders(t, nodes, (silencePolls+2)*pollInterval, 3)
 	})
 }
@@ -122,7 +122,7 @@ func TestRollingRestartWithoutDelayAcceptsNoLoss(t *testing.T) {
 			restartWithoutDelay(nodes, false)
 			setCutOff(nodes, false)
 			requireHalt(t, nodes...)
-			restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+			acceptLoss(t, nodes)
 			requireHolders(t, nodes, 12*time.Second, 1)
 		})
 	}
@@ -151,7 +151,7 @@ func TestRollingKillWithoutDelayAcceptsNoLoss(t *testing.T) {
 				setCutOff(nodes, false)
 				require.False(t, isServedWithin(nodes[0], 20*time.Second))
 				requireHalt(t, nodes...)
-				restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
+				acceptLoss(t, nodes)
 				requireHolders(t, nodes, 15*time.Second, 1)
 			})
 		})
@@ -159,7 +159,7 @@ func TestRollingKillWithoutDelayAcceptsNoLoss(t *testing.T) {
 }
 
 // A process that is cut off at its stop leaves the state file of a killed one.
-func TestRestartOfAllAgentsAcceptsALossIfTheStoreIsReachableAtTheStopOrTheStart(t *testing.T) {
+func TestRestartOfAllAgentsAcceptsNoLossIfTheStoreIsUnreachableAtTheStopOrTheStart(t *testing.T) {
 	for _, isCutOffAtStop := range []bool{false, true} {
 		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 			haltOnOlderCopy(t, nodes)
@@ -169,6 +169,8 @@ func TestRestartOfAllAgentsAcceptsALossIfTheStoreIsReachableAtTheStopOrTheStart(
 			restartNodes(nodes, nodes[0].store.Load(), nodes[0].stateDirectory)
 			time.Sleep(5 * time.Second)
 			setCutOff(nodes, false)
+			requireHalt(t, nodes...)
+			acceptLoss(t, nodes)
 			requireHolders(t, nodes, 15*time.Second, 1)
 		})
 	}
@@ -191,8 +193,10 @@ func TestSavedHaltDoesNotStopAClusterThatHasResumed(t *testing.T) {
 			stopNodes(nodes)
 			setCutOff(nodes[:2], false)
 			restartNodes(nodes, store, nodes[0].stateDirectory)
+			acceptLoss(t, nodes)
 			requireHolders(t, nodes, 15*time.Second, 1)
 			nodes[2].isCutOff.Store(false)
+			restartAcceptedNodes(nodes)
 			requireHolders(t, nodes, 5*time.Second, 1)
 			setCutOff(nodes[:2], true)
 			requireHolders(t, nodes, 5*time.Second, 3)
@@ -202,7 +206,6 @@ func TestSavedHaltDoesNotStopAClusterThatHasResumed(t *testing.T) {
 
 // All processes are replaced between two polls, so no new one gets a report or sees a new mark.
 func TestRollingKillWithinOnePollOnAReachableStoreAcceptsNoLoss(t *testing.T) {
-	var isServed bool
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		haltOnOlderCopy(t, nodes)
 		for rank, n := range nodes {
@@ -214,9 +217,9 @@ func TestRollingKillWithinOnePollOnAReachableStoreAcceptsNoLoss(t *testing.T) {
 			n.isCutOff.Store(false)
 			n.startProcess(nodes, rank)
 		}
-		isServed = isServedWithin(nodes[0], 20*time.Second) || nodes[1].candidate.GetStatus().IsHolder || nodes[2].candidate.GetStatus().IsHolder
+		require.False(t, isServedWithin(nodes[0], 20*time.Second))
+		requireHalt(t, nodes...)
 	})
-	knownbug.ExpectFailure(t, "unobserved-rolling-restart-accepts-loss", func(t require.TestingT) { require.False(t, isServed) })
 }
 
 // The copy has a released lease. Node 1 has no state file, or one that is as old as the copy.
@@ -245,9 +248,8 @@ func TestAgentWithoutASavedMarkNeverServesAnUnmarkedCopyBesideHaltedOnes(t *test
 	}
 }
 
-// The compare-and-swap of an ended process reaches the store between the first read of the new processes and their acquisition.
+// The compare-and-swap of an ended process reaches the store after the acceptance, and before any acquisition.
 func TestDelayedMarkDoesNotHaltRestartedAgents(t *testing.T) {
-	var isServed bool
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		haltOnOlderCopy(t, nodes)
 		stopNodes(nodes)
@@ -256,12 +258,10 @@ func TestDelayedMarkDoesNotHaltRestartedAgents(t *testing.T) {
 		require.NoError(t, err)
 		mark.WriteCount++
 		restartNodes(nodes, store, nodes[0].stateDirectory)
-		time.Sleep(2 * pollInterval)
+		writeAcceptance(t, nodes[0].getGuard())
 		_, err = executeOperation(t.Context(), store, 0, mark.newSwap(version))
 		require.NoError(t, err)
-		isServed = isServedWithin(nodes[0], 20*time.Second)
-		restartNodes(nodes, store, nodes[0].stateDirectory)
-		requireHolders(t, nodes, 15*time.Second, 1)
+		restartAcceptedNodes(nodes)
+		requireNoHalt(t, nodes)
 	})
-	knownbug.ExpectFailure(t, "delayed-mark-repeats-halt", func(t require.TestingT) { require.True(t, isServed) })
 }

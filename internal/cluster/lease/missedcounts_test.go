@@ -143,12 +143,13 @@ func TestSavedCountsOfAnAcceptedLossRaiseNoAlarm(t *testing.T) {
 			nodes[2].isPartitioned.Store(true)
 			nodes[0].isCutOff.Store(false)
 			nodes[0].isPartitioned.Store(false)
-			for _, expectedHolders := range [][]int{nil, {1}} {
-				restartNodes(nodes, store, nodes[0].stateDirectory)
-				requireHolders(t, nodes, 15*time.Second, expectedHolders...)
-			}
+			restartNodes(nodes, store, nodes[0].stateDirectory)
+			requireHolders(t, nodes, 15*time.Second)
+			acceptLoss(t, nodes)
+			requireHolders(t, nodes, 15*time.Second, 1)
 			if isStoreFirst {
 				nodes[2].isCutOff.Store(false)
+				restartAcceptedNodes(nodes)
 				requireHolders(t, nodes, 5*time.Second, 1)
 				nodes[2].isCutOff.Store(true)
 			}
@@ -157,6 +158,7 @@ func TestSavedCountsOfAnAcceptedLossRaiseNoAlarm(t *testing.T) {
 			requireHolders(t, nodes, 5*time.Second, 2)
 			crashReceivers(t, nodes)
 			nodes[2].isCutOff.Store(false)
+			restartAcceptedNodes(nodes)
 			requireHolders(t, nodes, 5*time.Second, 3)
 		})
 	}
@@ -189,10 +191,9 @@ func TestInvalidRelayedCountsAreRefused(t *testing.T) {
 
 func TestCountsOfAWriterWithoutAStateFileOutliveCrashesOfTheirReceivers(t *testing.T) {
 	runWithAndWithoutLoss(t, func(t *testing.T, nodes []*testNode, isLost bool) *testNode {
-		stateDirectory := t.TempDir()
-		require.NoError(t, os.Mkdir(filepath.Join(stateDirectory, "agent-1.leases"), 0o700))
-		nodes[0].stateDirectory = stateDirectory
 		writeLastBatch(t, nodes, isLost)
+		synctest.Wait()
+		require.NoError(t, os.Remove(filepath.Join(nodes[0].stateDirectory, "agent-1.leases")))
 		crashReceivers(t, nodes)
 		nodes[1].isCutOff.Store(false)
 		return nodes[1]

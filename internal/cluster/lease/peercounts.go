@@ -122,7 +122,10 @@ func (p *Peers) receiveCountMessage(from topology.NodeID, encoded []byte) error 
 		p.completeCount(p.peers[from], message.batchCount, false)
 		return nil
 	}
-	p.guard.addPeerCounts(int(message.Shard), countsByID{newCounterID(from, int(message.Index)): message.Count})
+	isAdded := p.addReceivedCounts(from, int(message.Shard), countsByID{newCounterID(from, int(message.Index)): message.Count})
+	if !isAdded { // A reply would state that this node has the count.
+		return nil
+	}
 	sendReply := func(error) { p.sendCountMessage(from, countMessage{message.batchCount, true}) }
 	switch file := p.guard.stateFile; {
 	case file == nil:
@@ -134,6 +137,17 @@ func (p *Peers) receiveCountMessage(from topology.NodeID, encoded []byte) error 
 		file.syncShard(int(message.Shard), sendReply)
 	}
 	return nil
+}
+
+// addReceivedCounts discards the counts of a node whose last report had a lower acceptance number.
+func (p *Peers) addReceivedCounts(from topology.NodeID, shard int, counts countsByID) (isCurrent bool) {
+	p.mutex.Lock()
+	isCurrent = p.peers[from].acceptanceNumber >= p.guard.acceptanceNumber.Load()
+	p.mutex.Unlock()
+	if isCurrent {
+		p.guard.addPeerCounts(shard, counts)
+	}
+	return isCurrent
 }
 
 func (g *GuardedStore) addPeerCounts(shard int, counts countsByID) {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
-	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -14,12 +13,6 @@ import (
 
 // silencePolls is the number of polls without a report after which an agent node counts as unreachable.
 const silencePolls = 15
-
-// A halted process sends finalReportCount more reports at shutdown. Together they outlast the transport's longest redial delay, 750 ms.
-const (
-	finalReportCount    = 19
-	finalReportInterval = pollInterval / 4
-)
 
 // shardReport is one element of a report, in big-endian order.
 type shardReport struct {
@@ -47,8 +40,9 @@ type peer struct {
 	// thirdCandidates and flagsByShard are indexed by the shards that both nodes are candidates of.
 	thirdCandidates map[int]topology.NodeID
 	flagsByShard    map[int]uint8
-	// flags is from the last shardReport of any shard.
-	flags uint8
+	// flags and acceptanceNumber are from the last shardReport of any shard.
+	flags            uint8
+	acceptanceNumber uint64
 	// hasReported is set by the first report. hasSharedHistory is set by one without haltedFlag, once this process has observed a lease.
 	hasReported, hasSharedHistory bool
 	// pendingCounts holds the completions of the counts without a reply. isLate is set if the last one ended by countReplyTimeout.
@@ -90,9 +84,8 @@ func NewPeers(guard *GuardedStore, self topology.NodeID, sendReport func(to topo
 	return p
 }
 
-// Run sends a report to each peer in every poll, until ctx ends, and then calls sendFinalReports.
+// Run sends a report to each peer in every poll, until ctx ends.
 func (p *Peers) Run(ctx context.Context) {
-	defer p.sendFinalReports()
 	for wait.ForDuration(ctx, pollInterval) == nil {
 		overdueCounts := p.collectOverdueCounts()
 		for node := range p.peers {
@@ -104,26 +97,15 @@ func (p *Peers) Run(ctx context.Context) {
 	}
 }
 
-// sendFinalReports passes a halt to the peers that have just restarted, since this process may be the last one that knows of it.
-func (p *Peers) sendFinalReports() {
-	if p.guard.getHaltCause() == nil {
-		return
-	}
-	for range finalReportCount {
-		for node := range p.peers {
-			p.sendReport(node, p.buildReport(node))
-		}
-		time.Sleep(finalReportInterval)
-	}
-}
-
 func (p *Peers) buildReport(node topology.NodeID) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.peers[node].silentPolls++
 	var reports []shardReport
+	firstHistoryID := getFirstHistoryID(p.guard.acceptanceNumber.Load())
 	for shard, third := range p.peers[node].thirdCandidates {
 		observed, _ := p.guard.getPositions(shard)
+		observed.HistoryID = max(observed.HistoryID, firstHistoryID)
 		report := shardReport{uint32(shard), observed, acceptsCountsFlag | acceptsRelayFlag}
 		if p.peers[third].isSilent() {
 			report.Flags |= thirdSilentFlag
@@ -160,15 +142,21 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 		if _, isShared := sender.thirdCandidates[shard]; !isShared {
 			return fmt.Errorf("the lease report of node %d names shard %d, of which the two nodes are not both candidates", from, shard)
 		}
-		p.guard.raiseFloor(shard, report.Observed)
 		sender.flagsByShard[shard], sender.flags = report.Flags, report.Flags
-		p.inheritHalt(from, report)
+		sender.acceptanceNumber = getAcceptanceNumber(report.Observed.HistoryID)
+		// A lower number describes a loss that was accepted.
+		if ownNumber := p.guard.acceptanceNumber.Load(); sender.acceptanceNumber > ownNumber {
+			p.guard.haltService(fmt.Errorf("agent node %d has acceptance number %d, expected %d", from, sender.acceptanceNumber, ownNumber))
+		} else if sender.acceptanceNumber == ownNumber {
+			p.guard.raiseFloor(shard, report.Observed)
+			p.inheritHalt(from, report)
+		}
 	}
 	sender.silentPolls, sender.hasReported = 0, true
 	return nil
 }
 
-// inheritHalt carries a halt through a rolling restart, also while no halted process can mark the store. A process that has used
+// inheritHalt passes a halt to a node whose StateFile lacks it, while no halted process can mark the store. A process that has used
 // the store beside the sender needs no report: it has its own evidence, and the sender may be alone on another copy. It requires p.mutex.
 func (p *Peers) inheritHalt(from topology.NodeID, report shardReport) {
 	sender := p.peers[from]

@@ -52,10 +52,9 @@ type leaseExtension struct {
 	WriteCount uint64
 	// WritePolls is the recent duration of the holder's writes, in polls. It delays the expiry.
 	WritePolls uint8
-	// IsHalted is set, in every poll, by each process that knows of errDiverged.
+	// IsHalted is the mark of a process that knows of errDiverged. Only CommitAcceptance clears it.
 	IsHalted bool
-	// HistoryID increases, to the time in Unix milliseconds, when a process first marks the lease as halted. Acquiring the lease
-	// then accepts the loss of the positions of lower IDs. It keeps the ID, so a copy of the halted record accepts no later loss.
+	// HistoryID holds the acceptance number above acceptanceShift. Clients discard the positions of lower IDs.
 	HistoryID uint64
 	// RankWriteCounts is a version vector: the writes of one candidate cannot replace the lost ones of another.
 	RankWriteCounts rankWriteCounts

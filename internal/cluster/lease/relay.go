@@ -77,7 +77,7 @@ func (p *Peers) receiveRelayedCounts(from topology.NodeID, encoded []byte) error
 		if owner := element.Counter.getNode(); !isShared || owner != from && owner != third {
 			return fmt.Errorf("unexpected batch counter of node %d and shard %d from node %d", owner, element.Shard, from)
 		}
-		p.guard.addPeerCounts(int(element.Shard), countsByID{element.Counter: element.Count})
+		p.addReceivedCounts(from, int(element.Shard), countsByID{element.Counter: element.Count})
 	}
 	return nil
 }

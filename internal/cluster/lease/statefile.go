@@ -40,7 +40,7 @@ var errSyncTimeout = fmt.Errorf("%w: a sync takes more than %v", errStateFile, s
 type savedState struct {
 	ClusterID string
 	Positions map[int]savedShard // By shard.
-	// IsHalted is set from a halt until the node marks the store at its shutdown, or a later process discards the halt.
+	// IsHalted is set from a halt until its acceptance.
 	IsHalted bool `json:",omitempty"`
 }
 
@@ -50,9 +50,7 @@ type savedShard struct {
 	BatchCounts []uint64 `json:",omitempty"`
 	// PeerCounts holds the counts of the other candidates.
 	PeerCounts countsByID `json:",omitempty"`
-	// ObservedAtMs is the Unix time of the node's last verified or counted result. Only a mark with a higher HistoryID accepts its loss.
-	ObservedAtMs uint64 `json:",omitempty"`
-	// IsMarked means that HistoryID is from the node's own mark, which accepts the loss of the other values.
+	// IsMarked is how release 0.4.0 saves a halt after an orderly shutdown.
 	IsMarked bool `json:",omitempty"`
 }
 
@@ -72,9 +70,9 @@ type StateFile struct {
 	lastSyncLatency atomic.Int64
 
 	// fileMutex serializes the writes. isAppendable means that the file ends with a complete line of this process.
-	fileMutex                             sync.Mutex
-	isAppendable, hasFailed, hasSucceeded bool
-	slowWriteCount                        int
+	fileMutex              sync.Mutex
+	isAppendable, isClosed bool
+	slowWriteCount         int
 
 	// queueMutex protects the shards and the callbacks of the next sync.
 	queueMutex           sync.Mutex
@@ -83,27 +81,77 @@ type StateFile struct {
 	isSyncing, isStalled bool
 }
 
-// LoadStateFile gives guard, which must not be in use yet, the floors that the node self has saved in directory.
-func LoadStateFile(guard *GuardedStore, directory string, self topology.NodeID) *StateFile {
+// LoadStateFile gives guard, which must not be in use yet, the state that the node self has saved in directory.
+// It reads the store until ctx ends. The node must not serve unless SaveState then succeeds.
+func LoadStateFile(ctx context.Context, guard *GuardedStore, directory string, self topology.NodeID) (*StateFile, error) {
 	f := &StateFile{guard: guard, nodeID: self, path: filepath.Join(directory, fmt.Sprintf("agent-%d.leases", self)), queuedShards: map[int]bool{}}
-	guard.stateFile = f
+	var saved savedState
 	content, err := os.ReadFile(f.path)
-	for line := range bytes.Lines(content) {
-		var saved savedState
-		if err = json.Unmarshal(line, &saved); err != nil || saved.ClusterID != guard.cluster.ClusterID {
-			break
-		}
-		guard.hasSavedHalt.Store(saved.IsHalted)
-		for shard, state := range saved.Positions {
-			if shard >= 0 && shard < len(guard.histories) && len(state.BatchCounts) <= batchCounterCount {
-				guard.histories[shard].saved = state
-			}
-		}
+	if err == nil {
+		saved, err = decodeState(content, guard.cluster)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		guard.logger.Warn("ignoring unreadable lease positions", "path", f.path, "error", err)
+		return nil, fmt.Errorf("read the state file %s, without which this node cannot detect a loss of writes: %w", f.path, err)
 	}
-	return f
+	guard.restoreState(ctx, saved)
+	guard.stateFile = f
+	return f, nil
+}
+
+// decodeState merges the lines of a StateFile. A crash can damage only an appended last line, on which no result depends.
+func decodeState(content []byte, cluster *topology.Config) (savedState, error) {
+	merged := savedState{Positions: map[int]savedShard{}}
+	lines := bytes.Split(bytes.TrimSuffix(content, []byte("\n")), []byte("\n"))
+	for index, line := range lines {
+		var saved savedState
+		err := json.Unmarshal(line, &saved)
+		switch {
+		case err != nil && index > 0 && index == len(lines)-1:
+			return merged, nil
+		case err != nil:
+			return merged, fmt.Errorf("line %d: %w", index+1, err)
+		case saved.ClusterID != cluster.ClusterID:
+			return merged, fmt.Errorf("it belongs to cluster %q, not to %s", saved.ClusterID, cluster.ClusterID)
+		}
+		merged.IsHalted = merged.IsHalted || saved.IsHalted
+		for shard, state := range saved.Positions {
+			if shard < 0 || shard >= cluster.ShardCount || len(state.BatchCounts) > batchCounterCount {
+				return merged, fmt.Errorf("line %d: invalid shard %d with %d batch counts", index+1, shard, len(state.BatchCounts))
+			}
+			merged.Positions[shard] = state
+		}
+	}
+	return merged, nil
+}
+
+// SaveState rewrites the file. A slow sync is no error, but suspends the service like any other. f may be nil.
+func (f *StateFile) SaveState() error {
+	if f == nil {
+		return nil
+	}
+	if err := f.saveShards(nil); !errors.Is(err, errSyncTimeout) {
+		return err
+	}
+	return nil
+}
+
+// resetAndClose leaves only acceptanceNumber in the file. Later writes fail, since the file then belongs to
+// the node's next GuardedStore. f may be nil.
+func (f *StateFile) resetAndClose(acceptanceNumber uint64) error {
+	if f == nil {
+		return nil
+	}
+	f.fileMutex.Lock()
+	defer f.fileMutex.Unlock()
+	positions := map[int]savedShard{numberShard: {position: position{HistoryID: getFirstHistoryID(acceptanceNumber)}}}
+	err := replaceDurably(f.path, savedState{ClusterID: f.guard.cluster.ClusterID, Positions: positions}.encodeLine())
+	f.isAppendable, f.isClosed = false, err == nil
+	return err
+}
+
+func (s savedState) encodeLine() []byte {
+	content, _ := json.Marshal(s) // Strings and integers cannot fail.
+	return append(content, '\n')
 }
 
 // Run rewrites the file periodically, and when ctx ends.
@@ -217,22 +265,21 @@ func (f *StateFile) takeQueue(isStalled bool) (shards map[int]bool, callbacks []
 }
 
 // saveShards appends the state of shards. It rewrites the file with all shards if that is nil, or the file is not appendable.
-// It ignores the errors of a file that this process has never written, since earlier releases needed no writable directory.
 func (f *StateFile) saveShards(shards map[int]bool) error {
 	f.fileMutex.Lock()
 	defer f.fileMutex.Unlock()
+	if f.isClosed {
+		return errLossAccepted
+	}
 	startTime := time.Now()
 	err := f.writeShards(shards)
 	if err != nil && f.isAppendable { // The file may have been deleted.
 		f.isAppendable = false
 		err = f.writeShards(nil)
 	}
-	if err != nil && !f.hasFailed && !f.hasSucceeded {
-		f.guard.logger.Warn("this node cannot detect a loss of writes across its restart; set a writable state directory", "error", err)
-	}
-	f.isAppendable, f.hasFailed, f.hasSucceeded = err == nil, err != nil, f.hasSucceeded || err == nil
+	f.isAppendable = err == nil
 	var failure error
-	if err != nil && f.hasSucceeded {
+	if err != nil {
 		failure = fmt.Errorf("%w: %w", errStateFile, err)
 	} else if time.Since(startTime) > syncTimeout {
 		failure = errSyncTimeout
@@ -251,15 +298,15 @@ func (f *StateFile) writeShards(shards map[int]bool) error {
 	} else {
 		writeFile, syncCount = replaceDurably, 2 // The file and its directory.
 		for shard := range f.guard.histories {
-			if state := f.guard.getStateToSave(shard); state.position != (position{}) {
+			if state := f.guard.getStateToSave(shard); state.Term > 0 || shard == numberShard {
 				saved.Positions[shard] = state
 			}
 		}
 	}
-	saved.IsHalted = f.guard.mustSaveHalt()
-	content, _ := json.Marshal(saved) // Strings and integers cannot fail.
+	saved.IsHalted = f.guard.IsHalted()
+	content := saved.encodeLine()
 	startTime := time.Now()
-	err := writeFile(f.path, append(content, '\n'))
+	err := writeFile(f.path, content)
 	f.recordSyncLatency(time.Since(startTime) / time.Duration(syncCount))
 	return err
 }

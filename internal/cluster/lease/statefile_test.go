@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -34,8 +34,6 @@ func restartNodes(nodes []*testNode, store *memory.Store, stateDirectory string)
 func TestRollbackWhileNoAgentRunsIsReportedOnce(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		older, stateDirectory := copyStore(t, nodes[0]), t.TempDir()
-		require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, "agent-1.leases"), []byte("corrupt"), 0o600))
-		require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, "agent-2.leases"), []byte(`{"ClusterID":"other","Positions":{"0":{"Term":99}}}`), 0o600))
 		for range 2 {
 			restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
 			requireHolders(t, nodes, 12*time.Second, 1)
@@ -52,7 +50,7 @@ func TestRollbackWhileNoAgentRunsIsReportedOnce(t *testing.T) {
 		}
 		setWriteDelay(0)
 		requireHolders(t, nodes, 3*time.Second)
-		restartNodes(nodes, older, stateDirectory)
+		acceptLoss(t, nodes)
 		requireHolders(t, nodes, 12*time.Second, 1)
 	})
 }
@@ -64,13 +62,14 @@ func TestAgentThatMissedAnAcceptedLossRaisesNoAlarm(t *testing.T) {
 		requireHolders(t, nodes, 30*time.Second, 1)
 		nodes[2].isCutOff.Store(true)
 		nodes[2].isPartitioned.Store(true)
-		for range 2 {
-			restartNodes(nodes, older, stateDirectory)
-			time.Sleep(3 * time.Second)
-		}
+		restartNodes(nodes, older, stateDirectory)
+		time.Sleep(3 * time.Second)
+		acceptLoss(t, nodes)
 		nodes[2].isCutOff.Store(false)
 		nodes[2].isPartitioned.Store(false)
+		restartAcceptedNodes(nodes)
 		requireHolders(t, nodes, 15*time.Second, 1)
+		requireNoHalt(t, nodes)
 	})
 }
 
@@ -87,6 +86,9 @@ func TestAgentThatMissedALossMayStartFirst(t *testing.T) {
 			}
 			restartNodes(nodes, older, stateDirectory)
 			time.Sleep(3 * time.Second)
+			if isFirstRestart {
+				writeAcceptance(t, nodes[0].getGuard())
+			}
 		}
 		requireHolders(t, nodes, time.Second, 3)
 	})
@@ -174,6 +176,7 @@ func TestCopyOfAHaltedStoreDoesNotHideARollback(t *testing.T) {
 				current = older
 			}
 			restartNodes(nodes, current, stateDirectory)
+			acceptLoss(t, nodes)
 			requireHolders(t, nodes, 12*time.Second, 1)
 			for _, n := range nodes {
 				n.stop()
@@ -205,21 +208,21 @@ func TestEarlierMarkAcceptsNoLossOfLaterWrites(t *testing.T) {
 			}
 			restartWithCutOffRanks(current)
 			requireHolders(t, nodes, 12*time.Second, 1)
+			nodes[2].isPartitioned.Store(true)
 			restartWithCutOffRanks(older, 0, 1)
 			requireHolders(t, nodes, 3*time.Second)
-			nodes[2].isPartitioned.Store(true)
 			restartWithCutOffRanks(current, 2)
 			requireHolders(t, nodes, 12*time.Second, 1)
 			if isMarkingNodeFirst {
 				restartWithCutOffRanks(older, 0, 1)
 				nodes[2].isPartitioned.Store(false)
-				requireHolders(t, nodes, 60*time.Second, 3)
+				requireHolders(t, nodes, 60*time.Second)
 			}
 			nodes[2].isPartitioned.Store(false)
 			restartWithCutOffRanks(older)
 			time.Sleep(3 * time.Second)
 			requireHalt(t, nodes...)
-			restartWithCutOffRanks(older)
+			acceptLoss(t, nodes)
 			requireHolders(t, nodes, 12*time.Second, 1)
 		})
 	}
@@ -244,12 +247,12 @@ func TestRollingRestartOnAnUnwritableStoreAcceptsNoLoss(t *testing.T) {
 			n.isReadOnly.Store(false)
 		}
 		requireHolders(t, nodes, 5*time.Second)
-		restartNodes(nodes, older, stateDirectory)
+		acceptLoss(t, nodes)
 		requireHolders(t, nodes, 12*time.Second, 1)
 	})
 }
 
-// The clock of the node that marked the older copy was ahead, so the mark seems to follow the later service on the complete store.
+// Release 0.4.0 has marked the older copy, with a time that follows the later service on the complete store.
 func TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		older := copyStore(t, nodes[0])
@@ -262,12 +265,11 @@ func TestMarkFromAClockThatIsAheadAcceptsNoLossOfLaterWrites(t *testing.T) {
 		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
 		requireHolders(t, nodes, 12*time.Second, 1)
 		restartNodes(nodes, older, stateDirectory)
-		isServed := isServedWithin(nodes[0], 30*time.Second)
-		knownbug.ExpectFailure(t, "outside-store-rollback-undetected", func(t require.TestingT) { require.False(t, isServed) })
+		require.False(t, isServedWithin(nodes[0], 30*time.Second))
 	})
 }
 
-// The store is replaced between the stop and the start that would accept the first loss.
+// The store is replaced by an unmarked copy while no agent runs.
 func TestMarkAcceptsNoLossInAnUnmarkedCopy(t *testing.T) {
 	for _, test := range []struct{ isComplete, hasRollingRestart bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -290,10 +292,70 @@ func TestMarkAcceptsNoLossInAnUnmarkedCopy(t *testing.T) {
 				}
 				requireHolders(t, nodes, 5*time.Second)
 				restartNodes(nodes, replacement, stateDirectory)
-				require.Equal(t, test.isComplete, isServedWithin(nodes[0], 15*time.Second))
-				restartNodes(nodes, replacement, stateDirectory)
+				require.False(t, isServedWithin(nodes[0], 15*time.Second))
+				acceptLoss(t, nodes)
 				requireHolders(t, nodes, 15*time.Second, 1)
 			})
 		})
 	}
+}
+
+func TestOnlyAMissingFileOrATornLastLineIsTolerated(t *testing.T) {
+	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()
+	path := filepath.Join(directory, "agent-1.leases")
+	loadFile := func() (*StateFile, error) {
+		return LoadStateFile(t.Context(), NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler)), directory, 1)
+	}
+	_, err := loadFile()
+	require.NoError(t, err)
+	formatLine := func(clusterID string, shard int) string {
+		return fmt.Sprintf(`{"ClusterID":%q,"Positions":{"%d":{"Term":9}}}`+"\n", clusterID, shard)
+	}
+	valid := formatLine(cluster.ClusterID, 0)
+	for content, expectedError := range map[string]string{
+		valid: "", valid + valid[:20]: "", valid + "\x00\x00\n": "",
+		"": "line 1", "corrupt": "line 1", valid + "corrupt\n" + valid: "line 2",
+		formatLine("other", 0): `belongs to cluster "other"`, formatLine(cluster.ClusterID, 1): "invalid shard 1",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if file, err := loadFile(); expectedError != "" {
+			require.ErrorContains(t, err, expectedError)
+		} else {
+			require.NoError(t, err)
+			require.EqualValues(t, 9, file.guard.histories[0].saved.Term)
+		}
+	}
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	_, err = loadFile()
+	require.ErrorContains(t, err, "is a directory")
+}
+
+func TestAgentThatHasNeverWrittenItsStateFileServesNothing(t *testing.T) {
+	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()
+	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "agent-1.leases.tmp"), 0o700))
+	guard := NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler))
+	file, err := LoadStateFile(t.Context(), guard, directory, 1)
+	require.NoError(t, err)
+	require.ErrorIs(t, file.SaveState(), errStateFile)
+	require.ErrorIs(t, checkOwnership(t, guard), errStateFile)
+	requireWriteRefused(t, guard, "da")
+}
+
+func FuzzDecodeState(f *testing.F) {
+	cluster := newCluster()
+	cluster.ClusterID = "id"
+	f.Add([]byte(`{"ClusterID":"id","Positions":{"0":{"Term":9,"BatchCounts":[1],"PeerCounts":{"64":2}}},"IsHalted":true}` + "\n{"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		saved, err := decodeState(content, cluster)
+		if err != nil {
+			return
+		}
+		saved.ClusterID = cluster.ClusterID
+		decoded, err := decodeState(saved.encodeLine(), cluster)
+		require.NoError(t, err)
+		decoded.ClusterID = cluster.ClusterID
+		require.Equal(t, saved.encodeLine(), decoded.encodeLine())
+	})
 }

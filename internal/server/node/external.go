@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/lease"
@@ -26,8 +27,11 @@ type ExternalConfig struct {
 	// Store makes the node an agent node in front of this store. It is required if and only if the
 	// cluster has a topology.Store.
 	Store kv.Store
-	// StateDirectory, if set, holds the lease.StateFile of an agent node.
+	// StateDirectory holds the lease.StateFile. An agent node requires it.
 	StateDirectory string
+	// OnLossAccepted, if set, is called repeatedly once an administrator has ended the node's halt.
+	// The node serves again after Close, and Start with a newly opened Store.
+	OnLossAccepted func()
 	// IgnoreLeases is a fault hook: the agent node runs an agent for every shard of which it is a candidate.
 	IgnoreLeases bool
 	// ServesRawStore makes a storage node run no agents, and serve Get, CAS and Scan to agent nodes.
@@ -63,30 +67,33 @@ type leaseState struct {
 	leasePeers   *lease.Peers
 	stateFile    *lease.StateFile
 	candidates   []shardCandidate
+	// pendingAcceptanceCount counts the replies of AcceptStoreLoss that may not have arrived.
+	pendingAcceptanceCount atomic.Int32
 }
 
 func (n *Node) initializeLeases() {
 	if config := &n.config; config.External.Store != nil {
 		n.guardedStore = lease.NewGuardedStore(config.External.Store, config.Cluster, config.Logger)
-		if directory := config.External.StateDirectory; directory != "" {
-			n.stateFile = lease.LoadStateFile(n.guardedStore, directory, config.NodeID)
-		}
 		n.leasePeers = lease.NewPeers(n.guardedStore, config.NodeID, func(to topology.NodeID, report []byte) {
 			n.transport.Send(to, transport.ChannelLease, transport.Bytes(report), 0)
 		})
 	}
 }
 
-func (n *Node) startLeases(ctx context.Context) {
-	if n.stateFile != nil {
-		n.workers.Go(func() { n.stateFile.Run(ctx) })
+func (n *Node) startLeases(ctx context.Context) error {
+	if n.guardedStore == nil {
+		return nil
 	}
-	if n.leasePeers != nil {
-		n.workers.Go(func() { n.leasePeers.Run(ctx) })
+	// Not before the node has bound its address: a second process would overwrite the file of the first.
+	if err := n.stateFile.SaveState(); err != nil {
+		return fmt.Errorf("%w: %w; set a writable state directory", ErrInvalidConfig, err)
 	}
+	n.workers.Go(func() { n.stateFile.Run(ctx) })
+	n.workers.Go(func() { n.leasePeers.Run(ctx) })
 	for _, candidate := range n.candidates {
 		n.workers.Go(func() { candidate.Run(ctx) })
 	}
+	return nil
 }
 
 func (n *Node) handleLeaseReport(connection *transport.Connection, payload []byte) {
@@ -118,12 +125,18 @@ func (n *Node) openExternalStore() error {
 	if err := lease.VerifyStore(ctx, config.External.Store, config.Cluster); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
+	stateFile, err := lease.LoadStateFile(ctx, n.guardedStore, config.External.StateDirectory, config.NodeID)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	n.stateFile = stateFile
 	placement, incarnation := topology.NewPlacement(config.Cluster), rand.Uint64()
 	for _, shard := range placement.GetShards(config.NodeID) {
 		candidates := placement.GetReplicas(shard)
 		n.candidates = append(n.candidates, shardCandidate{shard, lease.NewCandidate(lease.Config{
 			Guard: n.guardedStore, Peers: n.leasePeers, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
-			Rank: slices.Index(candidates[:], config.NodeID), OnDuplicate: n.stopWithError, Logger: config.Logger,
+			Rank: slices.Index(candidates[:], config.NodeID), Logger: config.Logger,
+			OnDuplicate: n.stopWithError, OnLossAccepted: n.reportAcceptedLoss,
 			OnChange: func(holder topology.NodeID, isHolder bool) {
 				n.handleLeaderChange(shard, storage.NodeID(holder), isHolder || config.External.IgnoreLeases)
 			},

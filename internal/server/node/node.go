@@ -126,7 +126,9 @@ func Start(config Config) (*Node, error) {
 	ctx := n.workerContext
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
 	n.startMembership(ctx)
-	n.startLeases(ctx)
+	if err := n.startLeases(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	if store != nil && !config.External.ServesRawStore {
 		n.workers.Go(func() { n.recordLeaders(ctx, store) })
 		n.workers.Go(func() { n.verifyDistantCommits(ctx, store) })
@@ -198,7 +200,8 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		IsShardCutOff: func(shard int) bool { return n.cutOffShards[shard].Load() },
 		Logger:        config.Logger,
 	})
-	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), n.transport, n.agents.GetResolvedStateTable(), n.clusterTime)
+	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), gossipNetwork{n.transport, n.guardedStore},
+		n.agents.GetResolvedStateTable(), n.clusterTime)
 	n.gossiper.ListHostedShards = func() []int { return n.GetPlacement().GetShards(config.NodeID) }
 	n.initializeMembership(placement)
 	n.adminServer = admin.NewServer(n)

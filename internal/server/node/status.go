@@ -60,7 +60,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 		WriteCount:             statistics.WriteCount,
 	}
 	if n.config.External.Store != nil {
-		status.DiskError, status.StoreError = "", status.DiskError
+		status.DiskError, status.StoreError, status.StoreHalt = "", status.DiskError, n.getStoreHalt()
 	}
 	disk := diskstat.ReadCounters(n.config.DataDirectory)
 	status.DiskDevice, status.DiskReadCount, status.DiskReadBytes, status.DiskWrittenBytes = disk.Device, disk.ReadCount, disk.ReadBytes, disk.WrittenBytes

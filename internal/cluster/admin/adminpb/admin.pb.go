@@ -32,6 +32,7 @@ type Request struct {
 	//	*Request_SetFaults
 	//	*Request_GetProfile
 	//	*Request_Purge
+	//	*Request_AcceptStoreLoss
 	//	*Request_ChangeMembership
 	//	*Request_Bootstrap
 	//	*Request_ForceConfiguration
@@ -115,6 +116,15 @@ func (x *Request) GetPurge() *PurgeOptions {
 	return nil
 }
 
+func (x *Request) GetAcceptStoreLoss() *StoreLossAcceptance {
+	if x != nil {
+		if x, ok := x.Body.(*Request_AcceptStoreLoss); ok {
+			return x.AcceptStoreLoss
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChangeMembership() *topologypb.Change {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ChangeMembership); ok {
@@ -169,6 +179,10 @@ type Request_Purge struct {
 	Purge *PurgeOptions `protobuf:"bytes,30,opt,name=purge,proto3,oneof"`
 }
 
+type Request_AcceptStoreLoss struct {
+	AcceptStoreLoss *StoreLossAcceptance `protobuf:"bytes,40,opt,name=accept_store_loss,json=acceptStoreLoss,proto3,oneof"`
+}
+
 type Request_ChangeMembership struct {
 	// Only the node that runs the placement controller accepts it.
 	ChangeMembership *topologypb.Change `protobuf:"bytes,20,opt,name=change_membership,json=changeMembership,proto3,oneof"`
@@ -189,6 +203,8 @@ func (*Request_SetFaults) isRequest_Body() {}
 func (*Request_GetProfile) isRequest_Body() {}
 
 func (*Request_Purge) isRequest_Body() {}
+
+func (*Request_AcceptStoreLoss) isRequest_Body() {}
 
 func (*Request_ChangeMembership) isRequest_Body() {}
 
@@ -429,6 +445,114 @@ func (x *ForcedConfiguration) GetIsLossChecked() bool {
 	return false
 }
 
+// StoreLossAcceptance makes a halted agent node write a higher acceptance number to every lease.
+type StoreLossAcceptance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request fails unless the node has this acceptance number.
+	ExpectedNumber uint64 `protobuf:"varint,1,opt,name=expected_number,json=expectedNumber,proto3" json:"expected_number,omitempty"`
+	// The first request leaves the leases halted. The second one, with is_commit, ends the halt.
+	IsCommit      bool `protobuf:"varint,2,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLossAcceptance) Reset() {
+	*x = StoreLossAcceptance{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLossAcceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLossAcceptance) ProtoMessage() {}
+
+func (x *StoreLossAcceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLossAcceptance.ProtoReflect.Descriptor instead.
+func (*StoreLossAcceptance) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreLossAcceptance) GetExpectedNumber() uint64 {
+	if x != nil {
+		return x.ExpectedNumber
+	}
+	return 0
+}
+
+func (x *StoreLossAcceptance) GetIsCommit() bool {
+	if x != nil {
+		return x.IsCommit
+	}
+	return false
+}
+
+type StoreHalt struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	AcceptanceNumber uint64                 `protobuf:"varint,1,opt,name=acceptance_number,json=acceptanceNumber,proto3" json:"acceptance_number,omitempty"`
+	// The node serves no shard until an administrator accepts the loss of its outside store.
+	NeedsAcceptance bool `protobuf:"varint,2,opt,name=needs_acceptance,json=needsAcceptance,proto3" json:"needs_acceptance,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoreHalt) Reset() {
+	*x = StoreHalt{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreHalt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreHalt) ProtoMessage() {}
+
+func (x *StoreHalt) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreHalt.ProtoReflect.Descriptor instead.
+func (*StoreHalt) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoreHalt) GetAcceptanceNumber() uint64 {
+	if x != nil {
+		return x.AcceptanceNumber
+	}
+	return 0
+}
+
+func (x *StoreHalt) GetNeedsAcceptance() bool {
+	if x != nil {
+		return x.NeedsAcceptance
+	}
+	return false
+}
+
 type StatusOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Scans the status records of every shard that the node serves, which is costly.
@@ -447,7 +571,7 @@ type StatusOptions struct {
 
 func (x *StatusOptions) Reset() {
 	*x = StatusOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +583,7 @@ func (x *StatusOptions) String() string {
 func (*StatusOptions) ProtoMessage() {}
 
 func (x *StatusOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +596,7 @@ func (x *StatusOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusOptions.ProtoReflect.Descriptor instead.
 func (*StatusOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatusOptions) GetCountStatusRecords() bool {
@@ -536,7 +660,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +672,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +685,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Faults) GetDropProbability() float64 {
@@ -650,7 +774,7 @@ type PurgeOptions struct {
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +786,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +799,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type ProfileOptions struct {
@@ -690,7 +814,7 @@ type ProfileOptions struct {
 
 func (x *ProfileOptions) Reset() {
 	*x = ProfileOptions{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +826,7 @@ func (x *ProfileOptions) String() string {
 func (*ProfileOptions) ProtoMessage() {}
 
 func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +839,7 @@ func (x *ProfileOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileOptions.ProtoReflect.Descriptor instead.
 func (*ProfileOptions) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProfileOptions) GetKind() string {
@@ -760,6 +884,8 @@ type NodeStatus struct {
 	SnapshotError string `protobuf:"bytes,90,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
 	// Why the outside store of an agent node does not serve one of its shards, if it does not.
 	StoreError string `protobuf:"bytes,42,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	// Set by agent nodes since release 0.5.0.
+	StoreHalt *StoreHalt `protobuf:"bytes,110,opt,name=store_halt,json=storeHalt,proto3" json:"store_halt,omitempty"`
 	// Why a shard of which no replica has data does not start, if there is one.
 	BootstrapError string `protobuf:"bytes,50,opt,name=bootstrap_error,json=bootstrapError,proto3" json:"bootstrap_error,omitempty"`
 	// Set if it was requested and the disk is open, but never by a release before 0.5.0.
@@ -789,7 +915,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +927,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +940,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetProcessId() uint32 {
@@ -934,6 +1060,13 @@ func (x *NodeStatus) GetStoreError() string {
 		return x.StoreError
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetStoreHalt() *StoreHalt {
+	if x != nil {
+		return x.StoreHalt
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetBootstrapError() string {
@@ -1068,7 +1201,7 @@ type DataEvidence struct {
 
 func (x *DataEvidence) Reset() {
 	*x = DataEvidence{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1213,7 @@ func (x *DataEvidence) String() string {
 func (*DataEvidence) ProtoMessage() {}
 
 func (x *DataEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1226,7 @@ func (x *DataEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataEvidence.ProtoReflect.Descriptor instead.
 func (*DataEvidence) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DataEvidence) GetTraces() []string {
@@ -1125,7 +1258,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1270,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1283,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -1187,7 +1320,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1332,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1345,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -1260,7 +1393,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1405,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1418,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -1333,7 +1466,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1478,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1491,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -1411,7 +1544,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1556,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1569,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1619,7 +1752,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1764,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1777,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1783,7 +1916,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1928,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1941,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1829,7 +1962,7 @@ var File_jubilee_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xa2\x04\n" +
+	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xf7\x04\n" +
 	"\aRequest\x12@\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1f.jubilee.admin.v1.StatusOptionsH\x00R\tgetStatus\x129\n" +
@@ -1837,7 +1970,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"set_faults\x18\x02 \x01(\v2\x18.jubilee.admin.v1.FaultsH\x00R\tsetFaults\x12C\n" +
 	"\vget_profile\x18\x03 \x01(\v2 .jubilee.admin.v1.ProfileOptionsH\x00R\n" +
 	"getProfile\x126\n" +
-	"\x05purge\x18\x1e \x01(\v2\x1e.jubilee.admin.v1.PurgeOptionsH\x00R\x05purge\x12J\n" +
+	"\x05purge\x18\x1e \x01(\v2\x1e.jubilee.admin.v1.PurgeOptionsH\x00R\x05purge\x12S\n" +
+	"\x11accept_store_loss\x18( \x01(\v2%.jubilee.admin.v1.StoreLossAcceptanceH\x00R\x0facceptStoreLoss\x12J\n" +
 	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12B\n" +
 	"\tbootstrap\x18\x16 \x01(\v2\".jubilee.admin.v1.BootstrapOptionsH\x00R\tbootstrap\x12X\n" +
 	"\x13force_configuration\x18\x17 \x01(\v2%.jubilee.admin.v1.ForcedConfigurationH\x00R\x12forceConfiguration\x12+\n" +
@@ -1864,7 +1998,13 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\fsecond_voter\x18\x03 \x01(\rR\vsecondVoter\x12 \n" +
 	"\funix_time_us\x18\x04 \x01(\x03R\n" +
 	"unixTimeUs\x12&\n" +
-	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\"\xd8\x01\n" +
+	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\"[\n" +
+	"\x13StoreLossAcceptance\x12'\n" +
+	"\x0fexpected_number\x18\x01 \x01(\x04R\x0eexpectedNumber\x12\x1b\n" +
+	"\tis_commit\x18\x02 \x01(\bR\bisCommit\"c\n" +
+	"\tStoreHalt\x12+\n" +
+	"\x11acceptance_number\x18\x01 \x01(\x04R\x10acceptanceNumber\x12)\n" +
+	"\x10needs_acceptance\x18\x02 \x01(\bR\x0fneedsAcceptance\"\xd8\x01\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
@@ -1890,7 +2030,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xed\v\n" +
+	"durationMs\"\xa9\f\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1914,7 +2054,9 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x14recurring_disk_error\x18Q \x01(\tR\x12recurringDiskError\x12%\n" +
 	"\x0esnapshot_error\x18Z \x01(\tR\rsnapshotError\x12\x1f\n" +
 	"\vstore_error\x18* \x01(\tR\n" +
-	"storeError\x12'\n" +
+	"storeError\x12:\n" +
+	"\n" +
+	"store_halt\x18n \x01(\v2\x1b.jubilee.admin.v1.StoreHaltR\tstoreHalt\x12'\n" +
 	"\x0fbootstrap_error\x182 \x01(\tR\x0ebootstrapError\x12C\n" +
 	"\rdata_evidence\x18x \x01(\v2\x1e.jubilee.admin.v1.DataEvidenceR\fdataEvidence\x12'\n" +
 	"\x0fconnected_nodes\x18G \x03(\rR\x0econnectedNodes\x120\n" +
@@ -2034,55 +2176,59 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
 	(*BootstrapOptions)(nil),    // 2: jubilee.admin.v1.BootstrapOptions
 	(*ForcedConfiguration)(nil), // 3: jubilee.admin.v1.ForcedConfiguration
-	(*StatusOptions)(nil),       // 4: jubilee.admin.v1.StatusOptions
-	(*Faults)(nil),              // 5: jubilee.admin.v1.Faults
-	(*PurgeOptions)(nil),        // 6: jubilee.admin.v1.PurgeOptions
-	(*ProfileOptions)(nil),      // 7: jubilee.admin.v1.ProfileOptions
-	(*NodeStatus)(nil),          // 8: jubilee.admin.v1.NodeStatus
-	(*DataEvidence)(nil),        // 9: jubilee.admin.v1.DataEvidence
-	(*CertificateStatus)(nil),   // 10: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),           // 11: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),          // 12: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),    // 13: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),       // 14: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),         // 15: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),              // 16: jubilee.admin.v1.HotKey
-	nil,                         // 17: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	nil,                         // 18: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 19: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 20: jubilee.topology.v1.Change
+	(*StoreLossAcceptance)(nil), // 4: jubilee.admin.v1.StoreLossAcceptance
+	(*StoreHalt)(nil),           // 5: jubilee.admin.v1.StoreHalt
+	(*StatusOptions)(nil),       // 6: jubilee.admin.v1.StatusOptions
+	(*Faults)(nil),              // 7: jubilee.admin.v1.Faults
+	(*PurgeOptions)(nil),        // 8: jubilee.admin.v1.PurgeOptions
+	(*ProfileOptions)(nil),      // 9: jubilee.admin.v1.ProfileOptions
+	(*NodeStatus)(nil),          // 10: jubilee.admin.v1.NodeStatus
+	(*DataEvidence)(nil),        // 11: jubilee.admin.v1.DataEvidence
+	(*CertificateStatus)(nil),   // 12: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),           // 13: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),          // 14: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),    // 15: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),       // 16: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),         // 17: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),              // 18: jubilee.admin.v1.HotKey
+	nil,                         // 19: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 20: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 21: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 22: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
-	5,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
-	7,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
-	6,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
-	20, // 4: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
-	2,  // 5: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
-	3,  // 6: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
-	8,  // 7: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	17, // 8: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	9,  // 9: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
-	14, // 10: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	13, // 11: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	10, // 12: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	11, // 13: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	18, // 14: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	12, // 15: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	15, // 16: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	16, // 17: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	19, // 18: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
+	7,  // 1: jubilee.admin.v1.Request.set_faults:type_name -> jubilee.admin.v1.Faults
+	9,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
+	8,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
+	4,  // 4: jubilee.admin.v1.Request.accept_store_loss:type_name -> jubilee.admin.v1.StoreLossAcceptance
+	22, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	2,  // 6: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
+	3,  // 7: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
+	10, // 8: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
+	19, // 9: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	5,  // 10: jubilee.admin.v1.NodeStatus.store_halt:type_name -> jubilee.admin.v1.StoreHalt
+	11, // 11: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
+	16, // 12: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	15, // 13: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	12, // 14: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	13, // 15: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	20, // 16: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	14, // 17: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	17, // 18: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	18, // 19: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	21, // 20: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -2095,18 +2241,19 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_SetFaults)(nil),
 		(*Request_GetProfile)(nil),
 		(*Request_Purge)(nil),
+		(*Request_AcceptStoreLoss)(nil),
 		(*Request_ChangeMembership)(nil),
 		(*Request_Bootstrap)(nil),
 		(*Request_ForceConfiguration)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,87 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"jubilee.example/jubilee/kv"
+)
+
+// errDiverged ends the service of a GuardedStore for good, and that of its node until an acceptance.
+// journal/bug-outside-store-rollback-undetected.md has the argument.
+var errDiverged = errors.New("the store has lost acknowledged writes, or the agents use different copies of it")
+
+// haltService records the halt, and starts a sync of the StateFile. It does not block.
+func (g *GuardedStore) haltService(evidence error) {
+	cause := fmt.Errorf("%w (%w); to serve what it holds now, run `jubilee node accept-loss --store`", errDiverged, evidence)
+	if !g.haltCause.CompareAndSwap(nil, &cause) {
+		return
+	}
+	g.logger.Error("this node serves no shard", "error", cause)
+	if g.stateFile != nil {
+		g.stateFile.syncShard(numberShard, func(error) {})
+	}
+}
+
+// getHaltCause returns nil until a divergence is known.
+func (g *GuardedStore) getHaltCause() error {
+	if detector, isDetector := g.store.(kv.LossDetector); isDetector && g.haltCause.Load() == nil {
+		if evidence := detector.GetLoss(); evidence != nil {
+			g.haltService(evidence)
+		}
+	}
+	if cause := g.haltCause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// IsHalted reports whether g has ended its service. g may be nil.
+func (g *GuardedStore) IsHalted() bool { return g != nil && g.getHaltCause() != nil }
+
+// markHalt halts every process that reads the lease of shard, unless that has a later acceptance, which it reports.
+// It rewrites a marked lease too, since agents of release 0.4.0 acquire one that does not change.
+// After an error, the next poll repeats it.
+func (g *GuardedStore) markHalt(ctx context.Context, shard int) (hasLaterAcceptance bool) {
+	for number := g.acceptanceNumber.Load(); ; {
+		current, version, err := readRecord(ctx, g.store, g.cluster, shard)
+		if err != nil {
+			return false
+		}
+		if getAcceptanceNumber(current.HistoryID) > number {
+			return true
+		}
+		wasHalted := current.IsHalted
+		result, err := executeOperation(ctx, g.store, shard, current.newRelease(number, true).newSwap(version))
+		if err != nil || !result.Mismatch || wasHalted {
+			return false
+		}
+	}
+}
+
+// newRelease returns the successor of r that has no holder, and at least acceptanceNumber.
+func (r leaseRecord) newRelease(acceptanceNumber uint64, isHalted bool) leaseRecord {
+	r.HistoryID = max(r.HistoryID, getFirstHistoryID(acceptanceNumber))
+	r.Holder, r.IsHalted, r.WriteCount = 0, isHalted, r.WriteCount+1
+	return r
+}
+
+// runHaltedPoll spreads the halt, and looks for its acceptance.
+func (c *Candidate) runHaltedPoll(ctx context.Context) {
+	guard := c.config.Guard
+	if hasLaterAcceptance := guard.markHalt(ctx, c.config.Shard); hasLaterAcceptance {
+		if err := guard.adoptAcceptance(ctx); err != nil {
+			c.config.Logger.Debug("cannot adopt the acceptance of a loss", "error", err)
+		}
+	}
+	if errors.Is(guard.getHaltCause(), errLossAccepted) {
+		c.config.OnLossAccepted()
+		return
+	}
+	// Transactions also span the shards of nodes that share none with this one.
+	shardCount := guard.cluster.ShardCount
+	if c.markOffset = (c.markOffset + 1) % shardCount; c.markOffset > 0 {
+		guard.markHalt(ctx, (c.config.Shard+c.markOffset)%shardCount)
+	}
+}
