@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestItemsSurviveImportBackupRestoreAndExport(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const line = `{"key":"acl/1","value":"board","fields":{"ann":"admin"},"counters":{"cards":"2"}}` + "\n"
 	source, target, directory := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0"), startUp(t, t.TempDir(), "--shards=5", "--coordinators=0"), t.TempDir()
 	inputPath, backupPath := filepath.Join(directory, "items.jsonl"), filepath.Join(directory, "backup")

@@ -9,9 +9,11 @@ import (
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestAPITokenOpensOnlyItsOwnCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, target := startUp(t, t.TempDir(), "--shards=1", "--coordinators=0"), startUp(t, t.TempDir(), "--shards=1", "--coordinators=0")
 	source.runClient(t, exitSuccess, "", "put", "origin", "source")

@@ -13,9 +13,11 @@ import (
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestClientsCannotUseUpFileDescriptors(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	const descriptorLimit = 200
 	up := startUp(t, t.TempDir(), "--shards=1", "--coordinators=1")

@@ -24,6 +24,7 @@ import (
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -195,6 +196,7 @@ func (f *fixture) checkOutcomes(t *testing.T, session *jubilee.Session) {
 }
 
 func TestFixturesOfEveryReleaseOpen(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	require.FileExists(t, fmt.Sprintf("testdata/cluster-v%d.zip", storage.FormatVersion))
 	paths, err := filepath.Glob("testdata/cluster-*.zip")

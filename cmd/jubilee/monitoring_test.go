@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/verify/commitfault"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // startMonitoredUp gives every node a free metrics port, and a JSON log that names it.
@@ -99,6 +100,7 @@ func (u *upProcess) readThroughAPI(t *testing.T, traceparent string) {
 }
 
 func TestMetricsFollowTheClusterAndCoverRulesDashboardAndDocs(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	up := startMonitoredUp(t)
 	for range 3 {
 		up.runClient(t, exitSuccess, "", "put", "private-key", "private-value")
@@ -201,6 +203,7 @@ func TestCoordinatorContinuesOnlySampledTraces(t *testing.T) {
 }
 
 func TestStatusNamesTheBlockerOfAKey(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	up := startUp(t, filepath.Join(t.TempDir(), "cluster"), "--shards=3", "--coordinators=0", "--enable-fault-hooks")
 	client, err := jubilee.Open(up.Config, jubilee.Options{DefaultTimeout: processTimeout})

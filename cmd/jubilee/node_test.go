@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestNodeCommandsChangeAClusterThatUpReopens(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	directory := t.TempDir()
 	up := startUp(t, directory, "--coordinators=0", "--shards=3")

@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // openBrokenPipe returns the writing end of a pipe whose reader has exited.
@@ -87,6 +88,7 @@ func TestStatusListsSnapshotThatCanBeReleased(t *testing.T) {
 }
 
 func TestClientAndCoordinatorFollowRestoreIntoNewCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, target := startUp(t, t.TempDir(), "--shards=2", "--coordinators=0"), startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
 	link, backupPath := filepath.Join(t.TempDir(), "current"), t.TempDir()

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func listFilesWithText(t *testing.T, directory, text string) (paths []string) {
@@ -22,6 +24,7 @@ func listFilesWithText(t *testing.T, directory, text string) (paths []string) {
 }
 
 func TestNodePurgeRemovesDeletedDataFromEveryFile(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	directory := t.TempDir()
 	up := startUp(t, directory, "--coordinators=0", "--shards=3")

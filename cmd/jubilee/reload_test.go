@@ -19,9 +19,11 @@ import (
 	"jubilee.example/jubilee/internal/base/atomicfile"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestClientAndCoordinatorRefuseOldDisksAfterAConfigReload(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	directory, copyDirectory := t.TempDir(), t.TempDir()
 	up := startUp(t, directory, "--shards=1", "--coordinators=0")

@@ -22,6 +22,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // rotationLoad increments two counters atomically through the library, and reads them through a
@@ -69,6 +70,7 @@ func countInFile(t *testing.T, path, text string) int {
 }
 
 func TestEveryCredentialRotatesUnderLoad(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	up := startUp(t, filepath.Join(t.TempDir(), "cluster"), "--shards=6", "--coordinators=1")
 	cluster, err := topology.Load(up.Config)
@@ -116,6 +118,7 @@ func TestEveryCredentialRotatesUnderLoad(t *testing.T) {
 }
 
 func TestRetiredCertificateLosesItsConnection(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	up := startUp(t, filepath.Join(t.TempDir(), "cluster"), "--shards=3", "--coordinators=0")
 	leaked, err := topology.Load(up.Config)

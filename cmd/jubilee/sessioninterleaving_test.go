@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func getTokenTimestamp(t *testing.T, session *jubilee.Session) uint64 {
@@ -123,6 +124,7 @@ func (m *interleavingModel) runRound() {
 }
 
 func TestNoInterleavingOfCommandsLosesSessionState(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0") // The tokens of jubileetest have no positions.
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	client, err := jubilee.Open(up.Config, jubilee.Options{})

@@ -22,6 +22,7 @@ import (
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func readThroughCoordinator(t *testing.T, options apiclient.ClientOptions, key string) string {
@@ -70,6 +71,7 @@ func TestDataSurvivesSIGKILLOfEveryProcess(t *testing.T) {
 }
 
 func TestNodeCommandRebuildsADeletedDataDirectory(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
 	up.runClient(t, exitSuccess, "", "put", "card", "before")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -51,6 +52,7 @@ func TestCatchUpCreditDoesNotAccumulate(t *testing.T) {
 }
 
 func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startCluster(t, 1, slowDownElections)
 	c.createKeys(0, "key", 1)
 	isLimited := func(operationRate float64) bool {
@@ -72,6 +74,7 @@ func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
 }
 
 func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, isMerged := range []bool{false, true} {
 		t.Run(fmt.Sprint("isMerged=", isMerged), func(t *testing.T) {
 			c := startCluster(t, 1, slowDownElections, func(config *Config) {

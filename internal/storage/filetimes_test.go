@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // fileTimeGranularity exceeds that of the kernel's file times.
@@ -76,6 +77,7 @@ func copyFile(prefix string, isInPlace bool, delay time.Duration) fileChange {
 }
 
 func TestFileTimesExposeACopyWhoseBirthTimeIsCurrentOrMissing(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for name, change := range map[string]fileChange{
 		"rsync -a":           copyFile("segment-", false, 0),
 		"rsync -a --inplace": copyFile("segment-", true, 0),
@@ -92,6 +94,7 @@ func TestFileTimesExposeACopyWhoseBirthTimeIsCurrentOrMissing(t *testing.T) {
 }
 
 func TestFileTimesOfAnOriginalAreNoCopy(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for name, change := range map[string]fileChange{
 		"unchanged": func(string, fs.FileInfo) error { return nil },
 		"chown -R":  func(path string, _ fs.FileInfo) error { return os.Chown(path, os.Getuid(), os.Getgid()) },

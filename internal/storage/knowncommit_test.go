@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // shareCommits stands for gossip without a delay, and for a node without a replica that keeps running.
@@ -199,6 +200,7 @@ func TestKnownCommitWithOtherDataStopsItsOwnLeader(t *testing.T) {
 
 // TestSimulationWithKnownCommits checks that no fault without a loss stops the shard, even if old commits arrive again.
 func TestSimulationWithKnownCommits(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/3; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			table := witness.NewTable(1)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -56,6 +57,7 @@ func BenchmarkLargeRecords(b *testing.B) {
 
 // A value of MaxValueBytes exceeds the chunk size, and the data that the rate allows between two resends.
 func TestLargestValueIsRebuilt(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startCluster(t, 1, func(config *Config) { config.TickInterval = 200 * time.Millisecond })
 	operation := newCreation(kv.MaxValueBytes)
 	c.executeOnShard(0, operation)

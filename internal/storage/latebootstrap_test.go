@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func (s *simulation) eraseAndBootstrapShard(nodes []*simulatedNode) []*simulatedNode {
@@ -47,6 +49,7 @@ func TestLateReplicaOfABootstrapVotesWhenTheLeaderFails(t *testing.T) {
 }
 
 func TestReplicaThatIsErasedAfterABootstrapDoesNotJoinAsALateOne(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runScenarioWithSeeds(t, func(s *simulation, nodes []*simulatedNode) {
 		voters := s.eraseAndBootstrapShard(nodes)
 		s.waitUntilConverged()

@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
 func TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const shardCount = 9
 	var isLoaded atomic.Bool
 	var sampleTimes [shardCount]atomic.Int64

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 const (
@@ -137,6 +139,7 @@ func (m *loadModel) countLeaders(node int) int {
 }
 
 func TestEquallyBusyNodesMoveNoLeader(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for seed := range uint64(10) {
 		for _, utilization := range []float64{0.3, 0.9, 0.99, 1.2} {
 			require.Zero(t, newLoadModel(seed, 6, utilization).runSeconds(300), "seed %d, utilization %v", seed, utilization)
@@ -190,6 +193,7 @@ func TestHotShardGetsItsOwnNodeAndLeavesItOnlyIfThatIsVerySlow(t *testing.T) {
 }
 
 func TestLoadBalancingDoesNotOscillate(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for seed := range uint64(300) {
 		m := newLoadModel(seed, 3, 0.1)
 		for _, shard := range m.shards {

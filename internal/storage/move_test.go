@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -158,6 +159,7 @@ func TestForcedConfigurationUnblocksTheReplacementAfterASecondRestart(t *testing
 // TestCrashInEachStepOfAMove stops the network at the first frame that proposes, or announces, each of the next
 // generations, and at the first snapshot chunk. It then cuts the power of some nodes.
 func TestCrashInEachStepOfAMove(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, victims := range []string{"leader", "follower", "old", "new", "all"} {
 		for _, oldReplica := range []string{"follower", "leader", "dead"} {
@@ -279,6 +281,7 @@ func TestLeaderWithAnOldTableDoesNotUndoAMove(t *testing.T) {
 }
 
 func TestRebuildRateIsLimitedOnBothSides(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const bytesPerSecond, valueBytes, keyCount = 200_000, 10_000, 21
 	for name, limitedNodes := range map[string][]NodeID{"sender": {nodeA, nodeB, nodeC}, "receiver": {nodeD}} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -53,6 +54,7 @@ func TestProposalInFlightAffectsLaterWritesButNoResult(t *testing.T) {
 }
 
 func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startCluster(t, 1, slowDownElections, func(config *Config) { config.KeyCacheBytes, config.LogRetentionBytes = 1<<20, 1<<20 })
 	var value []byte
 	for index := range 4000 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -50,6 +51,7 @@ func (c *cluster) removeSecrets() {
 }
 
 func TestPurgeRemovesDeletedValuesFromEveryFile(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startCluster(t, 1, slowDownElections)
 	c.removeSecrets()
 	for _, id := range testNodeIDs {

@@ -3,6 +3,7 @@ package storage
 import (
 	"testing"
 
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv/kvtest"
 )
 
@@ -10,6 +11,7 @@ import (
 // evaluated beside the Raft loop, entries and chunks travel in fragments, and restarts read placeholders.
 // With odd seeds the shards also move.
 func TestRandomFaultsWithLargeValues(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const largeValueBytes = 2 << 10
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startClusterWithOptions(t, clusterOptions{seed: seed, nodeCount: 3 + int(seed%2), shardCount: 1 + int(seed/2%2), adjustConfig: func(config *Config) {

@@ -3,11 +3,14 @@ package storage
 import (
 	"slices"
 	"testing"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // TestRandomMoves reassigns shards during faults of every kind. Tables reach only some nodes, moves are
 // reverted or redirected midway, and old copies of disks are from before any number of moves.
 func TestRandomMoves(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		injector := newFaultInjector(startClusterWithOptions(t, clusterOptions{
 			seed: seed, nodeCount: 4 + int(seed%3), shardCount: 1 + int(seed/3%3), hasConfigurationsInTable: seed%2 == 0,

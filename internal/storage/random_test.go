@@ -14,6 +14,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv/kvtest"
 )
 
@@ -41,6 +42,7 @@ func TestRandomFaults(t *testing.T) {
 // TestRandomFaultsWithCacheMisses adds concurrent traffic on more keys than the write-back tables
 // hold, and reports of lost connections. With the largest KeyCacheBytes, only the log causes flushes.
 func TestRandomFaultsWithCacheMisses(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startClusterWithOptions(t, clusterOptions{seed: seed, shardCount: 1 + int(seed/4%2), adjustConfig: func(config *Config) {
 			config.KeyCacheBytes = []int64{1, 4 << 10, 16 << 10, 1 << 20}[seed%4]
@@ -54,6 +56,7 @@ func TestRandomFaultsWithCacheMisses(t *testing.T) {
 // TestRandomFaultsWithChangedKeys offers the changed keys to followers at any backlog, so that they arrive beside the log.
 // With odd seeds the shards also move.
 func TestRandomFaultsWithChangedKeys(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startClusterWithOptions(t, clusterOptions{seed: seed, nodeCount: 3 + int(seed%2), adjustConfig: func(config *Config) {
 			config.SnapshotChunkBytes = 1 << 10
@@ -117,6 +120,9 @@ func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			if seed > *firstSeed {
+				testtier.SkipUnlessIntegration(t)
+			}
 			t.Parallel()
 			test(t, seed)
 		})

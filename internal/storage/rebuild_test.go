@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -76,6 +77,7 @@ func TestEmptyDiskIsRebuilt(t *testing.T)   { checkRebuild(t, wipeDisk) }
 func TestOldDiskCopyIsRebuilt(t *testing.T) { checkRebuild(t, restoreOldImage) }
 
 func TestCorruptFileIsRebuilt(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		damage dataLoss
@@ -97,6 +99,7 @@ func TestCorruptFileIsRebuilt(t *testing.T) {
 }
 
 func TestMissingFileIsRebuilt(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for name, pattern := range map[string]string{
 		"log": "/log/", "segments": "segment-", "engine": "/engine/", "tables": ".sst", "manifest": "MANIFEST-",

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -23,6 +24,7 @@ func startLoadedCluster(t *testing.T) (*cluster, *workload) {
 // TestConformanceOnThreeReplicas uses real files and the default sizes. Its long tick keeps a busy
 // machine from causing an election, which the suite would report as a failed request.
 func TestConformanceOnThreeReplicas(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	// The suite needs a store without elections. The election timeout is 5 s.
 	const conformanceTick = 500 * time.Millisecond
@@ -37,6 +39,7 @@ func TestConformanceOnThreeReplicas(t *testing.T) {
 }
 
 func TestMessageFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c, load := startLoadedCluster(t)
 	c.network.setFaults(lossyMessages)
 	for _, id := range c.ids {
@@ -50,6 +53,7 @@ func TestMessageFaults(t *testing.T) {
 
 // TestMessageFaultsWithDemotions isolates the next node as soon as the previous one reports that it votes again.
 func TestMessageFaultsWithDemotions(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startClusterWithOptions(t, clusterOptions{demotionTimeout: productionDemotionTimeout})
 	load := c.startWorkload()
@@ -67,6 +71,7 @@ func TestMessageFaultsWithDemotions(t *testing.T) {
 
 // The shard may stop while the second node is isolated. It must lose nothing, and resume when that node returns.
 func TestSecondIsolationBeforeAPromotionLosesNothing(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startClusterWithOptions(t, clusterOptions{demotionTimeout: productionDemotionTimeout})
 	load := c.startWorkload()
@@ -170,6 +175,7 @@ var diskFaults = map[string]faultfs.Faults{
 }
 
 func TestFailingDisk(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for name, faults := range diskFaults {
 		t.Run(name, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 var (
@@ -43,6 +44,7 @@ func TestSimulation(t *testing.T) {
 // TestSimulationWithFullTables adds what TestSimulation omits for exact replay: tables that fill, merges that wait for
 // the recovery as in production, and purges of table files. The seed does not determine the times of flushes and merges.
 func TestSimulationWithFullTables(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/2; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			runSimulationWithConfig(t, seed, func(config *Config) {
@@ -53,6 +55,7 @@ func TestSimulationWithFullTables(t *testing.T) {
 }
 
 func TestSimulationReplaysASeed(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/4; seed++ {
 		expected := runSimulation(t, seed, (*simulation).injectRandomFaults)
 		require.Equal(t, expected, runSimulation(t, seed, (*simulation).injectRandomFaults), "hash of all frames of seed %d", seed)

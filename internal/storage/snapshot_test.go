@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
 func TestSnapshotFinishesAfterTheLogHasBeenTruncatedPastIt(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startCluster(t, 1, slowDownElections)
 	c.crashNode(3)
 	c.createKeys(0, "old", 150)
@@ -50,6 +52,7 @@ func TestSnapshotFinishesAfterTheLogHasBeenTruncatedPastIt(t *testing.T) {
 }
 
 func TestFollowerBehindTheLogReceivesOnlyTheChangedKeys(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startCluster(t, 1, slowDownElections, func(config *Config) { config.KeyCacheBytes = 1 << 20 })
 	c.createKeys(0, "old", 100)
 	require.NoError(t, c.getNode(1).Purge(t.Context()))

@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // The writes take 100 KiB/s, and the shard has 40 KiB.
@@ -109,6 +110,7 @@ func TestSnapshotThatFitsIsInstalledAlthoughTheRunsOfTheSenderDoNot(t *testing.T
 }
 
 func TestSnapshotThatDoesNotFitWaitsWithoutTraffic(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for name, freeBytes := range map[string]uint64{"no space for the snapshot": 80 << 10, "no space for a merge beside it": 180 << 10} {
 		t.Run(name, func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {

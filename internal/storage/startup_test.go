@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // TestCrashAtEachOperationOfStartup cuts the power at each disk operation of a start, both the first
 // one and a restart. The node has no peers, so it cannot hide damage by a rebuild.
 func TestCrashAtEachOperationOfStartup(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, isFirstStart := range []bool{true, false} {
 		t.Run(fmt.Sprintf("first_start=%t", isFirstStart), func(t *testing.T) {

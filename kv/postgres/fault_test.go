@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/postgres"
 )
@@ -80,6 +81,7 @@ func waitUntilTransactionAge(t *testing.T, server *storeserver.Server, age time.
 }
 
 func TestLocksOfAnUnresponsiveAgentAreReleased(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	successor := openStore(t, newConfig(server))
@@ -91,6 +93,7 @@ func TestLocksOfAnUnresponsiveAgentAreReleased(t *testing.T) {
 
 // The transaction_timeout of this write is 36 s, so only the successor can end it earlier, as in a release without that setting.
 func TestSuccessorTerminatesTheSessionOfAnUnresponsiveAgent(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server, resume := storeserver.StartPostgres(t), make(chan struct{})
 	defer close(resume)
@@ -101,6 +104,7 @@ func TestSuccessorTerminatesTheSessionOfAnUnresponsiveAgent(t *testing.T) {
 }
 
 func TestLargeWriteMayOutlastTheDefaultTransactionTimeout(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server, resume := storeserver.StartPostgres(t), make(chan struct{})
 	completion := startStalledWrite(t, server, 30<<20, resume)
@@ -110,6 +114,7 @@ func TestLargeWriteMayOutlastTheDefaultTransactionTimeout(t *testing.T) {
 }
 
 func TestBlockedWriteLeavesNoBackendWaiting(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	store := openStore(t, newConfig(server))
@@ -124,6 +129,7 @@ func TestBlockedWriteLeavesNoBackendWaiting(t *testing.T) {
 }
 
 func TestFailoverFromAReadOnlyHostToAPromotedStandby(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	primary := storeserver.StartPostgres(t)
 	openStore(t, newConfig(primary))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 	"jubilee.example/jubilee/kv/postgres"
@@ -65,12 +66,14 @@ func TestConformance(t *testing.T) {
 }
 
 func TestLinearizableAcrossCrashes(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	server.CheckLinearizabilityAcrossCrashes(shardCount, openStore(t, newConfig(server)), openStore(t, newConfig(server)))
 }
 
 func TestUnsafeSettingsAreRefusedAtOpenAndAfterReload(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	store := openStore(t, newConfig(server))
@@ -105,6 +108,7 @@ func TestWrongAccessIsRefused(t *testing.T) {
 }
 
 func TestStandbys(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	primary := storeserver.StartPostgres(t)
 	standby := primary.StartStandby()

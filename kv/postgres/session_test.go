@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/adapter"
 )
@@ -31,6 +32,7 @@ func openServer(t *testing.T, firstAddress string, second *storeserver.Server) *
 }
 
 func TestResultFromAnEarlierPrimaryIsDiscarded(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	primary := storeserver.StartPostgres(t)
 	primary.ExecuteSQL(newStatements("jubilee").createTable)
@@ -95,6 +97,7 @@ func TestReadAfterAWriteReturnsNoUnconfirmedCommit(t *testing.T) {
 }
 
 func TestSilentFirstHostIsTriedOnlyOnce(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/postgres"
 )
@@ -44,6 +45,7 @@ func submitOperation(t *testing.T, store kv.Store, operation kv.Operation) (kv.R
 
 // Each store has a connection to the old primary, and has written nothing since the promotion.
 func TestReplacedPrimaryServesNoRead(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, isReadOnly := range []bool{true, false} {
 		t.Run(fmt.Sprint("isReadOnly=", isReadOnly), func(t *testing.T) {
@@ -127,6 +129,7 @@ func TestCanceledWaitForTheStandbyIsNoAcknowledgment(t *testing.T) {
 }
 
 func TestWaitingCommitsAreDetectedUnderAnotherRole(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	primary, standby, config := startSynchronousPair(t)
 	primary.ExecuteSQL("CREATE ROLE boards", "CREATE ROLE application LOGIN IN ROLE boards PASSWORD '"+primary.Password+"'",
@@ -152,6 +155,7 @@ func TestSequenceBelowTheStoredVersionsIsRefused(t *testing.T) {
 }
 
 func TestReinstalledFirstHostIsPassedOver(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	empty, primary := storeserver.StartPostgres(t), storeserver.StartPostgres(t)
 	config := newConfig(primary)
@@ -168,6 +172,7 @@ func TestReinstalledFirstHostIsPassedOver(t *testing.T) {
 }
 
 func TestNoSessionStartsWhileACommitIsStalled(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	store := openStore(t, newConfig(server))

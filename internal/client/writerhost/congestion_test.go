@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 var (
@@ -97,6 +98,7 @@ func (g *callGroup) requireUnaffected(t *testing.T) {
 }
 
 func TestSaturatedNodeGetsOnlyWhatItCanServe(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
 		m.nodes[0].messageCost.Store(int64(2 * messageGaps[m.nodes[0]]))
 		return m.nodes[0]
@@ -128,6 +130,7 @@ func TestSlowStoreServerDoesNotDelayTheShardsOfAnother(t *testing.T) {
 }
 
 func TestSaturatedClientDoesNotCollapse(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
 		m.clients[0].messageCost.Store(int64(2 * messageGaps[m.clients[0]]))
 		return m.clients[0]
@@ -153,6 +156,7 @@ func TestSaturatedClusterDoesNotCollapse(t *testing.T) {
 
 // One request of each client is more than a node serves in its target delay, so windows alone cannot hold its queue.
 func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount, rate = 3, 1200
 		m := newModel(t, nodeCount, 160)
@@ -172,6 +176,7 @@ func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 
 // The nodes repeatedly assume that their queueing is normal, and withdraw that.
 func TestLongOverloadDoesNotBecomeNormal(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 400
 		m := newModel(t, 3, 40)
@@ -280,6 +285,7 @@ func TestJitterCausesNoFailure(t *testing.T) {
 
 // The least windows of these clients keep more than a few requests in progress on each node.
 func TestLightLoadOfManyClientsResumesOnSlowerDisks(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 200
 		m := newModel(t, 3, 16)

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestResumedCallYieldsOnlyWhileItsNodeIsBusy(t *testing.T) {
@@ -136,6 +137,7 @@ func TestResumedCallYieldsToNewCallsAndConfirmedQueues(t *testing.T) {
 }
 
 func TestHealthyCallsSucceedWhenShardsReturnAtHighLoad(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		const baselineRate = 800
 		const rate = baselineRate / 2 * 8 / 10 // 80% of the halved capacity.

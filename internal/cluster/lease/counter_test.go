@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
@@ -143,6 +144,7 @@ func TestAgentWithASlowStateFileServesOnlyIfNoOtherDoes(t *testing.T) {
 }
 
 func TestHungStateFileFailsWrites(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	store, cluster, directory := memory.NewStore(1), newCluster(), t.TempDir()
 	require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))

@@ -13,9 +13,11 @@ import (
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := transporttest.NewCluster(t, 3, 3)
 	newFollower := func(identity credentials.Identity, initial *topology.Placement) (follower *Follower) {

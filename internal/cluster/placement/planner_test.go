@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 const stepDuration = 10 * time.Second
@@ -191,6 +192,7 @@ func (m *model) checkFinal() {
 }
 
 func TestRandomHistoriesEndInABalancedPlacement(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -309,6 +311,7 @@ func TestReplacementInheritsExactlyTheShardsOfItsPredecessor(t *testing.T) {
 
 // With -v this test prints the figures of journal/membership.md.
 func TestLargeClusterMovesLittleAndKeepsFewPeers(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	m := newModel(t, 1, 399, 1995, 3)
 	check := func(description string, maxMoveCount, maxMeanPeerCount int) {

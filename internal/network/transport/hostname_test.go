@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // startSlowNameServer returns a resolver that maps every name to 127.0.0.1 after delay.
@@ -40,6 +41,7 @@ func startSlowNameServer(t *testing.T, delay time.Duration) *net.Resolver {
 }
 
 func TestLookupThatOutlastsEachDialCompletes(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const dialTimeout = 200 * time.Millisecond
 	cluster := transporttest.NewCluster(t, 3, 3)
 	startNode(t, cluster, 1)

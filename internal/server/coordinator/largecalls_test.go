@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func (s *testServer) acquireAllLargeBytes() bulk.Share {
@@ -43,6 +44,7 @@ func TestLargeCallsWaitInsteadOfExceedingTheBudget(t *testing.T) {
 }
 
 func TestLargeCallIsRefusedAfterItsWaitWhileSmallOnesPass(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnAllProtocols(t, Options{DefaultTimeout: 4 * time.Second}, func(s *testServer) {
 		s.acquireAllLargeBytes()
 		s.requireError(commitWrites(s, s.client, newPuts("large", 1, 2*minLargeBytes)...), connect.CodeResourceExhausted)
@@ -51,6 +53,7 @@ func TestLargeCallIsRefusedAfterItsWaitWhileSmallOnesPass(t *testing.T) {
 }
 
 func TestReadOfKnownLargeItemsWaitsBeforeItRuns(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnAllProtocols(t, Options{DefaultTimeout: 4 * time.Second}, func(s *testServer) {
 		require.NoError(s, commitWrites(s, s.client, newPuts("large", 1, 2*minLargeBytes)...))
 		require.Len(s, s.readItem("large0").GetValue(), 2*minLargeBytes)

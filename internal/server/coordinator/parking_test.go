@@ -11,9 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestParkedCallsHoldNoLargeShare(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		puts, limit := newPuts("large", 1, 2*minLargeBytes), s.server.admission.budget
 		require.NoError(s, commitWrites(s, s.client, puts...))
@@ -37,6 +39,7 @@ func TestParkedCallsHoldNoLargeShare(t *testing.T) {
 }
 
 func TestParkedCallsHoldAtMostHalfOfTheBudget(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const valueBytes, maxBytes = 1 << 20, 16 << 20
 	runOnAllProtocols(t, Options{MaxBufferedBytes: maxBytes}, func(s *testServer) {
 		s.cluster.SetShardReachable(s.cluster.GetKeyShard("large0"), false)
@@ -54,6 +57,7 @@ func TestParkedCallsHoldAtMostHalfOfTheBudget(t *testing.T) {
 }
 
 func TestLargeCallsWaitThroughABriefOutage(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const valueBytes, maxBytes = 1 << 20, 16 << 20
 	runOnAllProtocols(t, Options{MaxBufferedBytes: maxBytes, DefaultTimeout: maxCallTimeout}, func(s *testServer) {
 		s.server.admission.budget.gracePeriod = maxCallTimeout // The outage is then brief on a host of any speed.

@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/commitfault"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -192,6 +193,7 @@ func TestOldAndFutureIDsAreOutOfRange(t *testing.T) {
 }
 
 func TestIDThatExpiresAfterCommitWasSentIsUnknown(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	const retention = 2 * time.Second
 	cluster, err := jubileetest.StartCluster(jubileetest.Options{IDRetention: retention})
@@ -273,6 +275,7 @@ func TestLostCommitReplyIsUnknownUntilRetried(t *testing.T) {
 }
 
 func TestUnreachableShardIsNamed(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnAllProtocols(t, Options{DefaultTimeout: time.Second}, func(s *testServer) {
 		shard := s.cluster.GetKeyShard("card")
 		s.cluster.SetShardReachable(shard, false)

@@ -17,6 +17,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // stallTestTimeout ends before transferTimeout, which would end a stalled transfer too.
@@ -64,6 +65,7 @@ func (s *testServer) waitForUsedBytes(minBytes int64) {
 }
 
 func TestStalledUploadYieldsToALargeCall(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, procedure := range []string{jubileev1connect.TransactionServiceExecuteProcedure, jubileev1connect.TransactionServiceCommitProcedure} {
 		s := startTestServer(t, apiclient.ClientOptions{}, Options{MaxBufferedBytes: 16 << 20, ShutdownTimeout: time.Second})
@@ -81,6 +83,7 @@ func TestUploadHoldsOnlyTheSizeOfItsMessage(t *testing.T) {
 }
 
 func TestUnreadRepliesYieldToOtherCalls(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	const itemCount = 12 // A reply exceeds the socket buffers and the receive window.
 	selectors := make([]string, itemCount)

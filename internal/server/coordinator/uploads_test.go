@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // runOnUploadProcedures runs test in parallel for a stream and for a unary method, with each of starts.
@@ -28,6 +29,7 @@ func runOnUploadProcedures(t *testing.T, options Options, starts map[string][]by
 }
 
 func TestStalledRequestsOfAnySizeReleaseTheBudget(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const maxCalls = 16
 	starts := map[string][]byte{"empty": nil, "prefix": {0, 0}, "small": newPartialMessage(100, 50), "medium": newPartialMessage(480<<10, 20<<10)}
 	runOnUploadProcedures(t, Options{MaxCalls: maxCalls}, starts, func(s *testServer, procedure string, start []byte) {

@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
 )
@@ -82,6 +83,7 @@ func TestChangedServersAreRefused(t *testing.T) {
 }
 
 func TestLostFilesAreRecreated(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnEachStore(t, func(t *testing.T, _ []*storeserver.Server, urls []string) {
 		lost := startCluster(t, localcluster.Options{}, urls...)
 		runCommand(t, 0, "put", "--config", lost.ConfigPath, "--timeout=1m", "card/1", "hello")
@@ -101,6 +103,7 @@ func TestLostFilesAreRecreated(t *testing.T) {
 }
 
 func TestEmptiedStoreIsNotReadAsAbsent(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	cluster := startCluster(t, localcluster.Options{}, server.URL+"&password="+server.Password)
@@ -112,6 +115,7 @@ func TestEmptiedStoreIsNotReadAsAbsent(t *testing.T) {
 }
 
 func TestStartReportsARestoreOfTheStore(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server, options := storeserver.StartPostgres(t), localcluster.Options{Directory: t.TempDir(), KillWithParent: true}
 	cluster := startCluster(t, options, server.URL+"&password="+server.Password)
@@ -134,6 +138,7 @@ func TestStartReportsARestoreOfTheStore(t *testing.T) {
 }
 
 func TestBundledStoreConformanceThroughTheNetwork(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	storageCluster := startCluster(t, localcluster.Options{StorageArguments: []string{"--external-agents"}})
 	store, err := externalstore.Open(t.Context(), &topology.Config{
@@ -145,6 +150,7 @@ func TestBundledStoreConformanceThroughTheNetwork(t *testing.T) {
 }
 
 func TestBundledStoreClientFollowsTheReplacementOfEveryNode(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{StorageNodeCount: 3, StorageArguments: []string{"--external-agents"}})
 	store, err := externalstore.Open(t.Context(), &topology.Config{
@@ -173,6 +179,7 @@ func TestBundledStoreClientFollowsTheReplacementOfEveryNode(t *testing.T) {
 }
 
 func TestStorageNodesWithAgentsRefuseRawOperations(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	definition, err := externalstore.ParseDefinition([]string{startCluster(t, localcluster.Options{}).ConfigPath}, "")
 	require.NoError(t, err)
@@ -212,6 +219,7 @@ func TestDefinitionKeepsPasswordsOutOfServersAndErrors(t *testing.T) {
 }
 
 func TestAgentThatStartsWithoutAWritablePrimaryServesLater(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	cluster := startCluster(t, localcluster.Options{}, server.URL+"&password="+server.Password)

@@ -18,6 +18,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/bench"
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
@@ -150,6 +151,7 @@ func (c testCluster) checkLoadDuringFaults(restartStore func()) {
 }
 
 func TestCheckedLoadWithFaultsOfAgentsAndServers(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnEachStore(t, func(t *testing.T, servers []*storeserver.Server, urls []string) {
 		cluster := startCluster(t, localcluster.Options{}, urls...)
 		cluster.checkLoadDuringFaults(func() {
@@ -167,6 +169,7 @@ func TestCheckedLoadWithFaultsOfAgentsAndServers(t *testing.T) {
 }
 
 func TestCheckedLoadWithFaultsInFrontOfTheBundledStore(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	store := startCluster(t, localcluster.Options{StorageArguments: []string{"--external-agents"}})
 	startCluster(t, localcluster.Options{}, store.ConfigPath).checkLoadDuringFaults(func() {

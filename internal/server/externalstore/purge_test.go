@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestPurgeThroughAgentsReachesTheFilesOfTheBundledStore(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	store := startCluster(t, localcluster.Options{StorageArguments: []string{"--external-agents"}})
 	agents := startCluster(t, localcluster.Options{}, store.ConfigPath)

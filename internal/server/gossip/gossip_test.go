@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // simulatedNetwork delivers each exchange at once, or loses it. gossipers is indexed by node ID - 1.
@@ -74,6 +75,7 @@ func newCopy(epoch, sequence uint64, unresolvedCount int) *record.ResolvedStateC
 }
 
 func TestCopiesAndTimeReachEveryNode(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, test := range []struct {
 		nodeCount, shardCount, maxRounds int
 		lossProbability                  float64

@@ -12,10 +12,12 @@ import (
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // A transport that sends no probe replaces node 3. The controllers of the other nodes are inactive, and their tables lack the histories.
 func TestLeaderReportsANewHistoryWithoutAProbe(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startTestCluster(t, false)
 	c.bootstrapByMistake()

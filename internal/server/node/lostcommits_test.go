@@ -10,10 +10,12 @@ import (
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // Neither the latest commit nor a log shows that a commit of an earlier term had another leader.
 func TestStoredLeadersExposeALostCommitOfAnEarlierTerm(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, shard := startTestCluster(t, false), record.GetKeyShard("card", testShardCount)
 	getTable := func(id topology.NodeID) *witness.Table { return c.nodes[id].gossiper.GetKnownCommits() }

@@ -18,6 +18,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
@@ -240,6 +241,7 @@ func TestRequestsFollowAStoppedAndRestartedLeader(t *testing.T) {
 }
 
 func TestRequestsLeaveASilentLeader(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startTestCluster(t, true)
 	c.commitValue("card", "first")
@@ -256,6 +258,7 @@ func TestRequestsLeaveASilentLeader(t *testing.T) {
 }
 
 func TestCutOffShardIsSilentUntilHealed(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startTestCluster(t, true)
 	require.ErrorContains(t, c.admin.SetFaults(c.ctx, 1, &adminpb.Faults{CutOffShards: []uint32{3}}), "cut-off shard 3 is not below")

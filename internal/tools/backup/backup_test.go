@@ -23,6 +23,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 var fixtureFlag = flag.Bool("write-fixture", false, "write the fixture of the current format version, which must not exist")
@@ -163,6 +164,7 @@ func TestResumedRestoreCompletes(t *testing.T) {
 }
 
 func TestShardRangesShareOneSnapshotAcrossTakeovers(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, target, lines, path := startCluster(t, 4), startCluster(t, 4), generateLines(100), t.TempDir()
 	source.importLines(lines)
@@ -186,6 +188,7 @@ func TestShardRangesShareOneSnapshotAcrossTakeovers(t *testing.T) {
 }
 
 func TestOverlappingRangesCopyEachShardOnce(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, target, lines, path := startCluster(t, 3), startCluster(t, 1), generateLines(150), t.TempDir()
 	source.importLines(lines)
@@ -220,6 +223,7 @@ func TestResumptionOnErasedClusterPinsNothing(t *testing.T) {
 }
 
 func TestLostSnapshotIsReplaced(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, target, lines, path := startCluster(t, 2), startCluster(t, 1), generateLines(100), t.TempDir()
 	source.importLines(lines)

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestCompleteBackupCannotBeResumed(t *testing.T) {
@@ -46,6 +47,7 @@ func TestTruncatedShardFileLeavesBackupIncomplete(t *testing.T) {
 }
 
 func TestApplicationItemsUnderProgressPrefixAreCopied(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, restored, imported, digest := startCluster(t, 2), startCluster(t, 3), startCluster(t, 1), strings.Repeat("a", 64)
 	source.commitWrites(

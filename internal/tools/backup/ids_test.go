@@ -12,6 +12,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func newIncrement(idTime time.Time, serialNumber int) jubilee.CommitRequest {
@@ -166,6 +167,7 @@ func TestRetryMatchesAfterRestoresToOtherShardCounts(t *testing.T) {
 
 // The fixture has the digests of format 2, which depend on its 3 shards.
 func TestRetryMatchesAfterRestoresOfFormat2Fixture(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source, err := OpenDirectory("testdata/backup-v2-transfers")
 	require.NoError(t, err)

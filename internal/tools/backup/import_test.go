@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // sampleLines has every member, in the form and order that an export gives.
@@ -36,6 +37,7 @@ func TestExportReturnsWhatWasImported(t *testing.T) {
 }
 
 func TestImportAcceptsFilesAsEditorsSaveThem(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	typed := "\r\n { \"value\": \"b\", \"key\": \"a\", \"counters\": {\"n\": 5} } \r\n\r\n{\"key\":\"c\",\"fields\":{}}"
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(typed)
@@ -124,6 +126,7 @@ func TestParserHandlesLinesAtGroupBoundaries(t *testing.T) {
 }
 
 func TestImportOverwritesOnlyOnRequest(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for policy, expectedValue := range map[ConflictPolicy]string{ConflictSkip: "live", ConflictOverwrite: "value17"} {
 		c, path := startCluster(t, 2), writeTemporaryFile(t, generateLines(100))
@@ -151,6 +154,7 @@ func TestImportAppliesTheLinesOfOneKeyInOrder(t *testing.T) {
 }
 
 func TestResumedImportAppliesNoLineTwice(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, lines := startCluster(t, 70), generateLines(900)
 	path := writeTemporaryFile(t, lines)
@@ -191,6 +195,7 @@ func TestResumedImportAppliesNoLineTwice(t *testing.T) {
 }
 
 func TestResumedExportHasOneSnapshot(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, lines, path := startCluster(t, 3), generateLines(600), filepath.Join(t.TempDir(), "export.jsonl")
 	c.importLines(lines)
@@ -293,6 +298,7 @@ func TestParserRefusesInvalidUTF16(t *testing.T) {
 }
 
 func TestOverwriteLeavesIdenticalItemsUnchanged(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, lines := startCluster(t, 1), generateLines(100)
 	c.importLines(lines)

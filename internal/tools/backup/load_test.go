@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/bench"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
@@ -35,6 +36,7 @@ func startProcessCluster(t *testing.T) *localcluster.Cluster {
 
 // TestBackupUnderLoadIsOneSnapshot runs storage nodes as processes. It is not parallel, to leave them the processors.
 func TestBackupUnderLoadIsOneSnapshot(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	local, historyPath := startProcessCluster(t), filepath.Join(t.TempDir(), "history")
 	connectAs := func(newRouter func(router.Receiver) (router.Router, error)) *testCluster {
 		cluster, err := Connect(local.Config.ClusterID, local.Config.ShardCount, newRouter)

@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // This test is not parallel, because the agents derive their load budget from the memory limit of the process.
 func TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	memoryLimit := debug.SetMemoryLimit(18 << 20)
 	c := startCluster(t, 1)
 	debug.SetMemoryLimit(memoryLimit)

@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // requirePurged purges, and then requires that no store key or value contains "secret".
@@ -22,6 +23,7 @@ func (c *testCluster) requirePurged() {
 }
 
 func TestPurgeRemovesWhatABackupHasKept(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.commitWrites(jubilee.PutValue("user/secret", nil), jubilee.PutValue("value", []byte("secret")))
@@ -56,6 +58,7 @@ func TestPurgeRemovesFieldsOfLargeItem(t *testing.T) {
 }
 
 func TestReleaseCollectsTombstoneThatLeftTheCache(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.commitWrites(jubilee.PutValue("deleted", nil))

@@ -10,6 +10,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // restoreWithHook calls hook once, before the restore sends the first request that isSelected.
@@ -40,6 +41,7 @@ func writeBackupOfLines(t *testing.T, lines string) string {
 }
 
 func TestRestoreRefusesItemWrittenJustBeforeItCloses(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, lines := startCluster(t, 3), generateLines(10)
 	path := writeBackupOfLines(t, lines)
@@ -54,6 +56,7 @@ func TestRestoreRefusesItemWrittenJustBeforeItCloses(t *testing.T) {
 }
 
 func TestRestoreExcludesOtherRestores(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	lines := generateLines(10)
 	path, otherPath := writeBackupOfLines(t, lines), writeBackupOfLines(t, sampleLines)
@@ -73,6 +76,7 @@ func TestRestoreExcludesOtherRestores(t *testing.T) {
 }
 
 func TestStalledRestoreLeavesItsResumptionIntact(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, lines := startCluster(t, 3), generateLines(10)
 	path := writeBackupOfLines(t, lines)
@@ -83,6 +87,7 @@ func TestStalledRestoreLeavesItsResumptionIntact(t *testing.T) {
 }
 
 func TestApplicationItemWithTheKeyOfTheRestoreLockIsRestored(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	source := startCluster(t, 2)
 	source.importLines(generateLines(10))

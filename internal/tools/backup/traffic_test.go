@@ -15,9 +15,11 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestRateAppliesOnlyUnderForegroundLoad(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, traffic, options, lines := startCluster(t, 1), &Traffic{}, newOptions(), generateLines(1000)
 	cluster, client := c.connectTraffic(traffic)

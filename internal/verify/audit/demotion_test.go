@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestMain(m *testing.M) { testbinary.RunTests(m) }
@@ -73,6 +74,7 @@ func startInjector(t *testing.T, output io.Writer) *injector {
 }
 
 func TestAuditResumesAShardAfterTheDocumentedOrderOfFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	const deadID, survivorID, pausedID = 1, 2, 3
 	var output strings.Builder
 	i := startInjector(t, &output)

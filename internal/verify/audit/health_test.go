@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestAuditFailsOnAFalseHealthReport(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	i := startInjector(t, t.Output())
 	i.cluster.binary = "true" // Every command succeeds.
 	i.stopNodes(syscall.SIGKILL, i.cluster.storageNodes[1:2])

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func runShortAudit(t *testing.T, faults ...string) []violation {
@@ -19,23 +21,28 @@ func runShortAudit(t *testing.T, faults ...string) []violation {
 }
 
 func TestAuditPassesUnderToleratedFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	require.Empty(t, runShortAudit(t, "kill", "wipe", "pause-coordinator"))
 }
 
 func TestAuditPassesWhenGivenUpDisksReturn(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	require.Empty(t, runShortAudit(t, "given-up-disks"))
 }
 
 func TestAuditPassesWhenAGivenUpHostReturns(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	require.Empty(t, runShortAudit(t, "given-up-host"))
 }
 
 func TestAuditFailsWhenEveryDiskIsAnOldCopy(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	kinds := convertSlice(runShortAudit(t, untoleratedFault), func(v violation) string { return v.Kind })
 	require.Contains(t, kinds, "stale-read")
 }
 
 func TestAuditPassesUnderOverlappingFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	flags := options{
 		Seed: 1, Duration: 2*snapshotInterval + 2*time.Second, Clients: minClientCount, StorageNodes: minMemberCount + 1, Shards: 4,
 		IDRetention: 10 * time.Minute, FaultTime: 700 * time.Millisecond, Overlap: true, Snapshots: true,

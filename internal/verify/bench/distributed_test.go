@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/bench"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 const processCount = 3
@@ -78,6 +79,7 @@ func (g *processGroup) runAll(expectedExitCode int, onLine func(string, []*exec.
 }
 
 func TestProcessesSurviveACrashAndCheckTogether(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	group := newProcessGroup(t, cluster.ConfigPath)

@@ -23,6 +23,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/faults"
 	"jubilee.example/jubilee/internal/verify/history"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
@@ -50,6 +51,7 @@ func assertDirectoryIsEmpty(t *testing.T, directory string) {
 }
 
 func TestEveryWorkloadThroughEveryInterface(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	for index, name := range workload.ListNames() {
@@ -72,6 +74,7 @@ func TestEveryWorkloadThroughEveryInterface(t *testing.T) {
 }
 
 func TestAbandonedAndSlowCommitsAreSettled(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	options := newShortOptions(t, "hot-list")
 	options.ConfigPath, options.Via, options.HistoryPath = startCluster(t).ConfigPath, bench.ViaGRPC, filepath.Join(t.TempDir(), "history")
@@ -88,6 +91,7 @@ func TestAbandonedAndSlowCommitsAreSettled(t *testing.T) {
 }
 
 func TestAllFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	options := newShortOptions(t, "boards")
 	options.Cluster = localcluster.Options{BinaryPath: testbinary.GetPath(t), Directory: t.TempDir(), StorageNodeCount: 3, CoordinatorCount: 1, ShardCount: 6}
@@ -103,6 +107,7 @@ func TestAllFaults(t *testing.T) {
 }
 
 func TestLoadSurvivesAnOutageOfTheWholeCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	options := newShortOptions(t, "boards")
@@ -130,6 +135,7 @@ func TestLoadSurvivesAnOutageOfTheWholeCluster(t *testing.T) {
 }
 
 func TestRunFailsIfTheClusterStaysDown(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	options := newShortOptions(t, "peer-uniform")
@@ -157,6 +163,7 @@ func TestCancellationDeletesTheCluster(t *testing.T) {
 }
 
 func TestCommandPrintsTheResultAsJSON(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	dataDirectory, profilePath := t.TempDir(), filepath.Join(t.TempDir(), "profile")
 	command := exec.CommandContext(t.Context(), testbinary.GetPath(t), "bench", "--workload=boards", "--json", "--via=grpc", "--seed=7", "--keys=500",
@@ -187,6 +194,7 @@ func TestCommandPrintsTheResultAsJSON(t *testing.T) {
 
 // The test writes to a key of the run, so the run reads a value that none of its transactions wrote.
 func TestCommandExitsWithCode4OnAViolation(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := startCluster(t)
 	client, err := jubilee.Open(cluster.ConfigPath, jubilee.Options{})

@@ -12,6 +12,7 @@ import (
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/bench"
 	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func runScenario(t *testing.T, name string, configure func(*bench.Options)) *bench.ScenarioResult {
@@ -43,6 +44,7 @@ func measureSlowdown(t *testing.T) int {
 
 // The test is not parallel, because the clusters of the other tests would start after measureSlowdown.
 func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	testbinary.GetPath(t) // The build can take long enough for the load of the host to change.
 	// The scenario runs once, and no behavior of the cluster affects its time scale.
 	timeout := time.Duration(min(max(measureSlowdown(t)/4, 1), 16)) * time.Second
@@ -60,6 +62,7 @@ func TestCutShardScenarioSeparatesAffectedTransactions(t *testing.T) {
 }
 
 func TestOrphanScenariosAbandonOnlyInTheMiddlePhase(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, name := range []string{bench.ScenarioOrphans, bench.ScenarioClientCrash} {
 		result := runScenario(t, name, func(options *bench.Options) { options.AbandonRate, options.Duration = new(20.0), 3*time.Second })

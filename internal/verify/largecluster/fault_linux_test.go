@@ -14,11 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 var benchFlags = flag.String("bench-flags", "", "further flags of jubilee bench, such as --duration=5m --seed=7")
 
 func TestHistoryIsValidUnderAllFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	logDirectory, counterDirectory := filepath.Join(t.TempDir(), "logs"), t.TempDir()
 	arguments := slices.DeleteFunc([]string{
 		"bench", "--json", "--workload=boards", "--keys=2000", "--members=100", "--storage-nodes=6", "--shards=6", "--coordinators=1",

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/verify/peergroup"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func createCluster(t *testing.T) *topology.Config {
@@ -38,6 +39,7 @@ func openGroups(t *testing.T, configs ...*topology.Config) (groups []*peergroup.
 }
 
 func TestExchangeDeliversEachMessageAndFailsWhenAPeerEnds(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	config := createCluster(t)
 	var processes errgroup.Group

@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // The durations in this file are simulated, so they do not depend on the machine.
@@ -177,6 +178,7 @@ func TestBurstOverTenthOfSecondIsNotOverload(t *testing.T) {
 
 // TestWideClosuresWasteFewWrites offers wide blind writes, and closures of that width that conflict with all of them.
 func TestWideClosuresWasteFewWrites(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, c := range []struct{ width, closureCount, maxRunsPerClosure, maxAbortedPercent int }{{500, 6, 1, 1}, {60, 40, 2, 8}} {
 		const writesPerClosure = 14

@@ -10,6 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 const mixtureVersionLimit = 8
@@ -26,6 +27,7 @@ type blockedKeyModel struct {
 }
 
 func TestOverwritesFreeRandomMixtures(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for mixture := range uint64(24) {
 		t.Run(fmt.Sprint("mixture", mixture), func(t *testing.T) {

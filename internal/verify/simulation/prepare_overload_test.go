@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // commitCounts holds the results of the calls of offerCommits. A false condition counts as a success.
@@ -59,6 +60,7 @@ func newManagedMemberRequest(index int) writer.CommitRequest {
 }
 
 func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		newRequest     func(int) writer.CommitRequest

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 var (
@@ -61,10 +63,12 @@ func runQuickProfile(t *testing.T, profileName string, pathNames ...string) {
 }
 
 func TestQuickSeedsWithEarlyCopies(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runQuickProfile(t, "early-copies", "writer: Q9 early copy sent")
 }
 
 func TestQuickSeedsWithForwarding(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runQuickProfile(t, "forwarding", "agent: G12 outcome forwarded", "writer: G12 Resolve repeated")
 }
 
@@ -97,6 +101,7 @@ var expectedPaths = []string{
 }
 
 func TestSeedsAreReproducible(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	runTraced := func(seed uint64) (string, Report) {
 		var trace bytes.Buffer
@@ -130,6 +135,7 @@ func TestPanicIsViolationWithSeed(t *testing.T) {
 }
 
 func TestEndlessEventIsViolation(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	stuck := profile{"stuck", func(*scheduler, *parameters) { select {} }}
 	r := &runner{options: Options{FirstSeed: 7, SeedCount: 1}, profiles: []profile{stuck}}

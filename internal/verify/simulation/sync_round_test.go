@@ -10,10 +10,12 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 func TestQuickSeedsWithSynchronizedReads(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runQuickProfile(t, "synchronized-reads", "agent: V5 write paused for a read", "agent: V5 synchronized round canceled", "writer: V3 later key read at the snapshot")
 }
 
@@ -242,6 +244,7 @@ func TestDistantClosureFollowsHotPointer(t *testing.T) {
 
 // The pointer is on shard 0, and its targets are on shard 2. No call uses shard 3.
 func TestDistantClosureFollowsHotPointerDuringAndAfterPartition(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, test := range []struct{ isSuspected, isHealed bool }{{false, false}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // addKeys extends s.keys to keyCount keys, of which keys[i] is on shard i%3.
@@ -33,6 +34,7 @@ func (s *scenario) startReservedRead(id record.ID, keys []string) func() *writer
 }
 
 func TestWideClosuresCommitAmongBlindWrites(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runScenario(t, func(s *scenario) {
 		const keyCount, writeKeyCount, writerCount, closureCount = 270, 30, 4, 3
 		s.addKeys(keyCount)

@@ -24,6 +24,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/bench"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/workload"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 const (
@@ -50,6 +51,7 @@ type testCluster struct {
 
 // startCluster starts one storage node per element of zones.
 func startCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	binaryPath := testbinary.GetPath(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // frameClient writes single frames. A failed write shows in what it reads.
@@ -167,6 +169,7 @@ func TestShutdownRefusesStreamsAfterGoAway(t *testing.T) {
 }
 
 func TestTransferTimeoutEndsAStalledRequestOrReply(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startServer(t, func(s *Server) { s.TransferTimeout = 2 * time.Second }).dialHTTP2(http2.Setting{ID: http2.SettingInitialWindowSize})
 	c.openStream(1, "/echo", false)
 	c.requireFrames("1 status 400", "1 reset NO_ERROR")

@@ -9,10 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // The test suspends the whole process, so it must not be parallel.
 func TestPauseOfTheServerIsNoStallOfItsPeer(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	resumer := exec.CommandContext(t.Context(), "sh", "-c", "while sleep 3 && kill -CONT $PPID; do :; done")
 	require.NoError(t, resumer.Start())
 	t.Cleanup(func() { _ = resumer.Wait() })
