@@ -11,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestCommandsOfEarlierReleasesCannotDiscardWrites(t *testing.T) {
@@ -22,6 +23,7 @@ func TestCommandsOfEarlierReleasesCannotDiscardWrites(t *testing.T) {
 }
 
 func TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c := &testCluster{Cluster: transporttest.NewCluster(t, 3, testShardCount), t: t, directory: t.TempDir(), nodes: map[uint32]*Node{}}
 	bootstrapEmptyNodes := func() ([]int, error) {
@@ -48,6 +50,7 @@ func TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites(t *testing.T) {
 }
 
 func TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, lostNodes := startTestCluster(t, false), []uint32{1, 2}
 	transporttest.WaitUntil(t, "node 3 has an entry of every shard", func() bool {
