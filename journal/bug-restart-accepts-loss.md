@@ -73,11 +73,14 @@ On PostgreSQL 18 and on etcd, one run each with three agents and six shards, res
 | A rolling revert after that; a loss while no agent runs, and a start of 0.4.0 on the new files | It served; it halted. |
 
 The review's script no longer shows the member, and `status --check` exits with 1.
+Six agents with 12 shards behind `--external-agents` halted after a lossy `accept-loss` of their storage cluster, and resumed on the command.
 
 ## Tests
 
 `TestRestartOfAllAgentsAcceptsNoLoss` failed before the fix. See also the rest of `acceptance_test.go` in `internal/cluster/lease`, `storeloss_test.go` in `internal/server/node`,
 `TestHaltLastsUntilTheLossIsAccepted` on both real stores, and the mutations from `lease.saveHalt` to `lease.refuseRunningAgent`.
+
+The first test of rule 6 checked nothing, as two surviving mutations showed: gossip compares resolvedTs before the epoch, and the test had raised only the epoch.
 
 Changes to released tests:
 

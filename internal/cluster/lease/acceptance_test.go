@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -137,6 +138,7 @@ func TestAgentWithoutAStateFileServesAfterAnAcceptance(t *testing.T) {
 }
 
 func TestAcceptanceCoversNoLaterLoss(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, copyName := range []string{"complete", "halted", "accepted", "serving"} {
 		for _, isRunning := range []bool{false, true} {
 			t.Run(fmt.Sprint(copyName, " isRunning ", isRunning), func(t *testing.T) {

@@ -13,10 +13,12 @@ import (
 	"jubilee.example/jubilee/internal/server/externalstore"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/storeserver"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
 func TestAgentWithoutAUsableStateFileDoesNotStart(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	server := storeserver.StartPostgres(t)
 	cluster := startCluster(t, localcluster.Options{}, server.URL+"&password="+server.Password)
@@ -74,6 +76,7 @@ func restoreShards(t *testing.T, store kv.Store, backup []kv.ScanResult) {
 
 // The second restore also rolls back the first acceptance.
 func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnEachStore(t, func(t *testing.T, _ []*storeserver.Server, urls []string) {
 		c := startCluster(t, localcluster.Options{}, urls...)
 		runOnCluster := func(expectedExitCode int, arguments ...string) string {

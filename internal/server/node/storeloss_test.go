@@ -17,6 +17,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
@@ -80,6 +81,7 @@ func startAgentNodes(t *testing.T) (nodes []*Node, client *admin.Client) {
 }
 
 func TestHaltedAgentNodeSpreadsNoResolvedState(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	nodes, _ := startAgentNodes(t)
 	lost := &record.ResolvedStateCopy{Version: record.ResolvedStateVersion{Epoch: 1 << 40}, ResolvedState: &record.ResolvedState{ResolvedTs: 1 << 62}}
@@ -93,6 +95,7 @@ func TestHaltedAgentNodeSpreadsNoResolvedState(t *testing.T) {
 }
 
 func TestAcceptanceIsRefusedWhileAgentsUseDifferentCopies(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	nodes, client := startAgentNodes(t)
 	require.ErrorContains(t, client.GetClusterStatus(t.Context(), nil).CheckNoAgentHalted(), "agent node 3 has halted")
@@ -111,6 +114,7 @@ func TestAcceptanceIsRefusedWhileAgentsUseDifferentCopies(t *testing.T) {
 
 // Without OnLossAccepted, as in package jubileeagent, the program restarts the nodes. Their adapters keep reporting the loss.
 func TestAgentNodesOfACustomStoreResumeOneAtATime(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	nodes, client := startAgentNodes(t)
 	require.NoError(t, nodes[2].Close())
