@@ -12,8 +12,6 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // memoryPeer exchanges messages through links, which is indexed by sender and then by receiver.
@@ -150,7 +148,6 @@ func listGuarantees(report *Report) (guarantees []Guarantee) {
 }
 
 func TestPeersAgreeWithOneProcess(t *testing.T) {
-	testtier.SkipUnlessIntegration(t)
 	violatingCount, sharedVersionCount := 0, 0
 	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 4))

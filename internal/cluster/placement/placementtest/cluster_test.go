@@ -23,8 +23,8 @@ import (
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/bench"
 	"jubilee.example/jubilee/internal/verify/testbinary"
-	"jubilee.example/jubilee/internal/verify/workload"
 	"jubilee.example/jubilee/internal/verify/testtier"
+	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 const (
