@@ -1,17 +1,19 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"jubilee.example/jubilee"
 )
 
 var (
-	errEarlierCommitLost = errors.New("earlier commit is not committed")
+	errConcurrentRemoval = errors.New("the member was removed during the addition")
 	errUserChanged       = errors.New("the user of the form is not signed in")
 )
 
@@ -21,8 +23,6 @@ type formState struct {
 	ID string
 	// User is the user for whom the page was rendered. The cookie can change while the page is open.
 	User string
-	// ReportedCommit has the comma-separated IDs of the failed commits that the user had been told of when the page was rendered.
-	ReportedCommit string
 }
 
 // draft is a failed submission, which the error page offers to send again.
@@ -32,12 +32,12 @@ type draft struct {
 }
 
 func (scope *requestScope) newFormState() formState {
-	return formState{ID: rand.Text(), User: scope.user, ReportedCommit: scope.formatReportedCommits()}
+	return formState{ID: rand.Text(), User: scope.user}
 }
 
 func (scope *requestScope) getSubmittedFormState() formState {
 	values := scope.request.PostForm
-	return formState{ID: values.Get("form_id"), User: values.Get("user"), ReportedCommit: values.Get("reported_commit")}
+	return formState{ID: values.Get("form_id"), User: values.Get("user")}
 }
 
 // checkForm refuses a submission from a page that was rendered for another user than the one in the cookie.
@@ -59,54 +59,43 @@ func (scope *requestScope) getDraft() *draft {
 	if form.ID == "" || form.User != scope.user {
 		return nil
 	}
-	form.ReportedCommit = scope.formatReportedCommits()
 	return &draft{form, scope.changeName, scope.request.URL.RequestURI(), values.Get("title"), values.Get("text"), values.Get("member")}
 }
 
-// getSubmissionKey returns the idempotency key of the submission. A transaction ID in the form would not
+// getSubmissionID is equal for duplicates of a submission. A transaction ID in the form would not
 // do: it expires after the cluster's id_retention, and a page can stay open for days.
-func (scope *requestScope) getSubmissionKey() string {
+func (scope *requestScope) getSubmissionID() string {
 	d := scope.getDraft()
-	return fmt.Sprintf("submission/%s/%x", d.User, sha256.Sum256(fmt.Appendf(nil, "%q", []string{d.ID, d.Path, d.Title, d.Text, d.Member})))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q", []string{d.ID, d.Path, d.Title, d.Text, d.Member})))
 }
 
 // commitSubmission applies request at most once per submission, after everything that the user has seen or
-// done on any application server. It redirects to redirectPath, or a duplicate to the path of the original.
+// removed on any application server. It redirects to redirectPath, or a duplicate to the path of the original.
 func (scope *requestScope) commitSubmission(request jubilee.CommitRequest, redirectPath string) (response, error) {
-	deletions, err := scope.loadAnnouncements()
-	if err != nil {
+	ctx := scope.request.Context()
+	if err := scope.completePendingRemovals(ctx); err != nil {
 		return response{}, err
 	}
-	ctx, key := scope.request.Context(), scope.getSubmissionKey()
+	redirectPath, err := scope.commitOnce(ctx, scope.getSubmissionID(), request, redirectPath)
+	return response{redirectPath: redirectPath}, err
+}
+
+// commitOnce commits request with an idempotency key that stores result. If that key exists, it returns the stored result.
+func (scope *requestScope) commitOnce(ctx context.Context, submissionID string, request jubilee.CommitRequest, result string) (string, error) {
+	key := "submission/" + scope.user + "/" + submissionID
 	request.Conditions = append(request.Conditions, jubilee.RequireKeyAbsent(key))
-	request.Writes = append(append(request.Writes, jubilee.PutValue(key, []byte(redirectPath))), deletions...)
-	// A post must not commit if a removal before it, whose reply was lost, did not.
-	request.ID, request.AfterTransactionIDs = scope.announcedID, scope.listRequiredCommitIDs()
-	result, err := scope.session.Commit(ctx, request)
-	if errors.Is(err, jubilee.ErrOutcomeUnknown) {
-		scope.saveUnknownCommit(result.ID, unknownCommit{submissionKey: key})
-	} else if err == nil {
-		scope.deleteUnknownCommits(func(unknownCommit) bool { return true })
-	}
+	request.Writes = append(request.Writes, jubilee.PutValue(key, []byte(result)))
+	_, err := scope.session.Commit(ctx, request)
 	condition, isConditionError := errors.AsType[*jubilee.ConditionError](err)
 	if !isConditionError {
-		return response{redirectPath: redirectPath}, err
-	}
-	if scope.announcedID != (jubilee.TransactionID{}) { // This reply reports its outcome.
-		scope.setCookie(scope.getUnknownCommitCookieName(scope.announcedID.String()), "")
-		scope.updateAnnouncements(jubilee.DeleteField(scope.getAnnouncementKey(), scope.announcedID.String()))
+		return result, err
 	}
 	// The error names only one false condition, so it does not exclude a duplicate.
-	switch original, err := scope.session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)}); {
-	case err != nil:
-		return response{}, err
-	case original.Items[0].Exists:
-		scope.deleteUnknownCommits(func(commit unknownCommit) bool { return commit.submissionKey == key })
-		return response{redirectPath: string(original.Items[0].Value)}, nil
-	case condition.AfterID != (jubilee.TransactionID{}):
-		// Deleting the cookie would let a duplicate of this submission commit.
-		scope.saveUnknownCommit(condition.AfterID, unknownCommit{submissionKey: scope.unknownCommits[condition.AfterID].submissionKey, isReported: true})
-		return response{}, errEarlierCommitLost
+	switch original, err := readItem(ctx, scope.session, key); {
+	case err != nil || original.Exists:
+		return string(original.Value), err
+	case strings.HasPrefix(condition.Key, tombstoneKeyPrefix):
+		return "", errConcurrentRemoval
 	}
-	return response{}, errAccessDenied
+	return "", errAccessDenied
 }

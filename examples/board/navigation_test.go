@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"html"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"slices"
 	"testing"
@@ -88,4 +89,16 @@ func TestRefusedSignInKeepsTheDirectLink(t *testing.T) {
 	page := ana.getPage(http.StatusOK, path)
 	page = ana.sendRequest(http.StatusBadRequest, newFormRequest("/sign-in", fillForm(page, "name", "Ana Díaz"))).Body.String()
 	require.Equal(t, path, ana.sendRequest(http.StatusSeeOther, newFormRequest("/sign-in", fillForm(page, "name", "ana"))).Header().Get("Location"))
+}
+
+func TestEveryAddressLeadsToAPage(t *testing.T) {
+	_, ana, _, path := startBoard(t)
+	for address, expected := range map[string]string{
+		path + "/": path, path + "/cards": path, path + "/members/remove?after_member=bo": path + "?after_member=bo",
+		"/boards": "/", "/sign-in": "/", "/sign-out": "/",
+	} {
+		reply := ana.sendRequest(http.StatusSeeOther, httptest.NewRequest(http.MethodGet, "http://localhost"+address, nil))
+		require.Equal(t, expected, reply.Header().Get("Location"), address)
+	}
+	require.Contains(t, ana.getPage(http.StatusNotFound, "/absent"), "Back to your boards")
 }

@@ -42,10 +42,9 @@ type requestScope struct {
 	// returnPath is set if the page has the sign-in form, and is where that form leads.
 	returnPath string
 	// changeName describes the submitted form on an error page.
-	changeName     string
-	unknownCommits map[jubilee.TransactionID]unknownCommit
-	// announcedID is the element of unknownCommits under which this request commits, or zero.
-	announcedID jubilee.TransactionID
+	changeName string
+	// isReplySent is set by sendEarlyRedirect. The result of the action is then discarded.
+	isReplySent bool
 }
 
 func (scope *requestScope) getCookie(name string) string {
@@ -84,6 +83,28 @@ func (scope *requestScope) saveToken() {
 		}
 	}
 	scope.setCookie(tokenCookiePrefix+rand.Text()[:8], string(scope.session.GetToken()))
+}
+
+// sendEarlyRedirect completes the reply while the action continues. The browser repeats the request with the new cookies.
+func (scope *requestScope) sendEarlyRedirect() {
+	scope.writer.Header().Set("Content-Length", "0")
+	scope.writer.Header().Set("Connection", "close") // On this connection, the next request would wait for the action.
+	http.Redirect(scope.writer, scope.request, scope.request.URL.RequestURI(), http.StatusTemporaryRedirect)
+	_ = http.NewResponseController(scope.writer).Flush() // The action continues even if the browser has disconnected.
+	scope.isReplySent = true
+}
+
+// getBoardPagePath returns the page that the board ID and the cursor of the request select.
+func (scope *requestScope) getBoardPagePath() string {
+	return getBoardPath(scope.request.PathValue("board")) + scope.cursor.FormatQuery()
+}
+
+func (scope *requestScope) getOtherMember() (string, error) {
+	member, err := scope.getUserName("member")
+	if member == scope.user {
+		return "", fmt.Errorf("%w: you cannot change your own membership", errInvalidInput)
+	}
+	return member, err
 }
 
 func (scope *requestScope) getUserName(field string) (string, error) {

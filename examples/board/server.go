@@ -29,14 +29,13 @@ var templates = template.Must(template.ParseFS(assets, "assets/pages.html"))
 // limits has the values that the pages state.
 var limits = map[string]any{"NameRule": nameRule, "TitleLength": maxTitleLength, "CardLength": maxCardLength, "PageSize": pageSize}
 
-// response is a redirect, or a template and its data.
+var errPageNotFound = errors.New("no route matches the request")
+
+// response is a redirect, or a template and its data. With an error, the template defaults to "error".
 type response struct {
-	redirectPath   string
-	redirectStatus int
-	templateName   string
-	data           any
-	// afterRedirect, if set, runs once the redirect is sent, even if the browser has disconnected.
-	afterRedirect func()
+	redirectPath string
+	templateName string
+	data         any
 }
 
 type action func(*requestScope) (response, error)
@@ -52,14 +51,19 @@ func newHandler(client *jubilee.Client) http.Handler {
 		{"POST /sign-out", "", signOut},
 		{"POST /boards", "Create a board", requireUser(createBoard)},
 		{"GET /boards/{board}", "", requireUser(showBoard)},
-		{"POST /boards/{board}/members", "Add a member", requireUser(changeMember(buildMemberAddition))},
-		{"POST /boards/{board}/members/remove", "Remove a member", requireUser(announceCommit(client, changeMember(buildMemberRemoval)))},
+		{"POST /boards/{board}/members", "Add a member", requireUser(addMember)},
+		{"POST /boards/{board}/members/remove", "Remove a member", requireUser(removeMember)},
 		{"POST /boards/{board}/cards", "Post a card", requireUser(createCard)},
 		{"POST /boards/{board}/cards/{card}/delete", "Delete a card", requireUser(deleteCard)},
+		{"GET /boards/{board}/", "", requireUser(redirectToBoard)},
+		{"/", "", reportMissingPage},
 	} {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			serveAction(&requestScope{writer: writer, request: request, session: client.NewSession(), changeName: route.changeName}, route.run)
 		})
+	}
+	for _, formPath := range []string{"/boards", "/sign-in", "/sign-out"} {
+		mux.Handle("GET "+formPath, http.RedirectHandler("/", http.StatusSeeOther))
 	}
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
 	protected := http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormBytes)
@@ -84,7 +88,6 @@ func serveAction(scope *requestScope, run action) {
 	if user := scope.getCookie(userCookie); userPattern.MatchString(user) {
 		scope.user = user
 	}
-	scope.loadUnknownCommits()
 	result, err := response{}, scope.loadTokens()
 	if scope.request.ParseForm() != nil {
 		err = fmt.Errorf("%w: the form is malformed or exceeds %d bytes", errInvalidInput, maxFormBytes)
@@ -92,20 +95,30 @@ func serveAction(scope *requestScope, run action) {
 	if err == nil {
 		result, err = run(scope)
 	}
-	scope.saveToken() // A failed call extends the token too.
-	if result.redirectPath != "" && err == nil {
-		scope.sendRedirect(result)
+	if scope.isReplySent {
+		if err != nil {
+			slog.Warn("request failed after its redirect", "error", err)
+		}
 		return
 	}
-	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	if err != nil {
-		status, message := describeError(err, scope.request.Method)
-		scope.writer.WriteHeader(status)
-		result = response{templateName: "error", data: message}
+	scope.saveToken() // A failed call extends the token too.
+	if result.redirectPath != "" && err == nil {
+		http.Redirect(scope.writer, scope.request, result.redirectPath, http.StatusSeeOther)
+		return
 	}
+	sendPage(scope, result, err)
+}
+
+func sendPage(scope *requestScope, result response, actionError error) {
+	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	page := map[string]any{
 		"User": scope.user, "Form": scope.newFormState(), "Draft": scope.getDraft(),
 		"ReturnPath": scope.returnPath, "Limits": limits, "Data": result.data,
+	}
+	if actionError != nil {
+		status, message := describeError(actionError, scope.request.Method)
+		scope.writer.WriteHeader(status)
+		page["Error"], result.templateName = message, cmp.Or(result.templateName, "error")
 	}
 	if boardID := scope.request.PathValue("board"); idPattern.MatchString(boardID) {
 		page["BoardPath"] = getBoardPath(boardID)
@@ -115,23 +128,14 @@ func serveAction(scope *requestScope, run action) {
 	}
 }
 
-func (scope *requestScope) sendRedirect(result response) {
-	if result.afterRedirect != nil {
-		scope.writer.Header().Set("Content-Length", "0") // The flush then completes the reply.
-		defer func() {
-			_ = http.NewResponseController(scope.writer).Flush()
-			result.afterRedirect()
-		}()
-	}
-	http.Redirect(scope.writer, scope.request, result.redirectPath, cmp.Or(result.redirectStatus, http.StatusSeeOther))
-}
-
 func describeError(err error, method string) (status int, message string) {
 	switch {
-	case errors.Is(err, jubilee.ErrOutcomeUnknown):
-		return http.StatusServiceUnavailable, "Your change may or may not be saved. Your next change is saved only if this one was."
-	case errors.Is(err, errEarlierCommitLost):
-		return http.StatusConflict, "Your previous change could not be confirmed, so this request was refused. Check the board and its members before you send it again."
+	case errors.Is(err, errPageNotFound):
+		return http.StatusNotFound, "This page does not exist."
+	case errors.Is(err, errConcurrentRemoval):
+		return http.StatusConflict, "This member was removed at the same time. Send the form again to add the member back."
+	case errors.Is(err, errEarlierRemoval) && errors.Is(err, errAccessDenied):
+		return http.StatusForbidden, "Your role does not allow your earlier removal of a member or card. Check the board before you send this again."
 	case errors.Is(err, errUserChanged):
 		return http.StatusConflict, "The user of this form has signed out, so it was refused. To send it again, sign in as that user in another tab, and reload this page."
 	case errors.Is(err, errAccessDenied):
@@ -142,11 +146,20 @@ func describeError(err error, method string) (status int, message string) {
 		return http.StatusBadRequest, "Your session cookie was not from this cluster and has been reset. Try again."
 	}
 	slog.Error("request failed", "error", err)
-	// A page load can follow a saved change, and a submission can duplicate one, so neither may deny it.
-	if method != http.MethodPost {
-		return http.StatusServiceUnavailable, "This page could not be loaded. Reload it to see the current state."
+	return http.StatusServiceUnavailable, "The service is unavailable. " + describeOutage(err, method)
+}
+
+// describeOutage never denies a change: a page load can follow a saved one, and a submission can duplicate one.
+func describeOutage(err error, method string) string {
+	switch {
+	case method != http.MethodPost:
+		return "This page could not be loaded. Reload it to see the current state."
+	case errors.Is(err, errRemovalPending):
+		return "This removal is not confirmed. Send it again, or it will be completed before your next post or addition in this browser."
+	case errors.Is(err, errRemovalNotRecorded):
+		return "This removal is not confirmed, and could not be recorded because too many are pending. Send it again before you post."
 	}
-	return http.StatusServiceUnavailable, "This request failed. If you sent the form before, it may be saved. Send it again: it applies at most once."
+	return "Your change is not confirmed, but it may be saved. Send it again: it applies at most once."
 }
 
 // requireUser also validates the IDs in the path, which become parts of keys, and the cursor in the query.
@@ -207,34 +220,52 @@ func createBoard(scope *requestScope) (response, error) {
 	return scope.commitSubmission(buildBoardCreation(scope.user, boardID, title), getBoardPath(boardID))
 }
 
-func changeMember(buildRequest func(user, boardID, member string) jubilee.CommitRequest) action {
-	return func(scope *requestScope) (response, error) {
-		member, err := scope.getUserName("member")
-		if err != nil {
-			return response{}, err
-		}
-		if member == scope.user {
-			return response{}, fmt.Errorf("%w: you cannot change your own membership", errInvalidInput)
-		}
-		boardID := scope.request.PathValue("board")
-		return scope.commitSubmission(buildRequest(scope.user, boardID, member), getBoardPath(boardID)+scope.cursor.FormatQuery())
+func addMember(scope *requestScope) (response, error) {
+	member, err := scope.getOtherMember()
+	if err != nil {
+		return response{}, err
 	}
+	boardID := scope.request.PathValue("board")
+	// A pending removal of member changes the tombstone, so it must precede the read.
+	if err := scope.completePendingRemovals(scope.request.Context()); err != nil {
+		return response{}, err
+	}
+	tombstone, err := readItem(scope.request.Context(), scope.session, getTombstoneKey(boardID, member))
+	if err != nil {
+		return response{}, err
+	}
+	return scope.commitSubmission(buildMemberAddition(scope.user, boardID, member, tombstone.Version), scope.getBoardPagePath())
+}
+
+func removeMember(scope *requestScope) (response, error) {
+	member, err := scope.getOtherMember()
+	if err != nil {
+		return response{}, err
+	}
+	return scope.submitRemoval("member", member)
 }
 
 func createCard(scope *requestScope) (response, error) {
 	text, err := scope.getText("text", maxCardLength)
 	if err != nil {
+		if boardPage, readError := showBoard(scope); readError == nil {
+			return boardPage, err // Its form has the draft.
+		}
 		return response{}, err
 	}
 	boardID := scope.request.PathValue("board")
 	if err := observeAccessList(scope.request.Context(), scope.session, boardID); err != nil {
 		return response{}, err
 	}
-	return scope.commitSubmission(buildCardCreation(scope.user, boardID, text), getBoardPath(boardID)+scope.cursor.FormatQuery())
+	return scope.commitSubmission(buildCardCreation(scope.user, boardID, text), scope.getBoardPagePath())
 }
 
 func deleteCard(scope *requestScope) (response, error) {
-	boardID := scope.request.PathValue("board")
-	request := buildCardDeletion(scope.user, boardID, scope.request.PathValue("card"))
-	return scope.commitSubmission(request, getBoardPath(boardID)+scope.cursor.FormatQuery())
+	return scope.submitRemoval("card", scope.request.PathValue("card"))
 }
+
+func redirectToBoard(scope *requestScope) (response, error) {
+	return response{redirectPath: scope.getBoardPagePath()}, nil
+}
+
+func reportMissingPage(*requestScope) (response, error) { return response{}, errPageNotFound }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -80,21 +79,6 @@ func startBoard(t *testing.T) (cluster *jubileetest.Cluster, ana, carl *testUser
 	return cluster, ana, carl, path
 }
 
-func TestPostCommitsOnlyIfTheUnknownRemovalDid(t *testing.T) {
-	cluster, ana, carl, path := startBoard(t)
-	cluster.InjectUnknownOutcome(false)
-	ana.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
-	ana.postForm(http.StatusConflict, path+"/cards", "text", "confidential")
-	require.NotContains(t, carl.getPage(http.StatusOK, path), "confidential")
-
-	cluster.InjectUnknownOutcome(true)
-	ana.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
-	ana.postForm(http.StatusSeeOther, path+"/cards", "text", "confidential")
-	require.NotContains(t, fmt.Sprint(ana.cookies), unknownCommitCookiePrefix)
-	require.Contains(t, ana.getPage(http.StatusOK, path), "confidential")
-	require.NotContains(t, carl.getPage(http.StatusForbidden, path), "confidential")
-}
-
 func TestRolesLimitChanges(t *testing.T) {
 	_, ana, carl, path := startBoard(t)
 	carl.postForm(http.StatusSeeOther, path+"/cards", "text", "first")
@@ -166,29 +150,8 @@ func TestDraftOfAnUnknownOutcomeCommitsOnce(t *testing.T) {
 		cluster, ana, _, path := startBoard(t)
 		cluster.InjectUnknownOutcome(shouldCommit)
 		page := ana.sendRequest(http.StatusServiceUnavailable, newFormRequest(path+"/cards", ana.loadForm("text", "agenda"))).Body.String()
-		if !shouldCommit {
-			page = ana.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", fillForm(page, "text", "agenda"))).Body.String()
-		}
 		require.Contains(t, page, "agenda</textarea>")
 		ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", fillForm(page, "text", "agenda")))
 		require.Equal(t, 1, strings.Count(ana.getPage(http.StatusOK, path), "agenda"))
 	}
-}
-
-func TestLostRemovalRefusesDuplicatesOfThePostButNoOtherUser(t *testing.T) {
-	cluster, browser, carl, path := startBoard(t)
-	cluster.InjectUnknownOutcome(false)
-	browser.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
-	switchUser := func(name string) {
-		browser.postForm(http.StatusSeeOther, "/sign-out", "", "")
-		browser.postForm(http.StatusSeeOther, "/sign-in", "name", name)
-	}
-	switchUser("bea")
-	browser.postForm(http.StatusSeeOther, "/boards", "title", "Unrelated")
-	switchUser("ana")
-	post := browser.loadForm("text", "confidential")
-	for range 2 {
-		browser.sendRequest(http.StatusConflict, newFormRequest(path+"/cards", post))
-	}
-	require.NotContains(t, carl.getPage(http.StatusOK, path), "confidential")
 }

@@ -19,6 +19,8 @@ const (
 	roleMember  = "member"
 	// pageSize bounds the boards, members and cards that a page shows.
 	pageSize = 200
+
+	tombstoneKeyPrefix = "tombstone/"
 )
 
 var errAccessDenied = errors.New("access denied")
@@ -37,6 +39,11 @@ func getCardKey(boardID, cardID string) string { return "card/" + boardID + "/" 
 
 // The field names of a board list are the IDs of the user's boards.
 func getBoardListKey(user string) string { return "boards/" + user }
+
+// The version of a tombstone changes with each removal of member from the board.
+func getTombstoneKey(boardID, member string) string {
+	return tombstoneKeyPrefix + boardID + "/" + member
+}
 
 type card struct {
 	ID     string `json:"-"`
@@ -61,6 +68,14 @@ type boardList struct {
 
 func selectPage(key, startAfter string) jubilee.KeyRead {
 	return jubilee.KeyRead{Key: key, FieldRange: &jubilee.FieldRange{StartAfter: startAfter, Limit: pageSize}}
+}
+
+func readItem(ctx context.Context, session *jubilee.Session, key string) (jubilee.Item, error) {
+	result, err := session.Read(ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
+	if err != nil {
+		return jubilee.Item{}, err
+	}
+	return result.Items[0], nil
 }
 
 // readBoard authorizes and fetches in one snapshot. With a second snapshot for the content, a removal
@@ -158,8 +173,11 @@ func requireManager(user, boardID string) []jubilee.Condition {
 	return []jubilee.Condition{jubilee.RequireFieldEquals(getAccessListKey(boardID), user, []byte(roleManager))}
 }
 
-func buildMemberAddition(user, boardID, member string) jubilee.CommitRequest {
-	return jubilee.CommitRequest{Conditions: requireManager(user, boardID), Writes: []jubilee.Write{
+// buildMemberAddition requires an unchanged tombstone. Otherwise an addition with an unknown outcome could commit
+// after a later removal, and undo it.
+func buildMemberAddition(user, boardID, member string, tombstone jubilee.Version) jubilee.CommitRequest {
+	conditions := append(requireManager(user, boardID), jubilee.RequireVersion(getTombstoneKey(boardID, member), tombstone))
+	return jubilee.CommitRequest{Conditions: conditions, Writes: []jubilee.Write{
 		jubilee.SetField(getAccessListKey(boardID), member, []byte(roleMember)),
 		jubilee.SetField(getBoardListKey(member), boardID, nil),
 	}}
@@ -169,6 +187,7 @@ func buildMemberRemoval(user, boardID, member string) jubilee.CommitRequest {
 	return jubilee.CommitRequest{Conditions: requireManager(user, boardID), Writes: []jubilee.Write{
 		jubilee.DeleteField(getAccessListKey(boardID), member),
 		jubilee.DeleteField(getBoardListKey(member), boardID),
+		jubilee.PutValue(getTombstoneKey(boardID, member), nil),
 	}}
 }
 

@@ -162,7 +162,7 @@ test("pasted text that is too long is refused whole, and can be corrected", asyn
     assert.match(await page.content(), new RegExp(`1 to ${maxLength} characters.* has ${text.length}`));
     assert.equal(await page.getByLabel(label).inputValue(), text);
     await saveScreenshot(page, "draft");
-    await submitForm(page, label, text.slice(501), "Send again as ana");
+    await submitForm(page, label, text.slice(501), label === "Title" ? "Send again as ana" : buttonName);
     assert.deepEqual(await page.locator(selector).allTextContents(), [text.slice(501)]);
   }
 });
@@ -227,21 +227,78 @@ test("a tab that outlives its sign-in keeps its card, and never posts it as anot
   assert.deepEqual(await manager.locator("article p, article .note").allTextContents(), [text.trim(), "ana", "Welcome, Carl", "ana"]);
 });
 
-test("a post after a lost commit keeps its draft, and only that user's posts are refused", async () => {
-  const { manager, contractor, path } = await createBoard("Launch plan");
-  const time = Date.now().toString(16).padStart(12, "0");
-  const cookie = { name: `board_unknown_commit_ana.${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`, value: "submission/ana/0", url: firstUrl };
-  await contractor.goto(firstUrl + path);
-  for (const page of [manager, contractor]) {
-    await page.context().addCookies([cookie]);
-    await submitForm(page, "Card text", page === manager ? confidentialText : "From Carl", "Post card");
+const getMemberNames = async (page: Page): Promise<string[]> => (await page.locator("li > span").allTextContents()).map((text) => text.replace(/ .*/, ""));
+
+async function removeMember(page: Page, name: string): Promise<void> {
+  await page.locator("li", { hasText: name }).locator("summary").click();
+  await clickAndLoad(page, `Remove ${name}`);
+}
+
+/** Clicks "Remove carl", and after `delayMs` the button of `selector` unless the page is replaced by then. It waits for the next page. */
+async function clickDuringRemoval(page: Page, selector: string, delayMs: number): Promise<void> {
+  await page.evaluate(`document.body.id = "previous";
+    document.querySelector("button[value=carl]").click();
+    setTimeout(() => document.querySelector("${selector}").click(), ${delayMs})`);
+  await page.locator("body:not(#previous) main").waitFor();
+  await page.waitForLoadState();
+}
+
+test("a double click removes the member, at any interval", async () => {
+  const { manager } = await createBoard("Launch plan");
+  for (let delayMs = 0; delayMs < 30; delayMs++) {
+    await clickDuringRemoval(manager, "button[value=carl]", delayMs);
+    assert.deepEqual(await getMemberNames(manager), ["ana"], `delayMs ${delayMs}: ${await manager.locator("main").innerText()}`);
+    await submitForm(manager, "New member", "carl", "Add");
   }
-  await manager.reload(); // Sends the form again.
-  assert.match(await manager.content(), /previous change could not be confirmed/);
-  await contractor.reload();
-  assert.deepEqual(await contractor.locator("article p").allTextContents(), ["From Carl", "Welcome, Carl"]);
-  await clickAndLoad(manager, "Send again as ana");
-  assert.equal(await manager.locator("article p").first().textContent(), confidentialText);
+});
+
+test("simultaneous removals from two browsers of one user both commit", async () => {
+  const { manager, path } = await createBoard("Launch plan");
+  const otherBrowser = await signIn("ana");
+  await otherBrowser.goto(secondUrl + path);
+  const removals = [[manager, "carl"], [otherBrowser, "dan"]] as const;
+  for (let count = 0; count < 10; count++) {
+    for (const [page, name] of removals) await submitForm(page, "New member", name, "Add");
+    await Promise.all(removals.map(([page, name]) => removeMember(page, name)));
+    for (const [page] of removals) assert.deepEqual(await page.getByRole("alert").allTextContents(), []);
+    await manager.reload();
+    assert.deepEqual(await getMemberNames(manager), ["ana"]);
+  }
+});
+
+test("after an outage, one Send again or one post completes a removal", async () => {
+  const [resent, posted] = [await createBoard("Send again"), await createBoard("Post")];
+  const secondTab = await posted.manager.context().newPage();
+  await secondTab.goto(secondUrl + posted.path);
+  await stopCluster();
+  try {
+    await Promise.all([resent, posted].map(({ manager }) => removeMember(manager, "carl")));
+    await clickAndLoad(resent.manager, "Send again as ana");
+    await saveScreenshot(resent.manager, "outage");
+  } finally {
+    await startCluster();
+  }
+  const outageMessage = await resent.manager.getByRole("alert").innerText();
+  await clickAndLoad(resent.manager, "Send again as ana");
+  assert.deepEqual(await getMemberNames(resent.manager), ["ana"]);
+  assert.match(outageMessage, /service is unavailable/);
+  assert.equal((await posted.contractor.goto(firstUrl + posted.path))?.status(), 200);
+  await submitForm(secondTab, "Card text", confidentialText, "Post card");
+  assert.equal(await secondTab.locator("article p").first().textContent(), confidentialText);
+  assert.equal((await posted.contractor.reload())?.status(), 403);
+});
+
+test("a long card does not stretch its row, and a phone has a link to the members", async () => {
+  const { manager } = await createBoard("Launch plan");
+  await submitForm(manager, "Card text", "line\n".repeat(300), "Post card");
+  const [longCard, shortCard] = await Promise.all((await manager.locator("article").all()).map((card) => card.boundingBox()));
+  await saveScreenshot(manager, "long-card");
+  assert.ok(longCard && shortCard && longCard.height < 400 && shortCard.height < longCard.height / 2);
+  await manager.setViewportSize({ width: 390, height: 600 });
+  const areMembersInView = (): Promise<boolean> => manager.evaluate("document.querySelector('aside').getBoundingClientRect().top < innerHeight");
+  assert.equal(await areMembersInView(), false);
+  await manager.getByRole("link", { name: "Go to the members" }).click();
+  assert.equal(await areMembersInView(), true);
 });
 
 test("cards and members beyond 200 are on further pages, which a change keeps and a removed member cannot read", async () => {
@@ -255,7 +312,7 @@ test("cards and members beyond 200 are on further pages, which a change keeps an
     }));
   }
   const getCards = (): Promise<string[]> => manager.locator("article p").allTextContents();
-  const getMembers = async (): Promise<string[]> => (await manager.locator("li > span").allTextContents()).map((text) => text.replace(/ .*/, ""));
+  const getMembers = (): Promise<string[]> => getMemberNames(manager);
   await manager.reload();
   assert.deepEqual([await getCards(), await getMembers()], [names.slice(2).reverse(), ["ana", "carl", ...names.slice(0, 198)]]);
 
@@ -386,5 +443,5 @@ test("a cluster stop between a commit and its redirect does not deny the change"
   });
   manager.setDefaultTimeout(120_000);
   await submitForm(manager, "Card text", "Saved", "Post card");
-  assert.equal(await manager.getByRole("alert").innerText(), "This page could not be loaded. Reload it to see the current state.");
+  assert.equal(await manager.getByRole("alert").innerText(), "The service is unavailable. This page could not be loaded. Reload it to see the current state.");
 });
