@@ -10,3 +10,5 @@ State: fixed.
 - **Limit.** A post that arrives before that key is stored, and without the cookie, equals one whose removal has not reached a server.
 - **Cost.** One read per change. One commit and one key per removal.
 - **Test.** `TestPostDependsOnARemovalWhoseRedirectTheBrowserDrops`.
+
+[Recorded removals](bug-board-refused-removal-forgotten.md) have since replaced the transaction IDs of this fix, and their tests.

@@ -13,3 +13,5 @@ State: fixed.
 
 **A further cost,** found by a model testing this fix: simultaneous removals from two browsers of one user both failed in 126 of 129 trials, against 0 of 128 before. An aborted removal needs three submissions.
 We kept the fix, since the leak is worse.
+
+[Recorded removals](bug-board-refused-removal-forgotten.md) have since replaced the transaction IDs of this fix, and their tests.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -84,7 +85,11 @@ func TestRemovalCommitsWhenSentAgainAfterFailures(t *testing.T) {
 func TestRemovalCommitsIfTheBrowserDropsItsRedirect(t *testing.T) {
 	_, ana, carl, path := startBoard(t)
 	closedTab, _ := ana.openTab()
-	startRemoval(closedTab, path, closedTab.loadForm("member", "carl"))
+	ctx, disconnect := context.WithCancel(t.Context())
+	request := newFormRequest(path+"/members/remove", closedTab.loadForm("member", "carl")).WithContext(ctx)
+	request.Header.Set("Sec-Fetch-Mode", "navigate")
+	disconnect()
+	require.True(t, closedTab.sendRequest(http.StatusTemporaryRedirect, request).Flushed)
 	carl.getPage(http.StatusForbidden, path)
 	requirePostAfterRemoval(ana, carl, path)
 }
