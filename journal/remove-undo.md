@@ -14,7 +14,7 @@ kept status records without a time limit for it. Four bugs were still open:
 |---|---|
 | Fix the four bugs | The first needs outcomes that are only on stopped disks. Each earlier fix had added a refusal or a flag. |
 | Keep G13 for the export only | Two of the bugs remain. |
-| Remove both, and export given-up directories offline | Chosen. An import adds writes and discards no history. |
+| Remove both, and [export given-up directories offline](offline-export.md) | Chosen. An import adds writes and discards no history. |
 
 ## What was removed
 
@@ -29,7 +29,8 @@ replicas and `retained-N` stay.
   on disks that return to service, and no command now replaces a history that has data.
 - `accept-loss` can still resume an earlier history if all data of the later one is lost. A version that was unresolved
   on those disks is then aborted if its status record has been collected. That is within the accepted loss.
-- An undo stored an ordinary forced configuration, so its directories and tables need no conversion.
+- An undo stored an ordinary forced configuration, so its directories and tables need no conversion. The fixture
+  `cluster-v5-undo.zip` shows that: 8b23ec4e wrote it with a mistaken bootstrap, an undo and 7 retained status records.
 - The removed fields are reserved. An agent drops them at its next write of the shard record, and its next full scan
   deletes the retained records. In a rolling upgrade, an agent of 8b23ec4e then finds no history ID, and adds a range
   again. That only delays collection until an upgraded agent owns the shard.

@@ -211,6 +211,7 @@ func TestFixturesOfEveryReleaseOpen(t *testing.T) {
 		runCase("records", fixtureIDRetention, func(t *testing.T, f *fixture) { f.checkRecords(t) })
 		runCase("outcomes", fixtureIDRetention, func(t *testing.T, f *fixture) { f.checkOutcomes(t, f.checkContent(t)) })
 		runCase("expired IDs", "10h", func(t *testing.T, f *fixture) { f.checkContent(t) })
+		runCase("offline export", fixtureIDRetention, func(t *testing.T, f *fixture) { f.checkOfflineExport(t) })
 		runCase("history", fixtureIDRetention, func(t *testing.T, f *fixture) {
 			report := decodeObject(t, runInProcess(t, exitSuccess, "check", "--json", filepath.Join(f.directory, historyName)).stdout)
 			require.Greater(t, report["checked_transactions"], 200.0)

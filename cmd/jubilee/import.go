@@ -56,10 +56,18 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 type exportCommand struct {
 	snapshotFlags
 	File string `arg:"" help:"New file to write, or - for standard output."`
+	offlineExportFlags
 }
 
 func (c *exportCommand) Run(ctx context.Context, env *environment) error {
-	if c.File == "-" && c.Resume {
+	switch isOffline := len(c.FromDataDir) > 0; {
+	case isOffline && c.Resume:
+		return withExitCode(exitUsage, errors.New("an export with --from-data-dir cannot be resumed: repeat it without --resume"))
+	case isOffline:
+		return c.exportDirectories(ctx, env)
+	case len(c.Shards)+len(c.AssumeCommitted)+len(c.MoreDirectories) > 0:
+		return withExitCode(exitUsage, errors.New("--shards, --assume-committed and further arguments need --from-data-dir"))
+	case c.File == "-" && c.Resume:
 		return withExitCode(exitUsage, errors.New("--resume needs a file instead of standard output"))
 	}
 	cluster, config, err := c.connectAsAdmin()

@@ -141,7 +141,7 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 		case match == nil:
 			continue
 		case !isSupportedVersion(match[1]):
-			return false, fmt.Errorf("directory has format version %s, but this build supports versions %d to %d", match[1], oldestFormatVersion, FormatVersion)
+			return false, newFormatVersionError(match[1])
 		case match[3] != url.PathEscape(config.ClusterID):
 			return false, fmt.Errorf("directory belongs to cluster %q, expected cluster %q", match[3], config.ClusterID)
 		case match[2] != strconv.FormatUint(config.NodeID, 10):
@@ -154,6 +154,10 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 		return false, fmt.Errorf("%w: it contains %q", errNoIdentity, slices.Min(names))
 	}
 	return isInitialized, nil
+}
+
+func newFormatVersionError(version string) error {
+	return fmt.Errorf("directory has format version %s, but this build supports versions %d to %d", version, oldestFormatVersion, FormatVersion)
 }
 
 func isSupportedVersion(text string) bool {

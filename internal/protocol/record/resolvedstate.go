@@ -1,6 +1,19 @@
 package record
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// ExcludesVersion reports whether an unresolved version of key is at or below resolvedTs without being listed (G6).
+func (s *ResolvedState) ExcludesVersion(key string, stored *Version) bool {
+	coversVersion := func(entry *UnresolvedVersion) bool {
+		isListed := entry.Key == key && entry.PrepareTs == stored.PrepareTs
+		isMarked := stored.IsMarked && entry.Key == "" && entry.PrepareTs <= stored.PrepareTs // G11
+		return (isListed || isMarked) && entry.Attempt.Decode() == stored.Attempt.Decode()
+	}
+	return stored.PrepareTs <= s.GetResolvedTs() && !slices.ContainsFunc(s.GetUnresolvedVersions(), coversVersion)
+}
 
 // ResolvedStateVersion orders the copies of one shard's ResolvedState that have the same resolvedTs, and
 // may have different unresolved versions. The zero value is older than every copy.

@@ -49,6 +49,8 @@ type Options struct {
 	Logger           *slog.Logger
 	// IsRecovering, unless it is nil, delays the first merge while it returns true, by at most maxRecoveryDelay.
 	IsRecovering func() bool
+	// DisablesMerges suits a short use whose files are then discarded.
+	DisablesMerges bool
 	// OnFailure is called once, with the first I/O error or corruption. It must not block. The engine must then be closed.
 	OnFailure func(error)
 

@@ -122,7 +122,9 @@ func (e *Engine) StartWriting() error {
 			return e.getFailure()
 		}
 	}
-	e.workers.Go(e.runMerger)
+	if !e.options.DisablesMerges {
+		e.workers.Go(e.runMerger)
+	}
 	e.workers.Go(e.runRemover)
 	return nil
 }

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/backup"
+	"jubilee.example/jubilee/internal/tools/offline"
+)
+
+// offlineExportFlags ignore JUBILEE_SHARDS, which is the shard count of `init`.
+type offlineExportFlags struct {
+	FromDataDir     []string `env:"-" sep:"none" placeholder:"DIR" help:"Read this data directory of a stopped node, or retained-N, instead of the cluster. It is not modified, and --config is not needed."`
+	Shards          []int    `env:"-" placeholder:"SHARD" help:"With --from-data-dir: export only these shards."`
+	AssumeCommitted []string `env:"-" placeholder:"ID/NONCE" help:"With --from-data-dir: apply the writes of these undecided attempts."`
+	MoreDirectories []string `arg:"" optional:"" name:"dir" help:"Further directories for --from-data-dir."`
+}
+
+// BeforeApply makes --config optional beside --from-data-dir.
+func (*exportCommand) BeforeApply(parsed *kong.Context) error { //nolint:unparam // kong requires this signature.
+	isOffline := slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
+		return element.Flag != nil && element.Flag.Name == "from-data-dir"
+	})
+	for _, flag := range parsed.Flags() {
+		if flag.Name == "config" {
+			flag.Required = !isOffline
+		}
+	}
+	return nil
+}
+
+type offlineExportResult struct {
+	backup.Result
+	offline.Report
+	HasIDHorizon bool `json:"has_id_horizon"`
+}
+
+func (c *exportCommand) exportDirectories(ctx context.Context, env *environment) (err error) {
+	startTime, paths := time.Now(), slices.Concat(c.FromDataDir, c.MoreDirectories)
+	for _, directory := range paths {
+		if names, _ := fs.Glob(os.DirFS(directory), "retained-*"); len(names) > 0 {
+			env.Logger.Warn("reading the current data of a directory whose given-up data is in subdirectories",
+				"directory", directory, "subdirectories", names)
+		}
+	}
+	source, err := offline.Open(ctx, offline.Options{
+		Paths: paths, Shards: c.Shards, AssumedAttempts: c.AssumeCommitted, ConfigPath: c.Config,
+	})
+	if err != nil {
+		return withExitCode(exitUsage, err)
+	}
+	defer func() { err = errors.Join(err, source.Close()) }()
+	var result offlineExportResult
+	export := backup.ItemExport{VisitItems: func(consume func(*record.Item) error) (err error) {
+		result.Report, err = source.VisitItems(ctx, consume)
+		return err
+	}}
+	if export.IDHorizon, err = source.FindIDHorizon(ctx); err != nil {
+		return err
+	}
+	if c.File == "-" {
+		result.Result, err = export.WriteStream(env.Stdout)
+		env.Stdout = env.Stderr
+	} else {
+		result.Result, err = export.WriteFile(c.File)
+	}
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	result.HasIDHorizon, result.ElapsedSeconds = !export.IDHorizon.IsZero(), time.Since(startTime).Seconds()
+	if err := env.printResult(result, result.formatText()); err != nil || result.IsComplete() {
+		return err
+	}
+	return withExitCode(exitOutcomeUnknown, errors.New("the export was written, but may lack committed writes: "+
+		`see "Exporting given-up data" in docs/recovery.md`))
+}
+
+func (r *offlineExportResult) formatText() string {
+	lines := []string{fmt.Sprintf("%s from shards %v", formatTransfer("exported", r.Result), r.Shards)}
+	if len(r.MissingShards) > 0 {
+		lines = append(lines, fmt.Sprintf("missing: shards %v are in none of the directories", r.MissingShards))
+	}
+	if len(r.UnconfirmedShards) > 0 {
+		lines = append(lines, fmt.Sprintf(
+			"unconfirmed: shards %v have too few replicas in the directories, and may lack their last writes", r.UnconfirmedShards))
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.UndecidedKeys)) {
+		lines = append(lines, fmt.Sprintf(
+			"undecided: %s may have committed, but keys %q are exported without its writes", name, r.UndecidedKeys[name]))
+	}
+	if !r.HasIDHorizon {
+		lines = append(lines, "import it with --source=old-export: the directories do not bound the transaction IDs of all shards")
+	}
+	return strings.Join(lines, "\n")
+}
