@@ -7,7 +7,7 @@ The shard then [stops if another node has heard of a lost commit](bug-old-disk-a
 
 A model found it among the manual's limits. Recovery runs when a process opens its disk, which a resumed snapshot does not do. It then formed a quorum with a lagging replica.
 
-**Fix.** [recovery.md](../docs/recovery.md#snapshots-of-memory) has the argument.
+**Fix.** [recovery.md](../docs/internals/rollback-detection.md#snapshots-of-memory) has the argument.
 
 - Frames are numbered, so a peer that has had later ones exposes the process. A count of sent frames alone would not do, since the resumed process can send more than its original had.
 - Frames state their sender's monotonic clock, so a peer that has been cut off since the snapshot exposes it too. With a QEMU guest, 50b60f0 then served the old value, and the node with the new one quarantined its state when it returned.

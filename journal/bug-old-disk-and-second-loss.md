@@ -51,7 +51,7 @@ It was not kept, since it defeats the operator's remedy. Waiting for the other n
 
 ## Second attempt: gossip the commits
 
-Kept. Leaders gossip their latest commit with its history and generation, and a replica that lacks it does not lead. [recovery.md](../docs/recovery.md#commits-that-other-nodes-know) has the argument.
+Kept. Leaders gossip their latest commit with its history and generation, and a replica that lacks it does not lead. [recovery.md](../docs/internals/rollback-detection.md#commits-that-other-nodes-know) has the argument.
 The rule compares log entries instead of timestamps, so it needs no threshold. `accept-loss` starts a history, which voids the evidence.
 
 Old replicas can overtake the lost commit before they hear of it. So a reply has the commit from before the merge, and a node that finds two commits contradictory gossips that too.
