@@ -32,6 +32,8 @@ No request aborts another, duplicates share one record, nothing expires, and not
 
 The IDs also kept an addition with an unknown outcome from committing after a later removal. An addition now requires the version of a tombstone that each removal writes (`TestDelayedAdditionDoesNotUndoARemoval`).
 
+In Chromium, the tests of 30 double clicks, 10 pairs of simultaneous removals and a restart of the cluster fail on 8b23ec4e, and now pass.
+
 ## Rejected, without being built
 
 | Option | Why not |

@@ -13,8 +13,22 @@ export interface Item {
   readonly nextStartAfter: string | undefined;
 }
 
-function wrapBytes(bytes: Uint8Array): Buffer {
-  return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.byteLength);
+/** `bytes` is a view of a reply, which has the results of other sessions too. `Buffer.from` would copy it into a pool that the whole process shares. */
+function copyBytes(bytes: Uint8Array): Buffer {
+  const copy = Buffer.allocUnsafeSlow(bytes.length);
+  copy.set(bytes);
+  return copy;
+}
+
+/** `JSON.stringify` writes a map as `{}`, and refuses a bigint. Unlike a subclass, this property keeps a map deeply equal to a plain one. */
+const toJsonDescriptor = {
+  value(this: Map<string, Buffer | bigint>): Record<string, Buffer | string> {
+    return Object.fromEntries([...this].map(([name, value]) => [name, typeof value === "bigint" ? String(value) : value]));
+  },
+};
+
+function newSerializableMap<Value extends Buffer | bigint>(): Map<string, Value> {
+  return Object.defineProperty(new Map<string, Value>(), "toJSON", toJsonDescriptor);
 }
 
 /** Matches the code units from which JavaScript's string order differs from the order of UTF-8 bytes. */
@@ -30,9 +44,9 @@ function sortNames(names: string[]): string[] {
 /** Returns maps, because in a plain object a user named "constructor" would be in every access list. */
 export function convertItem(item: api.Item): Item {
   const [fieldNames, counterNames] = [sortNames(Object.keys(item.fields)), sortNames(Object.keys(item.counters))];
-  const [fields, counters] = [new Map<string, Buffer>(), new Map<string, bigint>()];
-  for (const name of fieldNames) fields.set(name, wrapBytes(item.fields[name] as Uint8Array));
+  const [fields, counters] = [newSerializableMap<Buffer>(), newSerializableMap<bigint>()];
+  for (const name of fieldNames) fields.set(name, copyBytes(item.fields[name] as Uint8Array));
   for (const name of counterNames) counters.set(name, item.counters[name] as bigint);
   const nextStartAfter = item.hasMore ? sortNames([...fieldNames.slice(-1), ...counterNames.slice(-1)]).at(-1) : undefined;
-  return { key: item.key, exists: item.exists, version: item.version, value: wrapBytes(item.value), fields, counters, nextStartAfter };
+  return { key: item.key, exists: item.exists, version: item.version, value: copyBytes(item.value), fields, counters, nextStartAfter };
 }

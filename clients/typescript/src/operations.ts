@@ -29,10 +29,25 @@ export function checkName(name: string): string {
   return name;
 }
 
+/** `Buffer.from` would return a view of a pool that the whole process shares. */
+function encodeString(text: string): Buffer {
+  const bytes = Buffer.alloc(Buffer.byteLength(text));
+  bytes.write(text);
+  return bytes;
+}
+
 function convertBytes(bytes: Bytes): Uint8Array {
-  if (typeof bytes === "string") return Buffer.from(bytes);
+  if (typeof bytes === "string") return encodeString(bytes);
   if (bytes instanceof Uint8Array) return bytes;
   throw new JubileeError("invalid_argument", `value has the type ${typeof bytes}; expected a string or Uint8Array`);
+}
+
+/** Only a plain object, of any realm, means "empty". A class instance may have its content in private fields or getters. */
+function checkEmptyRecord(name: string, record: object, expected: string): void {
+  const prototype = Object.getPrototypeOf(record);
+  if (prototype !== null && !Object.hasOwn(prototype, "isPrototypeOf")) {
+    throw new JubileeError("invalid_argument", `${name} is not a plain object, and would be stored as empty; expected ${expected}`);
+  }
 }
 
 /** Refuses a record with an inherited getter or enumerable property, which the result would omit. */
@@ -45,7 +60,9 @@ function getOwnEntries<T>(record: Record<string, T>): [string, T][] {
     });
     if (inheritedName !== undefined) throw new JubileeError("invalid_argument", `fields or counters inherits the property "${inheritedName}"; expected own properties`);
   }
-  return Object.entries(record);
+  const entries = Object.entries(record);
+  if (entries.length === 0) checkEmptyRecord("fields or counters", record, "own properties");
+  return entries;
 }
 
 /** The encoder would replace an absent delta by 0. */
@@ -98,7 +115,9 @@ export function putValue(key: string, value: Bytes): Write {
 
 /** Replaces the item. */
 export function putItem(key: string, content: ItemContent): Write {
-  checkProperties("item content", content, ["value", "fields", "counters"]);
+  const properties = ["value", "fields", "counters"] as const;
+  checkProperties("item content", content, properties);
+  if (!properties.some((property) => property in content)) checkEmptyRecord("item content", content, "value, fields or counters");
   const put = create(api.PutSchema, { value: convertBytes(content.value ?? "") });
   put.fields = convertNamedValues(content.fields ?? {}, convertBytes);
   put.counters = convertNamedValues(content.counters ?? {}, (counter) => counter);

@@ -33,3 +33,15 @@ test("an addition refuses an absent delta", () => {
     assert.throws(() => addCounterWithin("key", "cards", delta, 0n, 9n), { code: "invalid_argument" });
   }
 });
+
+test("putItem refuses a class instance of which it would store nothing", () => {
+  class Card {
+    readonly #text = "agenda";
+    getText() { return this.#text; }
+  }
+  for (const content of [new Card(), new (class { get text() { return "agenda"; } })(), Object.create({ text: "agenda" }), { fields: new Card() }, { counters: new Card() }]) {
+    assert.throws(() => putItem("key", content as never), { code: "invalid_argument" });
+  }
+  for (const empty of [{}, Object.create(null), runInNewContext("({})")]) assert.deepEqual(putItem("key", empty), putItem("key", { fields: empty }));
+  assert.deepEqual(putItem("key", new (class { get value() { return "agenda"; } })()), putItem("key", { value: "agenda" }));
+});
