@@ -68,6 +68,7 @@ func (d *dataDirectory) replaceBirthTime(buildContent func(vfs.File) []byte) err
 		return err
 	}
 	var status unix.Stat_t
+	//mutation:copy.hardLink replace 0 => 1
 	if unix.Fstat(int(previous.Fd()), &status) == nil && status.Nlink > 0 {
 		_, _ = previous.WriteAt([]byte(invalidBirthTime), 0)
 		_ = previous.Sync()
@@ -89,6 +90,7 @@ func (inc *incarnation) markCopiedReplicas() error {
 	isCopy := inc.node.directory.isCopy()
 	var updates []raftlog.Update
 	for shard, r := range inc.replicas {
+		//mutation:copy.incompleteRecord false 3 of 4
 		if record, hasRecord := inc.syncRecords.records[shard]; isCopy && (!hasRecord || record.isIncomplete) && r.log.last.Index > 0 {
 			r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
 			updates = append(updates, raftlog.Update{Group: uint64(shard), Metadata: r.encodeMetadata()})

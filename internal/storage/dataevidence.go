@@ -24,6 +24,7 @@ func (n *Node) GetDataEvidence() *DataEvidence {
 	}
 	evidence := &DataEvidence{Traces: inc.dataTraces}
 	for shard := range n.shards {
+		//mutation:evidence.commit false
 		if n.config.KnownCommits.GetLatestCommit(shard).Index > 0 {
 			evidence.CommittedShards = append(evidence.CommittedShards, uint32(shard))
 		}
@@ -37,23 +38,28 @@ func (inc *incarnation) findDataTraces() error {
 	addTrace := func(format string, arguments ...any) {
 		inc.dataTraces = append(inc.dataTraces, fmt.Sprintf(format, arguments...))
 	}
+	//mutation:evidence.syncRecords false predicate
 	if slices.ContainsFunc(slices.Collect(maps.Values(f.records)), func(record syncRecord) bool { return record.last != position{} }) {
 		addTrace("sync records")
 	}
+	//mutation:evidence.otherDirectory false
 	if _, err := inc.config.RuntimeFS.Stat(f.path); f.path != "" && err == nil && len(f.records) == 0 {
 		addTrace("sync records of another data directory")
 	}
 	replicas := slices.Collect(maps.Values(inc.replicas))
+	//mutation:evidence.log false predicate
 	if slices.ContainsFunc(replicas, func(r *replica) bool { return r.log.last.Index > 0 }) {
 		addTrace("data from before their start")
 	}
 	if slices.ContainsFunc(replicas, func(r *replica) bool {
+		//mutation:evidence.floor false 1 of 2
 		return r.recovery.rollbackFloor != position{} || r.recovery.rebuildFloor != position{}
 	}) {
 		addTrace("a stored position of lost entries")
 	}
 	names, err := directory.fs.List(directory.path)
 	for _, name := range slices.Sorted(slices.Values(names)) {
+		//mutation:evidence.retained false 2 of 2
 		if strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, retainedPrefix) {
 			addTrace("the directory %s", name)
 		}

@@ -73,9 +73,12 @@ func (r *replica) needsLearnerReports() bool {
 // The rule starts with the joint configuration of a demotion, whose quorums need no other node than those two either.
 func (r *replica) holdUncommittedAppend(peer *replicaPeer, message *raftpb.Message) bool {
 	voters := r.configuration.Voters
+	//mutation:learner.uncommittedEntries replace commitIndex => synced.Index
+	//mutation:learner.jointDemotion replace len(voters) != 2 => !hasTwoVoters(r.configuration)
 	if len(voters) != 2 || slices.Contains(voters, peer.session.peer) || message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex {
 		return false
 	}
+	//mutation:learner.committedPrefix false
 	if message.GetIndex() < r.commitIndex {
 		var committed *raftpb.Message
 		committed, message = splitAppend(message, r.commitIndex)

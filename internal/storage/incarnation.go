@@ -145,6 +145,7 @@ func (inc *incarnation) openDisk() error {
 		return err
 	}
 	inc.markRetainedReplicas()
+	//mutation:knownCommit.file skip
 	inc.loadKnownCommits()
 	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers(), inc.findDataTraces())
 }

@@ -52,18 +52,22 @@ func (r *replica) endsBeforeKnownCommit(last position) bool {
 func (r *replica) exchangeKnownCommits() {
 	inc, shard := r.incarnation, int(r.shard)
 	if r.leadership != nil && inc.tickCount%heartbeatTicks == 0 {
+		//mutation:knownCommit.publish skip
 		r.publishCommit()
 	}
 	latest, earlierCommits := inc.config.KnownCommits.TakeEarlierCommits(shard)
 	isMissing := func(commit witness.Commit) bool { return r.log.lacksEntry(commit) || r.log.hasOtherData(commit) }
 	// An uncommitted entry may be from a leader that has resumed from a snapshot of its memory, and proves nothing.
 	// A commit of an earlier generation can be beyond latest, if its leader had yet to apply the next configuration.
+	//mutation:knownCommit.laterIndex true 1 of 2
 	isLost := func(commit witness.Commit) bool { return commit.Index <= r.getCommitIndex() && isMissing(commit) }
 	if latest.Generation == r.configuration.Generation && latest.Index <= r.getCommitIndex() && slices.ContainsFunc(earlierCommits, isLost) && !isMissing(latest) {
+		//mutation:knownCommit.log skip
 		latest.IsForked = true
 		inc.config.KnownCommits.AddCommit(shard, latest)
 	}
 	if r.leadership != nil && r.lacksKnownCommit() {
+		//mutation:knownCommit.stepDown skip
 		r.stepDown()
 	}
 	if r.missingCommitTickCount++; r.raft == nil || r.leader != 0 || !r.lacksKnownCommit() {
@@ -86,6 +90,7 @@ func (r *replica) publishCommit() {
 		HistoryID: served.HistoryID, Generation: served.Generation, Term: served.Term, Index: served.CommitIndex,
 		StartIndex: served.StartIndex, PreviousTerm: served.PreviousTerm, LeaderID: uint32(served.Incarnation), Checksum: checksum,
 	}
+	//mutation:knownCommit.generations skip
 	copy(commit.Voters[:], r.configuration.Voters)
 	inc.config.KnownCommits.AddCommit(int(r.shard), commit)
 }

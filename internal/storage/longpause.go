@@ -50,6 +50,7 @@ func (inc *incarnation) applyRecordsBeforePause(records map[uint32]syncRecord) {
 	for shard, r := range inc.replicas {
 		loaded, isLoaded := inc.syncRecords.records[shard]
 		record, exists := records[shard]
+		//mutation:origin.pause replace record.revokeProof() => record
 		if exists && (!isLoaded || loaded == record.revokeProof()) && comparePositions(r.log.last, record.last) >= 0 {
 			r.verifyDisk(record)
 			inc.syncRecords.setRecord(shard, record)

@@ -234,6 +234,7 @@ func (r *replica) mayHaveMovedAway() bool {
 // lost in a crash.
 func (r *replica) evaluateReports() {
 	r.recovery.isAwaitingBootstrap, r.recovery.isQuorumIncomplete = false, false
+	//mutation:bootstrap.lateReplica false
 	if r.isLateForBootstrap() {
 		// With a term of this history, its empty log is also intact after a restart.
 		term := r.log.term
@@ -299,6 +300,7 @@ func (r *replica) evaluateReports() {
 // which has not joined yet. It has run since before that history, so it has lost no vote or acknowledgment.
 func (r *replica) isLateForBootstrap() bool {
 	c := r.configuration
+	//mutation:bootstrap.lateIncarnation true 4 of 5
 	return r.raft == nil && r.log.last.Index == 0 && c.Position.GetIndex() == 0 && slices.Contains(c.BootstrapIncarnations, r.incarnation.id) &&
 		slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return r.getReport(peer).GetLast().GetIndex() > 0 })
 }

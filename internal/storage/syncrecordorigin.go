@@ -42,12 +42,16 @@ func (f *syncRecordFile) checkOrigin(directory *dataDirectory) error {
 	switch err = errors.Join(err, unix.Stat(f.path, &fileStatus)); {
 	case err != nil:
 		return err
+	//mutation:origin.inMemory false
 	case !isInMemory(f.path):
 		return errors.New("the file is not on tmpfs or ramfs")
+	//mutation:origin.identity replace f.readIdentity() => nil
 	case !bytes.Contains(content, f.readIdentity()):
 		return errors.New("the file is a copy, or from a release before 0.5.0")
+	//mutation:origin.changeTime false
 	case fileStatus.Ctim != fileStatus.Mtim:
 		return errors.New("the file has been overwritten, or its attributes have changed")
+	//mutation:origin.fileSystem false
 	case directory.isCopy() && unix.Stat(directory.path, &directoryStatus) == nil && directoryStatus.Dev == fileStatus.Dev:
 		return errors.New("the data directory is a copy on the same file system")
 	}
@@ -56,6 +60,8 @@ func (f *syncRecordFile) checkOrigin(directory *dataDirectory) error {
 
 // revokeProof returns a record that can prove a disk old, but neither proves it current nor overrides the detection of copies.
 func (record syncRecord) revokeProof() syncRecord {
+	//mutation:origin.copy after record.isIncomplete = false
+	//mutation:origin.image after record.isDetectionOnly = false
 	record.isDetectionOnly, record.isIncomplete = true, true
 	return record
 }
@@ -70,6 +76,7 @@ func (f *syncRecordFile) revokeRestorableProofs(records map[uint32]syncRecord, d
 	if err := f.checkOrigin(directory); err != nil && len(records) > 0 {
 		logger.Info("the sync records do not prove that the disk is current", "path", f.path, "reason", err)
 		for shard, record := range records {
+			//mutation:origin.detection replace record => syncRecord{term: record.term}
 			records[shard] = record.revokeProof()
 		}
 	}

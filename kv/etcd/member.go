@@ -141,6 +141,7 @@ func (m *member) runMonitor(ctx context.Context) {
 func (m *member) probeMember(ctx context.Context) error {
 	previous, startTime := m.state.Load(), time.Now()
 	state := memberState{client: previous.client, lacksLease: previous.lacksLease}
+	//mutation:etcd.keepUsage replace previous.quotaBytes => 0
 	state.usedBytes, state.quotaBytes, state.writtenBytes = previous.usedBytes, previous.quotaBytes, previous.writtenBytes
 	state.usageAt, state.isUsageStale = previous.usageAt, true
 	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
@@ -268,6 +269,7 @@ func (m *member) requireLogMetrics(ctx context.Context) (syncCount, writtenBytes
 		if err := m.sendProbeWrite(ctx); err != nil {
 			return 0, 0, err
 		}
+		//mutation:etcd.retryMetrics replace attemptCount > 1 && time.Now().After(deadline) => attemptCount > 0 || time.Now().After(deadline)
 		if attemptCount > 1 && time.Now().After(deadline) {
 			return 0, 0, fmt.Errorf("%w: cannot verify that the member syncs its log: %w; "+
 				"serve /metrics on this port, which --listen-client-http-urls or a proxy can prevent", kv.ErrMisconfigured, err)

@@ -32,6 +32,7 @@ var errLowSpace = errors.New("low on space")
 func (c *cluster) verifyUsage(maxPercent, writeWeight int64) error {
 	for _, m := range c.members {
 		state := m.getState()
+		//mutation:etcd.ignoreStaleUsage false
 		if state.isUsageStale && c.hasUsageAfter(state.usageAt) { // A member that stays down must not stop the writes.
 			continue
 		}

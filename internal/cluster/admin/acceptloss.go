@@ -64,6 +64,7 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, po
 				resumableShards = append(resumableShards, report)
 			}
 		}
+		//mutation:discard.acceptLoss false
 		if err := checkResumptionIsLossless(resumableShards); err != nil && policy == KeepWrites {
 			return err
 		}

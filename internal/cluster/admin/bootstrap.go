@@ -58,6 +58,7 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, require
 				return hasServed[int(shard)] || (generation == 0 && slices.Contains(shards, int(shard)))
 			})
 		}
+		//mutation:discard.bootstrap false
 		if policy == KeepWrites {
 			if err := status.checkBootstrapIsLossless(listSelectedShards(selected), requestedShards, isNewCluster); err != nil {
 				return err

@@ -39,20 +39,26 @@ func (s *ClusterStatus) checkBootstrapIsLossless(emptyShards, requestedShards []
 	var diskErr error
 	for _, node := range s.Nodes {
 		evidence := node.Status.GetDataEvidence()
+		//mutation:discard.traces replace slices.Clone(evidence.GetTraces()) => []string{}
 		descriptions := slices.Clone(evidence.GetTraces())
 		switch {
+		//mutation:discard.deadNode false
 		case node.Status == nil:
 			descriptions = append(descriptions, "unknown contents, since they do not answer")
 		case node.Status.DiskError != "":
 			diskErr = cmp.Or(diskErr, fmt.Errorf("node %d cannot read its disk: %s", node.ID, node.Status.DiskError))
+		//mutation:discard.earlierNode false
 		case evidence == nil && !isNewCluster:
 			descriptions = append(descriptions, "unknown contents, since releases before 0.5.0 report no evidence")
 		}
+		//mutation:discard.knownCommit false predicate
 		if slices.ContainsFunc(evidence.GetCommittedShards(), func(shard uint32) bool { return slices.Contains(emptyShards, int(shard)) }) {
 			descriptions = append(descriptions, "a known commit of these shards")
 		}
 		for _, replica := range node.Status.GetReplicas() {
 			// A generation is at least the time of its bootstrap. One after the start of all processes is of an interrupted command.
+			//mutation:discard.otherShards false
+			//mutation:discard.interrupted replace replica.Generation => 0
 			if replica.LastIndex > 0 && replica.Generation <= lastStartTimeUs && !slices.Contains(requestedShards, int(replica.Shard)) {
 				descriptions = append(descriptions, "data of other shards")
 				break
@@ -63,6 +69,7 @@ func (s *ClusterStatus) checkBootstrapIsLossless(emptyShards, requestedShards []
 		}
 	}
 	if len(nodesByEvidence) == 0 {
+		//mutation:discard.diskError replace diskErr => nil
 		return diskErr
 	}
 	var findings []string
@@ -99,5 +106,8 @@ func checkResumptionIsLossless(shards []ShardReport) error {
 
 // isLossless reports whether the survivors have every commit: each is on two replicas, and at most one of those is lost.
 func (o *ShardOutage) isLossless() bool {
+	//mutation:discard.lostCount true 1 of 3
+	//mutation:discard.reportedLoss true 3 of 3
+	//mutation:discard.intactCount true 2 of 3
 	return len(o.listLostNodes()) <= 1 && o.intactCount >= 2 && !o.isLossReported
 }

@@ -150,6 +150,7 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 
 func (o *ShardOutage) addSurvivor(replica nodeReplica) {
 	o.survivors, o.isLossReported = append(o.survivors, replica.node), o.isLossReported || replica.IsQuorumIncomplete
+	//mutation:discard.copiedLearner false 3 of 3
 	if replica.LastIndex == 0 || replica.IsIncomplete || replica.IsUnconfirmedCopy {
 		o.partialNodes = append(o.partialNodes, replica.node)
 	} else {

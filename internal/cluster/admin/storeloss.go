@@ -77,6 +77,7 @@ func selectHaltedAgents(reports []NodeReport, stoppedNodes []topology.NodeID) (h
 		switch halt := report.Status.GetStoreHalt(); {
 		case halt.GetNeedsAcceptance():
 			halted = append(halted, report)
+		//mutation:lease.refuseRunningAgent true 1 of 2
 		case report.Status == nil && slices.Contains(stoppedNodes, report.ID):
 		case report.Status == nil:
 			return nil, fmt.Errorf("agent node %d does not answer (%s); start it, or make sure that its process has ended and add its ID to the command",
@@ -100,6 +101,7 @@ func (c *Client) waitUntilPrepared(ctx context.Context, node topology.NodeID, ex
 	defer cancel()
 	return repeatUntilSuccess(ctx, func() error {
 		status, err := c.GetNodeStatus(ctx, node, nil)
+		//mutation:lease.awaitPreparation false
 		if err == nil && getAcceptanceNumber(status) != getAcceptanceNumber(executor.Status) {
 			return fmt.Errorf("agent node %d does not read what node %d has written: it cannot reach the store, or uses another copy", node, executor.ID)
 		}

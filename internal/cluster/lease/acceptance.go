@@ -31,8 +31,10 @@ func (g *GuardedStore) GetHaltState() (acceptanceNumber uint64, needsAcceptance 
 
 // verifyAcceptance halts if current is marked, or has another acceptance number than the node.
 func (g *GuardedStore) verifyAcceptance(shard int, current *leaseRecord) {
+	//mutation:lease.haltOnLowerNumber replace number != expected => number > expected
 	if number, expected := getAcceptanceNumber(current.HistoryID), g.acceptanceNumber.Load(); number != expected {
 		g.haltService(fmt.Errorf("the lease of shard %d has acceptance number %d, expected %d", shard, number, expected))
+		//mutation:lease.haltOnMark false
 	} else if current.IsHalted {
 		g.haltService(fmt.Errorf("an agent node has marked the lease of shard %d", shard))
 	}
@@ -65,8 +67,10 @@ func (g *GuardedStore) CommitAcceptance(ctx context.Context, preparedNumber uint
 // checkHaltState refuses a delayed request, which must not accept a later loss.
 func (g *GuardedStore) checkHaltState(expectedNumber uint64) error {
 	switch number, needsAcceptance := g.GetHaltState(); {
+	//mutation:lease.refuseWithoutHalt false
 	case !needsAcceptance:
 		return errors.New("the agent node reports no loss")
+	//mutation:lease.refuseDelayedRequest false
 	case number != expectedNumber:
 		return fmt.Errorf("the agent node has acceptance number %d, expected %d", number, expectedNumber)
 	}
@@ -107,6 +111,7 @@ func (g *GuardedStore) readAcceptance(ctx context.Context) (storedAcceptance, er
 		number := getAcceptanceNumber(current.HistoryID)
 		mutex.Lock()
 		defer mutex.Unlock()
+		//mutation:lease.adoptOnlyCompleteAcceptance replace min(stored.minNumber, number) => max(stored.maxNumber, number)
 		stored = storedAcceptance{min(stored.minNumber, number), max(stored.maxNumber, number), stored.hasMark || current.IsHalted}
 		return err
 	})
@@ -122,6 +127,7 @@ func (g *GuardedStore) adoptAcceptance(ctx context.Context) error {
 	if err != nil || stored.minNumber <= g.acceptanceNumber.Load() || errors.Is(g.getHaltCause(), errLossAccepted) {
 		return err
 	}
+	//mutation:lease.keepPreparedHalt false
 	if stored.hasMark {
 		g.acceptanceNumber.Store(stored.minNumber)
 		return g.stateFile.SaveState()
@@ -139,9 +145,11 @@ func (g *GuardedStore) restoreState(ctx context.Context, saved savedState) {
 	var savedNumber uint64
 	for _, state := range saved.Positions {
 		savedNumber = max(savedNumber, getAcceptanceNumber(state.HistoryID))
+		//mutation:lease.keepEarlierMark false 2 of 2
 		saved.IsHalted = saved.IsHalted || state.IsMarked
 	}
 	// After an error, the node halts on the first lease with a later acceptance, and then calls adoptAcceptance.
+	//mutation:lease.adoptOnlyHigherNumber replace savedNumber => 0
 	if stored, err := g.readAcceptance(ctx); err == nil && stored.minNumber > savedNumber {
 		savedNumber, saved = stored.minNumber, savedState{IsHalted: stored.hasMark}
 	}

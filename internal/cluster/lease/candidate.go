@@ -160,6 +160,7 @@ func (c *Candidate) runPollWithTimeout(ctx context.Context, timeout time.Duratio
 		go func() {
 			for wait.ForDuration(ctx, pollInterval) == nil {
 				if c.isSuperseded() {
+					//mutation:lease.cancelSuperseded skip
 					cancelEarly(errSuperseded)
 				}
 			}
@@ -224,6 +225,7 @@ func (c *Candidate) runPoll(ctx context.Context) error {
 func (c *Candidate) isLeaseAvailable() bool {
 	// A halted process may run without a store. An older copy may then have no mark, and this node may never have known of one.
 	isIdle := c.record.Term > 0 && !c.hasObservedWrite
+	//mutation:lease.awaitReportOnIdleLease false
 	if isIdle && c.config.Peers.isFirstReportPending() {
 		return false
 	}
@@ -271,6 +273,8 @@ func (c *Candidate) readLease(ctx context.Context) error {
 		c.unchangedPolls = 0
 	}
 	// The successor may lack the counts of this node. The mark of a loss normally precedes its acquisition.
+	//mutation:lease.verifyOverdue false 2 of 3
+	//mutation:lease.verifyNewTerm false 1 of 3
 	if current.Term != c.record.Term || !wasOverdue && c.isRenewalOverdue() {
 		if err := guard.verifyPeerCounts(ctx, c.config.Shard, guard.getPeerCounts(c.config.Shard)); err != nil {
 			return err
@@ -337,6 +341,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 	if err := guard.verifyRecord(c.config.Shard, floor, next, false); err != nil {
 		return err
 	}
+	//mutation:lease.verifyAtAcquisition replace guard.verifyPeerCounts(ctx, c.config.Shard, peerCounts) => error(nil)
 	if err := guard.verifyPeerCounts(ctx, c.config.Shard, peerCounts); err != nil {
 		return err
 	}
@@ -356,6 +361,7 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 // it stops the agent, so that clients look for a node that can reach the store.
 func (c *Candidate) handleFailure(err error) {
 	c.version, c.unchangedPolls, c.healthyPolls, c.heldPolls = 0, 0, 0, 0
+	//mutation:lease.stopSuperseded false 2 of 6
 	if !c.GetStatus().IsHolder || c.isSuperseded() || time.Since(c.renewedAt) >= requestTimeout || errors.Is(err, ErrWrongStore) || c.config.Guard.IsHalted() || errors.Is(err, errStateFile) {
 		c.publishStatus(Status{Term: c.record.Term, Err: err})
 	}

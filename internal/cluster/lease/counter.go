@@ -66,6 +66,7 @@ func (g *GuardedStore) acquireCounter(history *shardHistory, mustBeLoaded bool) 
 }
 
 func (g *GuardedStore) newCounter(index int, count uint64) *batchCounter {
+	//mutation:lease.skipCounts replace chooseGapSize() => 0
 	return &batchCounter{key: newCounterID(g.stateFile.nodeID, index).getKey(), index: index, count: count, gapSize: chooseGapSize()}
 }
 
@@ -180,6 +181,7 @@ func (g *GuardedStore) loadCounter(shard int, counter *batchCounter, result kv.R
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	storedCount, gaps := decodeCounter(result.Value)
+	//mutation:lease.verifyGaps false predicate
 	if storedCount < counter.count || slices.ContainsFunc(gaps, func(gap countGap) bool { return gap.containsCount(counter.count) }) {
 		g.haltService(fmt.Errorf("key %q of shard %d, which counts batches of writes, has lost count %d", counter.key, shard, counter.count))
 		return g.getHaltCause()

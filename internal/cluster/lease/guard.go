@@ -74,6 +74,7 @@ type GuardedStore struct {
 
 // getSlowRenewalTime returns the last time at which a renewal of any lease on the server of shard exceeded slowRenewalLatency, or nil.
 func (g *GuardedStore) getSlowRenewalTime(shard int) *atomic.Pointer[time.Time] {
+	//mutation:lease.slowServer replace shard%len(g.slowRenewalTimes) => 0
 	return &g.slowRenewalTimes[shard%len(g.slowRenewalTimes)]
 }
 
@@ -175,6 +176,7 @@ func (g *GuardedStore) verifyHistory(ctx context.Context, shard int, floor posit
 	history.mutex.Lock()
 	known := savedShard{position: history.observed}
 	if !history.isObserved {
+		//mutation:lease.verifySaved after known.PeerCounts = nil
 		known = history.saved
 	}
 	history.mutex.Unlock()

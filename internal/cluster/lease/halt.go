@@ -19,6 +19,7 @@ func (g *GuardedStore) haltService(evidence error) {
 		return
 	}
 	g.logger.Error("this node serves no shard", "error", cause)
+	//mutation:lease.saveHaltAtOnce false
 	if g.stateFile != nil {
 		g.stateFile.syncShard(numberShard, func(error) {})
 	}
@@ -49,6 +50,7 @@ func (g *GuardedStore) markHalt(ctx context.Context, shard int) (hasLaterAccepta
 		if err != nil {
 			return false
 		}
+		//mutation:lease.markNoLaterAcceptance false
 		if getAcceptanceNumber(current.HistoryID) > number {
 			return true
 		}

@@ -28,6 +28,7 @@ func (c countsByID) mergeCounts(other countsByID) countsByID {
 		if c == nil {
 			c = countsByID{}
 		}
+		//mutation:lease.keepGenerations replace count => 0
 		id = id.addGeneration(count)
 		c[id] = max(c[id], count)
 	}
@@ -62,6 +63,7 @@ func (g *GuardedStore) publishCount(count batchCount, done func(error)) {
 		}
 	}
 	pendingCount.Store(1)
+	//mutation:lease.sendCount false
 	if g.peers != nil {
 		for node, receiver := range g.peers.peers {
 			if _, isShared := receiver.thirdCandidates[int(count.Shard)]; isShared {
@@ -81,6 +83,7 @@ func (p *Peers) sendCount(node topology.NodeID, count batchCount, done func()) {
 	receiver := p.peers[node]
 	p.mutex.Lock()
 	isSent := receiver.flags&acceptsCountsFlag != 0 && !receiver.isSilent()
+	//mutation:lease.awaitReply false
 	isAwaited := isSent && !receiver.isLate
 	if isSent {
 		timer := time.AfterFunc(countReplyTimeout, func() { p.completeCount(receiver, count, true) })
@@ -134,6 +137,7 @@ func (p *Peers) receiveCountMessage(from topology.NodeID, encoded []byte) error 
 		sendReply(nil)
 		file.syncShard(int(message.Shard), func(error) {})
 	default:
+		//mutation:lease.syncCount replace file.syncShard(int(message.Shard), sendReply) => sendReply(nil)
 		file.syncShard(int(message.Shard), sendReply)
 	}
 	return nil
@@ -142,6 +146,7 @@ func (p *Peers) receiveCountMessage(from topology.NodeID, encoded []byte) error 
 // addReceivedCounts discards the counts of a node whose last report had a lower acceptance number.
 func (p *Peers) addReceivedCounts(from topology.NodeID, shard int, counts countsByID) (isCurrent bool) {
 	p.mutex.Lock()
+	//mutation:lease.ignoreEarlierCounts true
 	isCurrent = p.peers[from].acceptanceNumber >= p.guard.acceptanceNumber.Load()
 	p.mutex.Unlock()
 	if isCurrent {
@@ -194,6 +199,7 @@ func (g *GuardedStore) verifyPeerCounts(ctx context.Context, shard int, counts c
 	defer cancel()
 	err := g.loadCounters(ctx, shard, counters)
 	if err == nil {
+		//mutation:lease.discardGenerations skip
 		g.discardSupersededCounts(shard, counts)
 	}
 	return err

@@ -114,6 +114,7 @@ func (p *Peers) buildReport(node topology.NodeID) []byte {
 			report.Flags |= fastDiskFlag
 		}
 		if p.guard.getHaltCause() != nil {
+			//mutation:lease.reportHalt skip
 			report.Flags |= haltedFlag
 		}
 		reports = append(reports, report)
@@ -145,8 +146,10 @@ func (p *Peers) ReceiveReport(from topology.NodeID, encoded []byte) error {
 		sender.flagsByShard[shard], sender.flags = report.Flags, report.Flags
 		sender.acceptanceNumber = getAcceptanceNumber(report.Observed.HistoryID)
 		// A lower number describes a loss that was accepted.
+		//mutation:lease.haltOnReportedNumber false
 		if ownNumber := p.guard.acceptanceNumber.Load(); sender.acceptanceNumber > ownNumber {
 			p.guard.haltService(fmt.Errorf("agent node %d has acceptance number %d, expected %d", from, sender.acceptanceNumber, ownNumber))
+			//mutation:lease.ignoreEarlierReports true
 		} else if sender.acceptanceNumber == ownNumber {
 			p.guard.raiseFloor(shard, report.Observed)
 			p.inheritHalt(from, report)
@@ -163,6 +166,7 @@ func (p *Peers) inheritHalt(from topology.NodeID, report shardReport) {
 	if report.Flags&haltedFlag == 0 {
 		observed, _ := p.guard.getPositions(int(report.Shard))
 		sender.hasSharedHistory = sender.hasSharedHistory || observed != position{}
+		//mutation:lease.ignoreHalt true
 	} else if !sender.hasSharedHistory {
 		p.guard.haltService(fmt.Errorf("the running agent node %d has reported it", from))
 	}

@@ -31,6 +31,8 @@ func (p *Peers) collectOverdueCounts() map[int]countsByID {
 		if _, floor := p.guard.getPositions(shard); floor.WriteCount != progress.writeCount {
 			*progress = leaseProgress{writeCount: floor.WriteCount}
 		} else if progress.unchangedPolls++; progress.unchangedPolls >= overduePolls {
+			//mutation:lease.relayThird replace p.guard.getPeerCounts(shard) => nil
+			//mutation:lease.relayOwn replace p.guard.getOwnCounts(shard) => countsByID{}
 			countsByShard[shard] = p.guard.getOwnCounts(shard).mergeCounts(p.guard.getPeerCounts(shard))
 		}
 	}

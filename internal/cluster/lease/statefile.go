@@ -90,6 +90,7 @@ func LoadStateFile(ctx context.Context, guard *GuardedStore, directory string, s
 	if err == nil {
 		saved, err = decodeState(content, guard.cluster)
 	}
+	//mutation:lease.refuseUnreadableFile replace err != nil && !errors.Is(err, fs.ErrNotExist) => errors.Is(err, fs.ErrInvalid)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the state file %s, without which this node cannot detect a loss of writes: %w", f.path, err)
 	}
@@ -268,6 +269,7 @@ func (f *StateFile) takeQueue(isStalled bool) (shards map[int]bool, callbacks []
 func (f *StateFile) saveShards(shards map[int]bool) error {
 	f.fileMutex.Lock()
 	defer f.fileMutex.Unlock()
+	//mutation:lease.closeResetFile false
 	if f.isClosed {
 		return errLossAccepted
 	}
@@ -280,6 +282,7 @@ func (f *StateFile) saveShards(shards map[int]bool) error {
 	f.isAppendable = err == nil
 	var failure error
 	if err != nil {
+		//mutation:lease.refuseUnwritableFile replace fmt.Errorf("%w: %w", errStateFile, err) => nil
 		failure = fmt.Errorf("%w: %w", errStateFile, err)
 	} else if time.Since(startTime) > syncTimeout {
 		failure = errSyncTimeout
@@ -303,6 +306,7 @@ func (f *StateFile) writeShards(shards map[int]bool) error {
 			}
 		}
 	}
+	//mutation:lease.saveHalt false
 	saved.IsHalted = f.guard.IsHalted()
 	content := saved.encodeLine()
 	startTime := time.Now()

@@ -79,6 +79,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 	decoded := encoded.Decode()
 	attempt := a.findAttempt(decoded)
 	if attempt == nil {
+		//mutation:T3.statusShard replace decoded.ID.GetShard(a.config.ShardCount) => a.config.Shard
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
 		attempt.timeoutExtension = a.getTimeoutExtension()
@@ -106,6 +107,7 @@ func (a *Agent) handleResolve(resolve *message.Resolve) {
 
 // learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted.
 func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
+	//mutation:T1.outcome skip
 	a.clock.Observe(commitTs) // T1
 	if commitTs != 0 {
 		a.recordCommittedHolder(target)
@@ -130,6 +132,8 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 // learnExpiry handles an attempt whose status record is gone or never existed. It may have committed.
 func (a *Agent) learnExpiry(attempt *attemptState) {
 	for _, v := range attempt.versions { // G3
+		//mutation:G12.expired after a.retainOutcome(attempt, 0)
+		//mutation:G3.casFirst replace v.state, v.attempt = versionExpired, nil => v.key.removeUndecided(v, versionDropped)
 		v.state, v.attempt = versionExpired, nil
 		a.requestWrite(v.key)
 		a.markChanged(v.key)
@@ -154,17 +158,20 @@ func (a *Agent) endAttempt(attempt *attemptState) {
 // It returns its next deadline.
 func (a *Agent) reviewAttempts() time.Duration {
 	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
+		//mutation:C3.guardUntilMax replace g.maxCommitTs < a.clock.Read() => attempt.hasReplied
 		a.removeGuards(attempt, func(g *guard) bool { return g.maxCommitTs < a.clock.Read() })
 		if len(attempt.versions)+len(attempt.guards)+attempt.acceptedPrepareCount == 0 {
 			a.endAttempt(attempt)
 			return
 		}
 		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)
+		//mutation:C7.ask true
 		if !attempt.hasReplied {
 			return
 		}
 		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
 			a.countPath(pathOrphanAborted)
+			//mutation:G1.timeout skip
 			a.requestAbort(attempt)
 		}
 	})

@@ -22,8 +22,11 @@ func (r *readRequest) selectIrrelevantVersions(k *keyState, read *message.KeyRea
 		selected = item.NewRangeFootprint(read.StartAfter, end)
 	}
 	if read.IgnoresVersion {
+		//mutation:R1.namesWithoutVersion true 2 of 2
 		return func(v *version) bool { return hasTimedOut(v) && !selected.Overlaps(&v.Footprint) }
 	}
+	//mutation:R1.pageVersion true 1 of 2
+	//mutation:R1.pageNames replace v.Footprint.Overlaps(&selected) => selected.IsWhole()
 	return func(v *version) bool { return v.commitsBelow(state.Version) && !v.Footprint.Overlaps(&selected) }
 }
 

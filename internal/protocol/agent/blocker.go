@@ -34,6 +34,9 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 	l.awaitedHolder = nil
 	if readPart := l.getExactReadPart(); !readPart.IsEmpty() {
 		for v := range l.key.iterateOverlapping(readPart) {
+			//mutation:C3.wait false
+			//mutation:C3.inFlight replace v.attempt.ID != l.id => v.isStored && v.attempt.ID != l.id
+			//mutation:C3.sameID or l.prepare != nil && v.attempt != l.prepare.request.attempt
 			if v.attempt == nil || v.attempt.ID != l.id {
 				a.countPath(pathConditionWaitedForVersion)
 				r.addBlocker(l, v.attempt, l.reservation != nil && l.reservation.reserver.IsFirstRead, wait)
@@ -44,6 +47,7 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 		return
 	}
 	for _, g := range l.key.guards {
+		//mutation:C3.guard false
 		if g.blocksLock(l, a.clock.Read()) {
 			a.countPath(pathGuardBlockedWrite)
 			r.addBlocker(l, g.attempt, false, wait)
@@ -64,10 +68,12 @@ func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bo
 	switch held := (priority{holder.startTimeUs, holder.ID}); {
 	case l.compareAge(held) > 0:
 		wait.waitsForOlder = true
+		//mutation:Q8.yield false
 		wait.blocksOlder = wait.blocksOlder || l.prepare != nil && l.prepare.request.attempt.hasPriorityOver(held)
 	case passesPriority:
 		r.agent.passPriority(l, holder)
 	default:
+		//mutation:Q2.wound skip
 		r.agent.woundHolder(holder)
 	}
 	r.superviseBlocker(holder)
@@ -139,6 +145,8 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 		a.wakeTaskAt(&r.task, abortAt)
 	default:
 		a.countPath(pathBlockerAborted)
+		//mutation:Q7.abort skip
+		//mutation:G1.blocker replace a.requestAbort(blocker) => a.learnOutcome(blocker.Attempt, 0)
 		a.requestAbort(blocker)
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval) // A guard can end by the clock.
 	}

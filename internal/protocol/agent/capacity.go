@@ -34,6 +34,7 @@ func (r *prepareRequest) waitForCapacity() bool {
 	for index := range r.keys {
 		key, k := &r.keys[index], r.keys[index].key
 		isFirst := key.isFirstForCapacity()
+		//mutation:G9.capacity false 4 of 5
 		if key.write.Footprint.IsEmpty() || isFirst && key.hasCapacity() || key.canUseReservedCapacity() || k.findVersion(r.attempt) != nil {
 			continue
 		}

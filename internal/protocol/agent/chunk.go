@@ -71,6 +71,7 @@ func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) 
 	}
 	for _, entry := range data.Entries {
 		if state.SetEntry(entry); restored != nil {
+			//mutation:L2.overlay skip
 			restored.overlay.setEntry(entry)
 		}
 	}
@@ -91,6 +92,7 @@ func (c *chunkState) splitEntries(state *item.Item, chunkBytes int) ([]*record.C
 func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	state := k.base.GetItem()
 	itemBytes := sumEncodedBytes(state)
+	//mutation:L1.replaced false 1 of 2
 	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 {
 		k.chunks = nil
 		return
@@ -106,6 +108,7 @@ func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	for _, name := range footprint.ListNames() {
 		entry := state.GetEntryOrDeletion(name)
 		if c.overlay.setEntry(entry); c.isSpilling() {
+			//mutation:L1.nextOverlay skip
 			c.nextOverlay.setEntry(entry)
 		}
 	}
@@ -126,6 +129,7 @@ func (a *Agent) startSpill(k *keyState, isWhole bool) {
 		a.countPath(pathOverlaySpilled)
 	}
 	run := &record.ChunkRun{Epoch: a.getEpoch()}
+	//mutation:L1.uniqueKeys true 2 of 2
 	if !isWhole && c.canAppend {
 		last := runs[len(runs)-1]
 		run.SerialNumber, run.ChunkCount, runs = last.SerialNumber, last.ChunkCount, runs[:len(runs)-1]
@@ -133,6 +137,7 @@ func (a *Agent) startSpill(k *keyState, isWhole bool) {
 		a.chunkRunCount++
 		run.SerialNumber = a.chunkRunCount
 	}
+	//mutation:L1.durableFirst after c.runs = c.nextRuns
 	c.nextRuns = append(runs, run) //nolint:gocritic // runs is a private copy.
 	unwrittenCount := 0
 	for len(entries) > 0 {
@@ -141,6 +146,7 @@ func (a *Agent) startSpill(k *keyState, isWhole bool) {
 			sizeBytes += getEncodedBytes(entries[count])
 		}
 		a.writeRecord(getChunkKey(k.key, run, run.ChunkCount), 0, record.Encode(&record.Chunk{Entries: entries[:count]}), func(kv.Result) {
+			//mutation:L1.everyChunk replace unwrittenCount == 0 => c.nextRuns != nil
 			if unwrittenCount--; unwrittenCount == 0 {
 				a.completeSpill(k, c, runBytes)
 			}
@@ -178,6 +184,9 @@ func containsChunk(runs []*record.ChunkRun, id record.ChunkID) bool {
 
 // needsChunk reports whether the stored record of k, or one that this agent may still store, refers to id.
 func (k *keyState) needsChunk(id record.ChunkID) bool {
+	//mutation:L3.stored false 1 of 5
+	//mutation:L3.writing false 2 of 5
+	//mutation:L3.spilling false 5 of 5
 	return containsChunk(k.storedRuns, id) || containsChunk(k.writingRuns, id) ||
 		k.chunks != nil && (containsChunk(k.chunks.runs, id) || containsChunk(k.chunks.nextRuns, id))
 }

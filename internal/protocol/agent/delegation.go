@@ -29,6 +29,7 @@ func (a *Agent) shouldSuggestDelegation(granted *reservation) bool {
 // sendVote passes reply to the status agent, if the attempt is delegated and reply cannot cause a validation (V4).
 func (r *prepareRequest) sendVote(reply *message.PrepareReply) {
 	a, delegation := r.agent, r.body.Delegation
+	//mutation:C11.validation false 2 of 2
 	if delegation == nil || reply.OriginTs > r.getKnownTs() {
 		return
 	}
@@ -57,14 +58,18 @@ func (a *Agent) handleVote(vote *message.Vote) {
 		status.ballot = &ballot{attempt: attempt, commit: message.CommitRequest{Attempt: vote.Attempt}}
 	}
 	b := status.ballot
+	//mutation:C11.repeatedVote false
 	if slices.Contains(b.shards, vote.Shard) {
 		return
 	}
 	if b.shards = append(b.shards, vote.Shard); vote.HasWaiters && int(vote.Shard) != a.config.Shard {
 		b.waitingShards = append(b.waitingShards, vote.Shard)
 	}
+	//mutation:C11.minCommitTs replace max(b.commit.MinCommitTs, vote.MinCommitTs) => 0
 	b.commit.MinCommitTs = max(b.commit.MinCommitTs, vote.MinCommitTs)
+	//mutation:C11.maxCommitTs replace hlc.MinBound(b.commit.MaxCommitTs, vote.MaxCommitTs) => hlc.MinBound(0, 0)
 	b.commit.MaxCommitTs = hlc.MinBound(b.commit.MaxCommitTs, vote.MaxCommitTs)
+	//mutation:C11.allShards replace int(vote.ShardCount) => 1
 	if len(b.shards) == int(vote.ShardCount) {
 		a.countPath(pathCommitDelegated)
 		a.lastSequence++

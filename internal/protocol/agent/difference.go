@@ -42,6 +42,7 @@ func listPageDifference(state *item.Item, read *message.KeyRead, writtenNames []
 		if name <= read.StartAfter || nextName != "" && name >= nextName {
 			continue
 		}
+		//mutation:R5.pageDifferenceTail false
 		if names = append(names, name); state.GetEntry(name) == nil && len(entries) > 0 {
 			names, entries = append(names, entries[len(entries)-1].Name), entries[:len(entries)-1]
 		}

@@ -38,6 +38,7 @@ func (p *prepareKey) updateEscrow() {
 	}
 	// A repeated Prepare continues the earlier evaluation. A new one would see newer additions, so validations (V4) would not end.
 	for _, g := range p.request.attempt.guards {
+		//mutation:C10.expiredGuard true 3 of 3
 		if g.key == p.key && g.escrow != nil && p.request.agent.clock.Read() <= g.maxCommitTs {
 			p.escrow = &escrow{g.escrow.slacks.CloneSlacks(), g.escrow.exactPart, g.escrow.originTs}
 			return
@@ -53,12 +54,14 @@ func (p *prepareKey) evaluateBounds() *escrow {
 		if !isCounterBound(condition) {
 			continue
 		}
+		//mutation:C10.evaluate false
 		if !state.SatisfiesCondition(condition) {
 			return nil
 		}
 		e.slacks.AddCondition(state.Item, condition)
 	}
 	for v := range p.key.iterateOverlapping(p.readPart) {
+		//mutation:C10.undecided false 2 of 3
 		if v.attempt == nil || v.attempt.ID != p.id && !e.slacks.SubtractWrite(&v.Write) {
 			return nil
 		}

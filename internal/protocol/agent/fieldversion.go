@@ -52,6 +52,7 @@ func (r *keyRequest) skipOptionalRefresh(f *refresh) bool {
 		r.optionalDeadline = a.now + timeout
 	}
 	if v.attempt.hasLateQuery() || a.now >= r.optionalDeadline {
+		//mutation:R1.unknownVersion skip
 		r.skippedVersions = append(r.skippedVersions, f.awaited...)
 		r.newestAwaitedTs = max(r.newestAwaitedTs, f.newestCommitTs)
 		return true

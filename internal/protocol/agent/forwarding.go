@@ -60,6 +60,7 @@ func (f *outcomeForwarder) isOutcomeSettled(outcome recentOutcome) bool {
 
 // retireFirstOutcome removes the first of recentOutcomes, and adds it to oldOutcomes if a shard might need it.
 func (f *outcomeForwarder) retireFirstOutcome() {
+	//mutation:G12.retain false
 	if first := f.recentOutcomes[0]; !f.isOutcomeSettled(first) && len(f.oldOutcomes) < maxOldOutcomes {
 		f.oldOutcomes = append(f.oldOutcomes, first)
 	}

@@ -20,12 +20,15 @@ type guard struct {
 
 // blocksLock reports whether the writtenPart of l could make a condition false, when the clock reads clockTs.
 func (g *guard) blocksLock(l *lock, clockTs hlc.Timestamp) bool {
+	//mutation:C3.youngerGuard replace g.attempt.ID == l.id => g.attempt.startTimeUs >= l.startTimeUs
 	if !g.footprint.Overlaps(l.writtenPart) || g.attempt.ID == l.id || clockTs > g.maxCommitTs {
 		return false
 	}
+	//mutation:C10.otherConditions false 3 of 3
 	if g.escrow == nil || l.prepare == nil || g.escrow.exactPart.Overlaps(l.writtenPart) {
 		return true
 	}
+	//mutation:C10.admit false
 	return !g.escrow.slacks.AdmitsWrite(&l.prepare.write) && !l.prepare.isCharged()
 }
 

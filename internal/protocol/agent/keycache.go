@@ -185,6 +185,7 @@ func (a *Agent) processChangedKeys() {
 		a.foldVersions(k)
 		a.advanceRefreshes(k)
 		a.reviewLocks(k)
+		//mutation:C4.capacity skip
 		a.offerCapacity(k)
 		a.wakeTasks(&k.watchers)
 		a.updateResidency(k)
@@ -263,6 +264,7 @@ func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
 		a.countPath(pathKeyEvicted)
 		k.leaveIdleList()
 		a.keys.removeValue(k.hash, k)
+		//mutation:R3.leadEvicted skip
 		a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
 		if k.base = (item.Base{}); k.isTrimQueued { // rewriteQueue may still refer to k.
 			a.trimQueue.removeValue(k.trimNumber)

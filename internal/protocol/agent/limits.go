@@ -20,6 +20,7 @@ func (p *prepareKey) checkLimits() error {
 		if p.write.Footprint.IsWhole() && v.isOverwrittenBy(&p.write, p.request.refreshTs) {
 			continue // G9: it can only precede the put or delete.
 		}
+		//mutation:C4.pendingLimits false
 		if v.attempt == nil || v.attempt.ID != p.request.attempt.ID {
 			undecided, hasReplacement = append(undecided, &v.Write), hasReplacement || v.Footprint.IsWhole()
 		}

@@ -220,6 +220,7 @@ func (l *lock) mayOvertake(older *lock) bool {
 		return false
 	}
 	lastSequence := older.getRequest().lastOvertakerSequence
+	//mutation:Q1.overtaking false
 	return lastSequence == 0 || l.prepare.request.sequence <= lastSequence
 }
 
@@ -237,6 +238,7 @@ func (a *Agent) markOvertakenLocks(l *lock) {
 	for _, older := range overtaken {
 		if !older.isIndexed[protectedLocks] && older.findPredecessor() == nil {
 			a.countPath(pathWaiterOvertaken)
+			//mutation:Q1.boundedOvertaking skip
 			older.getRequest().lastOvertakerSequence = a.lastSequence
 			older.updateRequestIndexes()
 		}

@@ -30,6 +30,8 @@ func (m *markedAttempts) addVersion(stored *record.Version) {
 }
 
 func coversMarkedVersion(entry *record.UnresolvedVersion, stored *record.Version) bool {
+	//mutation:G11.keepMarked false
+	//mutation:G11.onlyMarked true 1 of 4
 	return stored.IsMarked && entry.Key == "" && entry.PrepareTs <= stored.PrepareTs && entry.Attempt.Decode() == stored.Attempt.Decode()
 }
 
@@ -60,6 +62,7 @@ func (a *Agent) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount int) {
 }
 
 func (m *marking) makeProgress() {
+	//mutation:G11.ownership replace m.agent.waitForOwnershipCheck(&m.task) => true
 	if m.isEnded = m.agent.waitForOwnershipCheck(&m.task); !m.isEnded {
 		return
 	}

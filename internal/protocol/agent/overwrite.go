@@ -16,6 +16,7 @@ func (v *version) isOverwrittenBy(write *item.Write, timestamp hlc.Timestamp) bo
 
 // isUndecidedBelow reports whether v is undecided, and can commit only below timestamp.
 func (v *version) isUndecidedBelow(timestamp hlc.Timestamp) bool {
+	//mutation:G9.bound true 2 of 2
 	return v.state == versionUndecided && v.commitsBelow(timestamp)
 }
 
@@ -30,6 +31,7 @@ func (a *Agent) dropOverwrittenOperations(k *keyState) (hasDropped bool) {
 	if !slices.ContainsFunc(k.undecided, func(v *version) bool { return v.isUndecidedBelow(newestTs) }) {
 		return false
 	}
+	//mutation:G9.existence true
 	isCertainToExist := k.isCertainToExist(hlc.Infinity)
 	for _, committed := range k.committed {
 		if !isCertainToExist && !committed.Footprint.IsWhole() { // A replaced operation may still create the item.
@@ -44,6 +46,7 @@ func (a *Agent) dropOverwrittenOperations(k *keyState) (hasDropped bool) {
 		}
 	}
 	if hasDropped {
+		//mutation:G9.history skip
 		a.discardHistory(k, newestTs)
 	}
 	return hasDropped
@@ -52,6 +55,7 @@ func (a *Agent) dropOverwrittenOperations(k *keyState) (hasDropped bool) {
 // retainOperations reduces the undecided v to operations, and drops it if there are none.
 func (v *version) retainOperations(operations []*record.Operation) {
 	k := v.key
+	//mutation:G9.remainder replace len(operations) == 0 => len(operations) >= 0
 	if len(operations) == 0 {
 		v.attempt.versions = removeElement(v.attempt.versions, v)
 		k.removeUndecided(v, versionDropped)
@@ -96,12 +100,14 @@ func (a *Agent) mergeVersions(k *keyState, wholeIndex int) {
 	whole, merged := k.committed[wholeIndex], slices.Clone(k.committed[:wholeIndex+1])
 	var remaining []*version
 	for _, v := range k.committed[wholeIndex+1:] {
+		//mutation:G4.mergeBlocked false 1 of 2
 		if k.hasFoldBlocker(v) || slices.ContainsFunc(remaining, func(other *version) bool { return other.blocksFolding(v) }) {
 			remaining = append(remaining, v)
 		} else {
 			merged = append(merged, v)
 		}
 	}
+	//mutation:G4.merge replace len(merged) == 1 => len(merged) >= 1
 	if len(merged) == 1 {
 		return
 	}
@@ -110,6 +116,7 @@ func (a *Agent) mergeVersions(k *keyState, wholeIndex int) {
 	}
 	k.committed = append(resetSlice(k.committed), remaining...)
 	k.insertCommitted(whole.copyOperations(item.MergeWrites(appendWrites(nil, merged[wholeIndex:]))), whole.CommitTs)
+	//mutation:G4.mergeHistory skip
 	a.discardHistory(k, merged[len(merged)-1].CommitTs)
 }
 

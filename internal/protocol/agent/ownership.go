@@ -76,8 +76,12 @@ func (a *Agent) readShardForTakeover() {
 			a.startServing(shard, result.Version)
 			return
 		}
+		//mutation:O1.clock skip
 		a.clock.Observe(shard.CeilingTs + 1)
+		//mutation:G10.oldShard true
 		shard.HasIntents = shard.HasIntents || shard.Epoch == 0 // G10
+		//mutation:O1.epoch replace shard.Epoch+1 => max(shard.Epoch, 1)
+		//mutation:G5.inherit before shard.ResolvedState = &record.ResolvedState{ResolvedTs: shard.ResolvedState.GetResolvedTs()}
 		shard.Epoch, shard.Owner = shard.Epoch+1, a.config.Owner
 		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLookahead)
 		takeover := kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, ExpectedVersion: result.Version, Value: record.Encode(shard)}
@@ -100,6 +104,7 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 
 // copyShard returns a copy that shares the messages in shard, which are immutable.
 func copyShard(shard *record.Shard) *record.Shard {
+	//mutation:G8.resume replace shard.DataScan => nil
 	return &record.Shard{
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
@@ -130,6 +135,7 @@ func (a *Agent) stopAfterLostWrite(storeKey string) {
 func (a *Agent) writeOwnRecord(storeKey string, expected kv.Version, next record.Record, done func(kv.Version)) {
 	write := encodeCAS(storeKey, expected, next)
 	a.queuedWrites.addOperation(write, completion{done: func(result kv.Result) {
+		//mutation:G10.mismatch or storeKey != record.ShardKey
 		if !result.Mismatch {
 			done(result.Version)
 		} else {
@@ -150,6 +156,7 @@ func (a *Agent) verifyOwnRecord(storeKey string, expected []byte, done func(kv.V
 
 // verifyEpoch stops the agent if a record was written in a higher epoch (O5).
 func (a *Agent) verifyEpoch(epoch uint64) bool {
+	//mutation:O5.stepDown replace a.getEpoch() => a.getEpoch()+1
 	if epoch > a.getEpoch() {
 		a.countPath(pathDeposed)
 		a.stopWithError(ErrDeposed)
@@ -160,6 +167,7 @@ func (a *Agent) verifyEpoch(epoch uint64) bool {
 // waitForCeiling reports whether the stored ceilingTs covers a guarantee about timestamp (O2). If not,
 // t is woken when it may.
 func (a *Agent) waitForCeiling(t *task, timestamp hlc.Timestamp) bool {
+	//mutation:O2.stored replace storedShard => proposedShard
 	if timestamp <= a.storedShard.CeilingTs {
 		return true
 	}
@@ -199,6 +207,7 @@ func (a *Agent) getCeilingExtension() time.Duration {
 
 // proposeHorizon moves the proposed idHorizon up to the start of the retention period.
 func (a *Agent) proposeHorizon() {
+	//mutation:G7.monotonic replace a.proposedShard.IdHorizonMs => 0
 	if horizonMs, jumpMs := a.computeHorizon(); horizonMs > a.proposedShard.IdHorizonMs {
 		a.proposedShard.IdHorizonMs, a.proposedShard.HorizonJumpMs, a.isShardDirty = horizonMs, jumpMs, true
 		a.horizonAdvancedAt = a.now

@@ -43,11 +43,13 @@ func (a *Agent) startPeriodicScans() {
 		a.isDataScanRunning = true
 		a.resumeScan(&shard.DataScan, a.newScan(record.DataKeyPrefix, record.DataKeyEnd, a.visitDataRecord, func() {
 			a.countPath(pathScanCompleted)
+			//mutation:G8.data replace false => true
 			a.isDataScanRunning, shard.HasIntents = false, true
 		}))
 	}
 	if !a.isChunkScanRunning && shard.ChunkScan.GetDueTs() <= a.clock.Read() {
 		a.isChunkScanRunning = true
+		//mutation:S6.lateWrites skip
 		a.collectPreImages()
 		visit := func(s *scan, entry kv.Entry) bool {
 			isVisited := a.visitChunk(s, entry)
@@ -103,6 +105,7 @@ func (a *Agent) visitDataRecord(s *scan, entry kv.Entry) bool {
 			return true
 		}
 		// A key with work finds a delayed CAS when its own CAS fails. One without must be told.
+		//mutation:G8.cachedKey false
 		if k := a.findKey(key); k != nil && !k.hasWork() && k.storeVersion != entry.Version {
 			a.countPath(pathScanFoundDelayedCAS)
 			a.reloadKey(k)
@@ -121,6 +124,7 @@ func (a *Agent) compactChunks(s *scan, entry kv.Entry, lastRunNumber uint64) {
 	}
 	if c := k.chunks; containsChunk(c.runs, id) && c.runBytes+c.overlay.sizeBytes > sumEncodedBytes(k.base.GetItem()) {
 		a.countPath(pathChunksCompacted)
+		//mutation:L1.compaction skip
 		a.startSpill(k, true)
 		a.updateResidency(k)
 	}

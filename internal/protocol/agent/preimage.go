@@ -40,12 +40,14 @@ func (a *Agent) waitForPreImage(k *keyState) bool {
 			return true
 		}
 		blocker := a.refreshKeyAt(k, snapshotTs)
+		//mutation:S3.final true
 		if blocker == nil {
 			write := &preImageWrite{agent: a, key: k, snapshotTs: snapshotTs, value: record.Encode(k.getItemAt(snapshotTs))}
 			write.runner, k.isPreserving = write, true
 			a.wakeTask(&write.task)
 			return true
 		}
+		//mutation:S6.yield true
 		if !a.shouldYieldPin(k, blocker) {
 			a.countPath(pathPreImageWait)
 			return true
@@ -88,7 +90,9 @@ func (k *keyState) getItemAt(snapshotTs hlc.Timestamp) *record.Item {
 // far stores the same value, so a mismatch means success.
 func (w *preImageWrite) makeProgress() {
 	a, k := w.agent, w.key
+	//mutation:S3.ceiling true
 	isCovered := a.waitForCeiling(&w.task, w.snapshotTs)
+	//mutation:S3.confirm false
 	if isChecked := a.waitForOwnershipCheck(&w.task); !isChecked || !isCovered {
 		return
 	}
@@ -124,6 +128,8 @@ func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
 	switch {
 	case err != nil:
 		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+	//mutation:S6.keepPinned false 1,2 of 3
+	//mutation:S6.aboveCeiling false 3 of 3
 	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
 	// The key's tombstone may have left the cache (S4). A store that is low on space refuses the intent record that would list it.

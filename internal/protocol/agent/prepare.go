@@ -97,10 +97,13 @@ func (r *prepareRequest) makeProgress() {
 	}
 	if r.phase == prepareWriting && r.waitForWrites() {
 		r.startRefresh()
+		//mutation:C2.otherNames skip
 		r.startOrderingRefresh()
 		r.phase = prepareRefreshing
 	}
+	//mutation:C2.afterWrite true 2 of 2
 	if r.phase == prepareRefreshing && r.waitForRefresh() {
+		//mutation:C2.recreated true 2 of 2
 		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasUnverifiedStatus() // O6
 	}
 	if r.phase == prepareConfirming {
@@ -134,6 +137,7 @@ func (r *prepareRequest) pinKeys() bool {
 func (r *prepareRequest) overlapsTimedOutQuery() bool {
 	for index := 0; index < len(r.keys) && r.agent.lateQueryCount > 0; index++ {
 		for v := range r.keys[index].key.iterateOverlapping(&r.keys[index].write.Footprint) {
+			//mutation:C2.lateQuery false
 			if v.attempt.hasLateQuery() {
 				return true
 			}
@@ -149,6 +153,7 @@ func (r *prepareRequest) startRefresh() {
 	for index := range r.keys {
 		k, write := r.keys[index].key, &r.keys[index].write
 		var shared **refresh
+		//mutation:C2.sharedWholeOnly true 1 of 2
 		if write.Footprint.IsWhole() && r.keys[index].canShareRefresh() {
 			shared = &k.writeRefresh
 		}
@@ -180,11 +185,13 @@ func (r *prepareRequest) startOrderingRefresh() {
 }
 
 func (r *prepareRequest) needsNoRefresh(v *version) bool {
+	//mutation:C2.refresh true
 	return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard
 }
 
 // canShareRefresh reports whether no request with the same refreshTs awaits the version of p, which its own request skips.
 func (p *prepareKey) canShareRefresh() bool {
+	//mutation:C2.sharedWithoutOwnVersion true 2 of 2
 	return p.version != nil && p.version.getLowerBound() > p.request.refreshTs
 }
 
@@ -195,6 +202,7 @@ func (r *prepareRequest) executeKeys() {
 		r.finishWithReply(r.refusal) // It reveals no state, so it needs no ownership check.
 		return
 	} else if r.refusal != nil {
+		//mutation:O3.failedCondition replace false => true
 		r.phase, r.maxCommitTs, r.isCheckedByWrite = prepareConfirming, 0, false
 		return
 	}
@@ -212,13 +220,17 @@ func (r *prepareRequest) executeKeys() {
 		if len(key.write.Operations) == 0 {
 			continue
 		}
+		//mutation:C10.charge skip
 		key.chargeEscrows()
+		//mutation:C4.noSecondVersion true
 		if key.version == nil {
 			key.version = a.addVersion(key.key, r.attempt, key.write, key.sizeBytes)
 			key.key.writeRate.countEvent(a.now)
 		} else {
+			//mutation:C4.repeatedWrites replace a.countPath(pathPrepareRepeated) => if key.version.isStored { continue }
 			a.countPath(pathPrepareRepeated)
 			if r.renewsOrigin() {
+				//mutation:V4.originTs skip
 				key.version.OriginTs = a.clock.Tick()
 			}
 			if r.body.IsValidation && key.version.isAcknowledgedHere() {
@@ -235,6 +247,7 @@ func (r *prepareRequest) findRefusal() *message.Message {
 	for index := range r.keys {
 		key := &r.keys[index]
 		key.version = key.key.findVersion(r.attempt)
+		//mutation:C4.recheck and key.version == nil
 		if failed := key.findFailedCondition(); failed != nil {
 			r.agent.countPath(pathConditionFailed)
 			if r.body.IsClosure && !isCounterBound(key.body.Conditions[failed.ConditionIndex]) {
@@ -249,6 +262,7 @@ func (r *prepareRequest) findRefusal() *message.Message {
 		if key.version != nil {
 			continue
 		}
+		//mutation:C4.limits false
 		if err := key.checkLimits(); err != nil {
 			r.agent.countPath(pathLimitRefused)
 			return wrapFailure(&message.Failure{Reason: message.Failure_INVALID, Key: k.key, Detail: fmt.Sprintf("write key %q: %v", k.key, err)})
@@ -262,6 +276,7 @@ func (p *prepareKey) findFailedCondition() *message.FailedCondition {
 	if len(p.body.Conditions) == 0 {
 		return nil
 	}
+	//mutation:C3.evaluate replace p.key.getStateAt(hlc.Infinity, &p.conditionFootprint) => p.key.base.GetStateAt(hlc.Infinity, nil, &p.conditionFootprint)
 	state := p.key.getStateAt(hlc.Infinity, &p.conditionFootprint)
 	for index, condition := range p.body.Conditions {
 		if isInEscrow := p.escrow != nil && isCounterBound(condition); !isInEscrow && !state.SatisfiesCondition(condition) {
@@ -273,6 +288,8 @@ func (p *prepareKey) findFailedCondition() *message.FailedCondition {
 
 func (r *prepareRequest) waitForWrites() bool {
 	for index := range r.keys {
+		//mutation:C4.durable replace completedWrites => startedWrites
+		//mutation:G10.reply false 2 of 3
 		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite || key.requiredWrite != 0 && key.key.hasPendingIntent() {
 			r.setBlocker(key.key, nil)
 			key.key.writeWatchers = append(key.key.writeWatchers, &r.task)
@@ -285,7 +302,9 @@ func (r *prepareRequest) waitForWrites() bool {
 // confirmReply replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).
 func (r *prepareRequest) confirmReply() {
 	a := r.agent
+	//mutation:O2.guard true
 	isCovered := a.waitForCeiling(&r.task, r.maxCommitTs)
+	//mutation:O3.guard replace r.isCheckedByWrite => r.refusal == nil
 	if isChecked := r.isCheckedByWrite || a.waitForOwnershipCheck(&r.task); !isChecked || !isCovered {
 		return
 	}
@@ -293,16 +312,21 @@ func (r *prepareRequest) confirmReply() {
 		r.finishWithReply(r.refusal)
 		return
 	}
+	//mutation:V5.pause false 2 of 2
 	if !r.waitForReadValidity() || !r.waitForWritePauses() {
 		return
 	}
+	//mutation:C4.strictMin after reply.MinCommitTs--
+	//mutation:C4.replyClock replace a.clock.Tick() => r.refreshTs + uint64(len(r.keys))
 	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
+	//mutation:V4.validation skip
 	reply.OriginTs = r.originTs
 	for index := range r.keys {
 		key := &r.keys[index]
 		key.guard = nil // It outlives the request.
 		if key.version != nil {
 			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
+			//mutation:G9.reply skip
 			reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)
 		}
 		if a.hasHighFieldWriteRate(key.key, r.body.Keys[index].Operations) {
@@ -320,6 +344,7 @@ func (r *prepareRequest) confirmReply() {
 func (r *prepareRequest) waitForReadValidity() bool {
 	a := r.agent
 	for index := range r.keys {
+		//mutation:R3.leadWait false
 		if key := &r.keys[index]; key.version != nil && key.key.validUntilTs > a.clock.Read() {
 			a.countPath(pathWriteWaitedForValidity)
 			a.wakeTaskAt(&r.task, a.now+a.clock.GetTimeUntil(key.key.validUntilTs))

@@ -40,6 +40,7 @@ func (r *prepareRequest) waitForLocks() bool {
 	isRepeated := r.isRepeated()
 	for index := range r.keys {
 		p := &r.keys[index]
+		//mutation:Q3.earlyConflict false
 		if r.body.IsClosure && !isRepeated && p.isOverwritten() {
 			r.agent.countPath(pathEarlyConflict)
 			r.finishWithReply(newConflictReply(p.key))
@@ -59,6 +60,7 @@ func (r *prepareRequest) waitForLocks() bool {
 		}
 		return false
 	}
+	//mutation:Q6.stalePrepare false 2 of 2
 	if r.reportWait(wait); !r.waitForCapacity() || r.refuseStalePrepare() {
 		return false
 	}
@@ -107,6 +109,7 @@ func (p *prepareKey) isOverwritten() bool {
 		return true
 	}
 	for v := range k.iterateOverlapping(&readPart) {
+		//mutation:Q3.blindWrite false 4 of 4
 		if holder := v.attempt; holder != nil && holder.ID != p.id && (p.compareAge(priority{holder.startTimeUs, holder.ID}) > 0 || len(holder.guards) == 0) {
 			return true
 		}

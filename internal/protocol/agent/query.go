@@ -92,6 +92,7 @@ func (a *Agent) queueQuery(attempt *attemptState) {
 
 // canSendQuery permits several queries to a fast shard, because one may wait for a commit CAS.
 func (a *Agent) canSendQuery(queue *queryQueue) bool {
+	//mutation:R1.queryLimit true
 	return len(queue.inFlight) == 0 ||
 		len(queue.inFlight) < maxFastShardQueries && a.isFast(max(queue.lastRoundTrip, a.now-queue.inFlight[0].sentAt))
 }
@@ -180,6 +181,7 @@ func (a *Agent) endQuery(q *query) {
 	delete(a.queries, q.message.RequestId)
 	a.lateQueryCount -= min(q.retryCount, 1)
 	q.queue.inFlight = removeElement(q.queue.inFlight, q)
+	//mutation:R1.nextQuery skip
 	a.markSendable(q.queue)
 }
 
@@ -214,6 +216,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {
+		//mutation:R1.queryAgain skip init
 		if attempt.queryQueue = nil; attempt.isEnded {
 			continue
 		}
@@ -228,6 +231,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 			if outcome.MayBeRecreated {
 				a.unverifiedStatusCount++
 			}
+			//mutation:R1.freshAnswer replace q.message.GetStatus().ReadTs => attempt.requiredTs
 			attempt.undecidedAtTs = max(attempt.undecidedAtTs, q.message.GetStatus().ReadTs)
 			a.markAttemptKeysChanged(attempt)
 			a.queueQuery(attempt)

@@ -84,6 +84,8 @@ func (q *queueLoad) observeUse(l *lock) {
 	case l.reservation.isInterrupted && q.interruptionCount < maxInterruptions:
 		q.interruptionCount++
 	default:
+		//mutation:Q5.contentionEnds skip init
+		//mutation:Q5.oneUnusedGrant before q.unusedGrantCount = maxUnusedGrants
 		if q.unusedGrantCount++; q.unusedGrantCount >= maxUnusedGrants {
 			q.updatesUntilProbe, q.growth, q.firstRunsOnlyRead = updatesPerProbe, 0, true
 		}
@@ -110,6 +112,9 @@ func (q *queueLoad) observeRelease(l *lock, now time.Duration) {
 
 // isStalled reports whether a fault, or the backlog of one, accounts for the time in which r has held its locks.
 func (r *reservation) isStalled() bool {
+	//mutation:Q6.interruptedLock false 1 of 3
+	//mutation:Q6.backlog false 2,3 of 3
+	//mutation:Q6.behindBacklog false 3 of 3
 	return r.isInterrupted || r.reserver.WasParked || r.waitedForBacklog
 }
 
@@ -122,6 +127,7 @@ func (q *queueLoad) isReadMostly() bool { return q != nil && q.updatesUntilProbe
 
 // needsExclusiveGrant is false for the optional locks that will probably be dequeued without a grant (Q5). They are no load.
 func (l *lock) needsExclusiveGrant() bool {
+	//mutation:Q6.readers true 3 of 4
 	return l.reservation != nil && l.isUpdate() && (!l.isOptional || !l.key.load.firstRunsOnlyRead)
 }
 
@@ -141,13 +147,17 @@ func (q *queueLoad) observeLength(locks []*lock, isCounted func(*lock) bool, now
 	}
 	growth := float64(length+q.shedCount-q.sampledLength) - float64(grantCount)/toleratedGrowthDivisor
 	isStalled := grantCount == q.stalledCount || q.stalledTime > elapsed/2
+	//mutation:Q6.delayedBurst false 2 of 2
 	if hasNewCalls := q.observeStartTimes(locks, interval); isStalled || !hasNewCalls { // A stall says nothing about the capacity.
+		//mutation:Q6.stall skip
 		growth = min(growth, 0)
 	}
 	intervalCount := 1.0
 	if q.sampledLength > 0 && elapsed < stallIntervals*interval { // The key has been busy, and its next grant was late.
 		intervalCount = float64(elapsed) / float64(interval)
 	}
+	//mutation:Q6.burst replace intervalCount => minGrowthIntervals*intervalCount
+	//mutation:Q6.relativeGrowth replace minOverloadGrowth+length/2 => minOverloadGrowth
 	growth = min(minGrowthIntervals*growth/float64(minOverloadGrowth+length/2), intervalCount)
 	isLong := time.Duration(length)*q.holdTime >= minGrowthIntervals*interval || q.shedCount > 0
 	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
@@ -188,11 +198,13 @@ func (q *queueLoad) isExaminationDue(lockCount int) bool {
 // MaxPendingRequests free as it has taken, since the holder's Prepare and other keys need requests too.
 func (a *Agent) exceedsQueueLimit(k *keyState, index int) bool {
 	otherRequestCount := max(a.requests.length-len(k.locks)-1, 0)
+	//mutation:Q6.queueLimit replace a.config.MaxPendingRequests/2 => a.config.MaxPendingRequests
 	return index+otherRequestCount/2 >= a.config.MaxPendingRequests/2
 }
 
 // exceedsOverloadedWait reports whether q is overloaded, and depth grants take longer than maxWait. That prolongs the overload.
 func (a *Agent) exceedsOverloadedWait(q *queueLoad, depth int, maxWait time.Duration) bool {
+	//mutation:Q6.overload false
 	isExcess := a.now < q.overloadEndsAt && depth > minOverloadedDepth && time.Duration(depth)*q.holdTime > maxWait
 	if isExcess {
 		q.overloadEndsAt = a.getRecoveryTime()
@@ -242,5 +254,6 @@ func (a *Agent) shouldRefuseLock(l *lock, index int) bool {
 	}
 	// Without a margin, each lock of a long queue would go to a call that times out before it commits.
 	margin := expectedWait/4 + 3*q.holdTime
+	//mutation:Q6.deadline false
 	return q.grantCount >= minMeasuredGrants && expectedWait+margin > l.getRequest().lockDeadline-a.now
 }

@@ -90,6 +90,7 @@ func (r *readRequest) makeProgress() {
 	if r.syncMember != nil && !r.syncMember.runStep() {
 		return
 	}
+	//mutation:R3.raisedReload false 2 of 3
 	if (r.phase == readRefreshing || r.phase == readRaising) && r.wasReloaded() {
 		r.phase = readLoading
 	}
@@ -97,6 +98,7 @@ func (r *readRequest) makeProgress() {
 		if !r.waitForLoads() || !r.waitForReservation() || !r.startRefresh() {
 			return
 		}
+		//mutation:O6.reload replace r.isChecking => false
 		r.phase, r.isCheckOutdated = readRefreshing, r.isChecking
 		r.adoptPassedCheck()
 		r.waitForConcurrentCheck()
@@ -113,9 +115,12 @@ func (r *readRequest) makeProgress() {
 			return
 		}
 		r.reply, r.phase = r.buildReply(), readConfirming
+		//mutation:O6.recreated skip
 		r.isCheckOutdated = r.isCheckOutdated || r.hasUnverifiedStatus()
 	}
+	//mutation:O2.read true
 	isCovered := r.agent.waitForCeiling(&r.task, r.refreshTs)
+	//mutation:O7.ceiling replace isCovered => (isCovered || r.snapshotTs != 0)
 	if r.waitForConcurrentCheck() && isCovered {
 		if r.syncMember != nil && !r.syncMember.finishRead() {
 			return
@@ -130,11 +135,15 @@ func (r *readRequest) makeProgress() {
 // after its arrival, as it has when the read waited for a lock, or after the clock had reached the timestamp of a ReadAt.
 func (r *readRequest) adoptPassedCheck() {
 	check := r.agent.passedCheck
+	//mutation:O7.loaded replace pin.key.loadCheckCount >= check.number => pin.key.loadCheckCount > check.number
 	isUnchecked := func(pin keyPin) bool { return pin.key.loadCheckCount >= check.number }
+	//mutation:O7.clock true 2 of 2
 	coversSnapshot := r.snapshotTs != 0 && r.snapshotTs <= check.clockTs
+	//mutation:O7.read replace check.number > r.arrivalCheckCount => check.number >= r.arrivalCheckCount
 	isRecent := coversSnapshot || check.number > r.arrivalCheckCount
 	if isRecent && !r.isChecking && !slices.ContainsFunc(r.pins, isUnchecked) {
 		r.agent.countPath(pathCheckAdopted)
+		//mutation:O7.unverified replace check => r.agent
 		r.isChecking, r.isPassed, r.unverifiedStatusCount = true, true, check.unverifiedStatusCount
 		r.readTs = min(r.readTs, check.clockTs) // V2: a later owner may have acknowledged writes since.
 	}
@@ -149,6 +158,7 @@ func (r *readRequest) waitForConcurrentCheck() bool {
 	if !r.isChecking {
 		r.unverifiedStatusCount = r.agent.unverifiedStatusCount
 	}
+	//mutation:O3.read true
 	return r.agent.waitForOwnershipCheck(&r.task)
 }
 
@@ -156,20 +166,25 @@ func (r *readRequest) waitForConcurrentCheck() bool {
 // read are served at different times, and this saves the second round at those that were early.
 func (r *readRequest) extendValidity() {
 	reply := r.reply.GetReadReply()
+	//mutation:O6.extension false 4 of 4
 	if reply == nil || r.snapshotTs != 0 || r.wasReloaded() || r.hasUnverifiedStatus() {
 		return
 	}
 	a := r.agent
+	//mutation:R3.leadCeiling replace a.storedShard.CeilingTs => hlc.Infinity
 	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLookahead()), a.storedShard.CeilingTs)
 	for _, pin := range r.pins {
 		k := pin.key
 		if len(k.undecided) > 0 { // A Prepare may be waiting for the clock to pass validUntilTs.
+			//mutation:R3.leadStarvation skip
 			untilTs = min(untilTs, a.clock.Read())
 		}
+		//mutation:R3.extendPastFolded false 1,2 of 3
 		if k.base.GetTs() > r.refreshTs || k.base.GetFloorTs() > r.refreshTs || len(k.committed) > 0 {
 			return
 		}
 		for _, v := range k.undecided {
+			//mutation:R3.extendPastUndecided replace max(v.getLowerBound(), 1)-1 => max(v.getLowerBound(), hlc.Infinity)
 			if untilTs = min(untilTs, max(v.getLowerBound(), 1)-1); untilTs <= r.refreshTs {
 				return
 			}
@@ -205,6 +220,7 @@ func (r *readRequest) pinKeys() {
 func (r *readRequest) startRefresh() bool {
 	if r.refreshTs = r.snapshotTs; r.refreshTs != 0 {
 		r.agent.countPath(pathReadAt)
+		//mutation:R4.clock skip
 		r.agent.clock.Observe(r.refreshTs) // R4
 	} else {
 		r.refreshTs = r.agent.flushTs // R1
@@ -215,6 +231,8 @@ func (r *readRequest) startRefresh() bool {
 	}
 	for _, pin := range r.pins {
 		k := pin.key
+		//mutation:R3.base drop 2 of 3
+		//mutation:R3.blank drop 3 of 3
 		r.minSnapshotTs = max(r.minSnapshotTs, k.base.GetTs(), k.base.GetFloorTs()) // R3
 		if len(k.committed) > 0 {
 			r.minSnapshotTs = max(r.minSnapshotTs, k.committed[len(k.committed)-1].CommitTs)
@@ -227,9 +245,11 @@ func (r *readRequest) startRefresh() bool {
 // raiseTimestamp completes minSnapshotTs (R3). If that is above the read timestamp, it starts the ReadAt
 // that the reader would otherwise have to send.
 func (r *readRequest) raiseTimestamp() {
+	//mutation:R3.versions drop 2 of 2
 	if r.minSnapshotTs = max(r.minSnapshotTs, r.newestAwaitedTs); r.snapshotTs == 0 && r.minSnapshotTs > r.refreshTs {
 		r.agent.countPath(pathReadTimestampRaised)
 		r.refreshTs = r.minSnapshotTs
+		//mutation:R3.raisedRefresh skip
 		r.awaitOverlappingVersions(true)
 	}
 }
@@ -239,23 +259,30 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 	whole := item.NewWholeFootprint()
 	for index, pin := range r.pins {
 		k, footprint := pin.key, &r.footprints[index]
+		//mutation:R4.refresh or r.snapshotTs != 0
 		if len(k.undecided) == 0 {
 			continue
 		}
+		//mutation:R4.refreshedTs replace r.refreshTs <= k.refreshedTs => k.refreshedTs != 0
 		if isReadAt && r.refreshTs <= k.refreshedTs { // R4
 			r.agent.countPath(pathReadAtRefreshed)
 			continue
 		}
+		//mutation:R1.existence false 2 of 2
 		if r.body.Keys[index].Selection != message.KeyRead_NAMES || !k.isCertainToExist(r.refreshTs) {
 			footprint = &whole
 		}
 		var shared **refresh
 		isSkipped := r.selectIrrelevantVersions(k, r.body.Keys[index])
+		//mutation:R1.sharedWholeOnly true 1 of 3
 		if footprint.IsWhole() && !isReadAt && isSkipped == nil {
 			shared = &k.readRefresh
 		}
+		//mutation:R1.refresh skip
 		r.awaitVersions(k, footprint, isSkipped, shared)
+		//mutation:R1.otherNamesAtSnapshot and !isReadAt
 		if !footprint.IsWhole() && !r.body.Keys[index].IgnoresVersion {
+			//mutation:R1.otherNames skip
 			r.awaitOtherNames(k, isReadAt)
 		}
 	}
@@ -264,12 +291,14 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 // isCertainToExist reports whether k exists at snapshotTs, whatever its undecided versions do. If
 // not, a write to any name can change the reply to a read of other names.
 func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
+	//mutation:R1.wholeUndecided true 2 of 2
 	return k.getStateAt(snapshotTs, &item.Footprint{}).Item != nil && !k.hasWholeUndecided()
 }
 
 // checkHistory reports whether every key still has its state at the read timestamp. If not, a Read
 // starts again and a ReadAt fails (R4, G6). A ReadAt also fails if its state may be outdated (V3).
 func (r *readRequest) checkHistory() bool {
+	//mutation:R4.restart false predicate
 	if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return r.refreshTs < pin.key.base.GetFloorTs() }) && !r.mayOmitAcknowledgedWrite() {
 		return true
 	}
@@ -291,9 +320,11 @@ func (r *readRequest) buildReply() *message.Message {
 	r.parts = parts
 	reply, states := &parts.reply, makeSlice(&parts.state, len(r.pins))
 	parts.message.Body, parts.body.ReadReply = &parts.body, reply
+	//mutation:R3.validUntil replace refreshTs => agent.clock.Read()
 	reply.ValidUntilTs, reply.States = r.refreshTs, makeSlice(&parts.pointer, len(r.pins))
 	if r.snapshotTs == 0 {
 		reply.MinSnapshotTs = r.minSnapshotTs // R3
+		//mutation:V2.readTs replace readTs => refreshTs
 		reply.ReadTs = r.readTs
 	}
 	reply.IsReserved = r.reservation != nil && len(r.reservation.locks) > 0
@@ -311,6 +342,7 @@ func (r *readRequest) buildReply() *message.Message {
 			selected.IsVersionUnknown = r.isVersionUnknown(pin.key, state.Version)
 		}
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
+		//mutation:V1.otherNames replace &wholeFootprint => footprint
 		reply.OriginTs = pin.key.findOriginTs(r.refreshTs, &wholeFootprint, reply.OriginTs) // The version reveals writes to any name.
 		if len(r.pins) <= maxUnmeasuredKeys {
 			continue

@@ -14,6 +14,7 @@ import (
 
 // getWatermark returns a timestamp below every later reading of the shard's clock, also by a later owner (V1).
 func (a *Agent) getWatermark() hlc.Timestamp {
+	//mutation:V1.ceiling drop 2 of 2
 	return min(a.clock.Read(), a.storedShard.GetCeilingTs())
 }
 
@@ -21,6 +22,7 @@ func (a *Agent) getWatermark() hlc.Timestamp {
 func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, footprint *item.Footprint, minTs hlc.Timestamp) hlc.Timestamp {
 	for _, v := range k.committed {
 		if v.CommitTs <= snapshotTs && v.Footprint.Overlaps(footprint) {
+			//mutation:V1.unfolded skip
 			minTs = max(minTs, v.OriginTs)
 		}
 	}
@@ -30,6 +32,7 @@ func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, footprint *item.Footpr
 // mayOmitAcknowledgedWrite reports whether one of the request's unsynchronized shards has committed a write of its keys above snapshotTs (V3).
 // The result is final only after the refresh.
 func (r *readRequest) mayOmitAcknowledgedWrite() bool {
+	//mutation:V3.undecided replace r.snapshotTs == 0 => r.phase != readLoading
 	if r.snapshotTs == 0 || len(r.body.UnsynchronizedShards) == 0 {
 		return false
 	}
@@ -39,6 +42,8 @@ func (r *readRequest) mayOmitAcknowledgedWrite() bool {
 	}
 	return slices.ContainsFunc(r.pins, func(pin keyPin) bool {
 		k := pin.key
+		//mutation:V3.unfolded false predicate
+		//mutation:V3.folded false 2 of 2
 		return slices.ContainsFunc(k.committed, func(v *version) bool { return isOmitted(v.CommitTs) }) || k.base.HasWriteAbove(r.snapshotTs, isOmitted)
 	})
 }
@@ -60,6 +65,7 @@ func (r *prepareRequest) renewsOrigin() bool {
 // findBarrier returns a pin that forbids commitTs (V6), or nil. A released pin counts until its release
 // is durable, because a later owner could otherwise report that the barrier had held.
 func (a *Agent) findBarrier(commitTs hlc.Timestamp) *record.SnapshotPin {
+	//mutation:V6.durableRelease replace [...]*record.Shard{a.proposedShard, a.writingShard, a.storedShard} => [...]*record.Shard{a.proposedShard}
 	for _, shard := range [...]*record.Shard{a.proposedShard, a.writingShard, a.storedShard} {
 		for _, pin := range shard.GetSnapshotPins() {
 			proposed := findPin(a.proposedShard, pin.SnapshotTs)
@@ -84,6 +90,7 @@ func (r *commitRequest) waitForBarriers(commitTs hlc.Timestamp) bool {
 		a.wakeTaskAt(&r.task, timeoutAt)
 	} else {
 		a.countPath(pathBarrierTimeout)
+		//mutation:V6.intact replace releasePin => endBarrier
 		a.releasePin(pin.SnapshotTs)
 	}
 	return false

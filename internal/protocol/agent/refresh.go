@@ -34,6 +34,7 @@ type refresh struct {
 // below refreshTs, and is not skipped. shared, unless it is nil, holds the latest refresh of the
 // requests that select the same versions.
 func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSkipped func(*version) bool, shared **refresh) {
+	//mutation:R1.sharedRefresh true 3 of 3
 	if shared != nil && *shared != nil && (*shared).timestamp == r.refreshTs {
 		r.refreshes = append(r.refreshes, *shared)
 		return
@@ -60,6 +61,7 @@ func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSki
 		if started == nil {
 			started = r.addRefresh(k)
 		}
+		//mutation:R4.coversKey replace isSkipped == nil => true
 		*shared, started.coversKey = started, isSkipped == nil
 	}
 }
@@ -78,6 +80,7 @@ func (f *refresh) findAwaited() *version {
 		if v.state < versionCommitted && v.getLowerBound() <= f.timestamp {
 			return v
 		}
+		//mutation:R3.undecidedAfterArrival replace v.undecidedAtTs < f.timestamp => v.undecidedAtTs == 0
 		if v.undecidedAtTs < f.timestamp { // R3
 			f.newestCommitTs = max(f.newestCommitTs, v.CommitTs)
 		}
@@ -94,6 +97,7 @@ func (r *keyRequest) waitForRefresh() bool {
 			r.agent.skipUnreachableVersions(f)
 		}
 		if f.isOptional && r.skipOptionalRefresh(f) {
+			//mutation:R1.lateVersionCoversKey before f.key.refreshedTs = max(f.key.refreshedTs, f.timestamp)
 			continue
 		}
 		if v := f.findAwaited(); v != nil {
@@ -118,6 +122,7 @@ func (r *keyRequest) waitForRefresh() bool {
 // skipUnreachableVersions moves the clock to the maxCommitTs of the next versions of f whose status shards are unreachable (C2).
 func (a *Agent) skipUnreachableVersions(f *refresh) {
 	for v := f.findAwaited(); v != nil && v.stored.MaxCommitTs != 0 && a.isStatusUnreachable(v.attempt); v = f.findAwaited() {
+		//mutation:C2.unreachable skip
 		a.clock.Observe(v.stored.MaxCommitTs)
 		f.awaited = f.awaited[1:]
 	}

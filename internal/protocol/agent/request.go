@@ -74,6 +74,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		return
 	}
 	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
+	//mutation:S8.closed false
 	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || isSettleRequest(m)) { // S8
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
 		return

@@ -113,6 +113,7 @@ func (r *readRequest) enqueueLocks() bool {
 		switch {
 		case selection.LockMode == message.KeyRead_SHARED:
 			l.writtenPart = &emptyFootprint
+		//mutation:Q5.contended true 3 of 3
 		case isOptional && !locksAll && !l.isContended():
 			continue
 		case isOptional:
@@ -131,6 +132,7 @@ func (r *readRequest) enqueueLocks() bool {
 // isWideAndContended reports whether the read has many keys, and another transaction is writing one or has a lock on it.
 // A run that locked only those would probably lose one of the others before its Prepare (Q5).
 func (r *readRequest) isWideAndContended() bool {
+	//mutation:Q5.wide false
 	for index := 0; index < len(r.pins) && len(r.pins) >= minWideReadKeys; index++ {
 		if k := r.pins[index].key; (k.isBeingWritten(&r.footprints[index]) || len(k.locks) > 0) && !k.load.isReadMostly() {
 			return true
@@ -165,6 +167,7 @@ func (a *Agent) updateRange(l *readLock) {
 // isContended reports whether another transaction is writing or updating what l reads, so that a run without the lock would fail (Q5).
 func (l *lock) isContended() bool {
 	k := l.key
+	//mutation:Q5.blindWrite false 2 of 4
 	return !k.load.isReadMostly() && (k.isBeingWritten(l.readPart) ||
 		k.indexes[reservationLocks].hasConflictingUpdate(l) || k.indexes[prepareLocks].hasConflictingUpdate(l))
 }
@@ -210,6 +213,7 @@ func (a *Agent) grantReservation(own *reservation) {
 	own.writer, own.reader, own.grantedAt = own.reader.from, nil, a.now
 	own.locks[0].updateRequestIndexes()
 	a.scheduleAfter(a.getLease(own.reserver), func() {
+		//mutation:Q4.lease false
 		if len(own.locks) > 0 {
 			a.expireLease(own)
 		}

@@ -71,6 +71,7 @@ func (s *scan) makeProgress() {
 		s.finishPage(s.entries)
 	}
 	s.hasPage, s.pins, s.entries = false, nil, nil
+	//mutation:G8.pagination false
 	if s.hasMore {
 		s.agent.scheduleAfter(s.pageInterval, s.readPage)
 	} else if s.done != nil {
@@ -118,6 +119,7 @@ func (a *Agent) visitChunk(s *scan, entry kv.Entry) bool {
 	if err != nil {
 		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
 	}
+	//mutation:L3.epoch replace !a.verifyEpoch(id.Epoch) => a.err != nil
 	if !a.verifyEpoch(id.Epoch) {
 		return true
 	}
@@ -127,6 +129,7 @@ func (a *Agent) visitChunk(s *scan, entry kv.Entry) bool {
 		return false
 	case k.needsChunk(id):
 		return true
+	//mutation:L3.fence false
 	case k.storeVersion != 0 && k.storedEpoch < a.getEpoch():
 		// An earlier owner's CAS that refers to the chunk may still apply, until the record changes.
 		a.countPath(pathChunkOwnerFenced)
@@ -137,6 +140,7 @@ func (a *Agent) visitChunk(s *scan, entry kv.Entry) bool {
 		return false
 	}
 	a.countPath(pathChunkDeleted)
+	//mutation:L3.delete skip
 	s.deleteEntry(entry, nil)
 	return true
 }

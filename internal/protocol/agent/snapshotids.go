@@ -78,6 +78,7 @@ func (r *idScan) resolvePendingID(id record.ID) bool {
 	if !a.waitForStatus(&r.task, status) {
 		return false
 	}
+	//mutation:S9.fence false
 	if !a.canGuaranteeUndecided(status, r.body.SnapshotTs) {
 		a.writeStatus(&r.task, status, status.copyRecord(record.Status_PENDING))
 		return false

@@ -81,11 +81,14 @@ func (r *pinRequest) makeProgress() {
 	case message.SnapshotRequest_BEGIN_RESTORE:
 		isStored = a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
 	case message.SnapshotRequest_END_RESTORE:
+		//mutation:S8.stored skip
+		//mutation:S8.endBeforeBegin true 2 of 2
 		isStored = !a.storedShard.IsRestoring && a.storedShard.RestoreTimeMs >= r.body.IdHorizonMs
 	case message.SnapshotRequest_PIN, message.SnapshotRequest_RENEW:
 		if !r.requirePin(a.proposedShard, snapshotTs) {
 			return
 		}
+		//mutation:S1.stored skip
 		isStored = hasPin(a.storedShard, snapshotTs)
 	case message.SnapshotRequest_ADVANCE:
 		isStored = a.storedShard.CeilingTs >= snapshotTs
@@ -111,23 +114,29 @@ func (r *pinRequest) proposeChange() bool {
 	case body.Action == message.SnapshotRequest_RELEASE:
 		a.releasePin(body.SnapshotTs)
 	case body.Action == message.SnapshotRequest_END_RESTORE:
+		//mutation:S8.lateEnd false
 		if a.proposedShard.IsRestoring && body.IdHorizonMs < a.proposedShard.RestoreTimeMs { // S8
 			detail := fmt.Sprintf("the restore of time %d ms cannot open it, because the restore of time %d ms has closed it", body.IdHorizonMs, a.proposedShard.RestoreTimeMs)
 			r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 			return false
 		}
+		//mutation:S8.endBeforeBegin skip
 		a.proposedShard.RestoreTimeMs = max(a.proposedShard.RestoreTimeMs, body.IdHorizonMs)
+		//mutation:S8.stored replace a.proposedShard.IsRestoring, a.isShardDirty = false, true => a.proposedShard.IsRestoring = false
 		a.proposedShard.IsRestoring, a.isShardDirty = false, true
 	case body.Action == message.SnapshotRequest_BEGIN_RESTORE:
+		//mutation:S8.lateDuplicate true
 		if body.IdHorizonMs > a.proposedShard.RestoreTimeMs { // A late duplicate must not close the shard again.
 			a.proposedShard.RestoreTimeMs, a.proposedShard.IsRestoring, a.isShardDirty = body.IdHorizonMs, true, true
 		}
+		//mutation:S7.horizon before break
 		fallthrough
 	case body.Action == message.SnapshotRequest_PROBE:
 		if body.IdHorizonMs > a.proposedShard.IdHorizonMs {
 			a.proposedShard.IdHorizonMs, a.isShardDirty = body.IdHorizonMs, true
 		}
 	case body.Action == message.SnapshotRequest_ADVANCE:
+		//mutation:V6.advance skip
 		a.clock.Observe(body.SnapshotTs) // V6
 		a.proposeCeiling(body.SnapshotTs)
 	case body.Action == message.SnapshotRequest_END_BARRIER:
@@ -135,6 +144,7 @@ func (r *pinRequest) proposeChange() bool {
 	case hasPin(a.proposedShard, body.SnapshotTs):
 		a.proposePin(body, findPin(a.proposedShard, body.SnapshotTs).BarrierTimeoutMs) // The next write of the shard record stores the lease.
 	case body.Action == message.SnapshotRequest_RENEW:
+	//mutation:S1.clock false
 	case a.clock.Read() >= body.SnapshotTs: // S1
 		a.countPath(pathPinRefused)
 	case len(a.proposedShard.SnapshotPins) >= maxSnapshotPins:
@@ -201,6 +211,7 @@ func (a *Agent) releasePin(snapshotTs hlc.Timestamp) {
 func (a *Agent) expirePins() {
 	for _, pin := range a.proposedShard.SnapshotPins {
 		a.isShardDirty = true // Stores renewals also while resolvedTs stands still.
+		//mutation:S6.expiry false
 		if pin.ExpiryTs < a.clock.Read() {
 			a.countPath(pathPinExpired)
 			a.releasePin(pin.SnapshotTs)
@@ -211,6 +222,7 @@ func (a *Agent) expirePins() {
 // isTombstonePinned implements S4.
 func (a *Agent) isTombstonePinned(k *keyState) bool {
 	pins := a.storedShard.SnapshotPins
+	//mutation:S4.tombstone false
 	return len(pins) > 0 && k.base.GetTs() > pins[0].SnapshotTs
 }
 

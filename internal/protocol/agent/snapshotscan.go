@@ -42,11 +42,14 @@ func (r *snapshotScan) releaseResources() { r.unpinKeys() }
 
 func (r *snapshotScan) makeProgress() {
 	a, snapshotTs := r.agent, r.body.SnapshotTs
+	//mutation:S5.pinned false 1 of 2
 	if !r.requirePin(a.storedShard, snapshotTs) || r.isScanning {
 		return
 	}
 	if r.phase == snapshotListing {
 		// From here on, each version that can commit at or below snapshotTs is in the store.
+		//mutation:S5.clock skip init
+		//mutation:S5.ceiling true
 		if a.clock.Observe(snapshotTs); a.waitForCeiling(&r.task, snapshotTs) {
 			start := record.GetDataKey(r.body.StartAfter) + "\x00"
 			r.scanStore(kv.ScanRequest{Start: start, End: record.DataKeyEnd, Limit: int(r.body.Limit)}, r.addRows)
@@ -64,6 +67,7 @@ func (r *snapshotScan) makeProgress() {
 		}
 		r.phase = snapshotConfirming
 	}
+	//mutation:S5.confirm true 2 of 2
 	if r.phase == snapshotConfirming && a.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(a.wrapSnapshotReply(r.buildReply()))
 	}
@@ -98,7 +102,10 @@ func (r *snapshotScan) addRows(page kv.ScanResult) {
 		}
 		row := snapshotRow{key: entry.Key[len(record.DataKeyPrefix):]}
 		switch sizeBytes += len(entry.Value); {
+		//mutation:S5.preImage false
 		case data.BaseTs > r.body.SnapshotTs:
+		//mutation:S5.versions replace len(data.Versions)+len(data.ChunkRuns) => len(data.ChunkRuns)
+		//mutation:S5.chunks replace len(data.Versions)+len(data.ChunkRuns) => len(data.Versions)
 		case len(data.Versions)+len(data.ChunkRuns) > 0:
 			row.loading = a.pinKey(row.key)
 			r.pins = append(r.pins, keyPin{key: row.loading})
@@ -120,11 +127,13 @@ func (r *snapshotScan) resolveRows() bool {
 	for index := range r.rows {
 		row := &r.rows[index]
 		k := row.loading
+		//mutation:S5.foldedMeanwhile false 2 of 3
 		if k == nil || k.isLoaded && k.base.GetTs() > snapshotTs {
 			row.loading = nil
 			continue
 		}
 		var attempt *attemptState
+		//mutation:S5.refresh false
 		if blocker := r.agent.refreshKeyAt(k, snapshotTs); blocker != nil {
 			attempt = blocker.attempt
 		} else if k.isLoaded {

@@ -68,6 +68,7 @@ func (a *Agent) evictStatuses() time.Duration {
 func (a *Agent) waitForStatus(t *task, status *statusState) bool {
 	// A record that was read before idHorizon passed its ID cannot show that the ID has expired.
 	isOutdated := status.id.GetTimeMs() >= status.horizonMs && status.id.GetTimeMs() < a.storedShard.IdHorizonMs
+	//mutation:C1.horizonFirst false 3 of 3
 	if !status.isBusy && (!status.isLoaded || isOutdated) {
 		a.loadStatus(status)
 	}
@@ -79,14 +80,17 @@ func (a *Agent) waitForStatus(t *task, status *statusState) bool {
 
 func (a *Agent) loadStatus(status *statusState) {
 	storeKey, horizonMs := record.GetStatusKey(status.id), a.storedShard.IdHorizonMs
+	//mutation:C6.perVersion replace status.isCommittable => _
 	status.isBusy, status.isLoaded, status.isCommittable, status.record = true, false, false, nil
 	a.readRecord(storeKey, func(result kv.Result) {
 		if result.Version != 0 {
 			status.record = &record.Status{}
+			//mutation:O5.stepDownStatus false 2 of 2
 			if !a.decodeRecord(storeKey, result.Value, status.record) || !a.verifyEpoch(status.record.Epoch) {
 				return
 			}
 			if status.record.State == record.Status_PENDING {
+				//mutation:O6.localPending skip
 				a.unverifiedStatusCount++
 			}
 		}
@@ -130,6 +134,7 @@ func (s *statusState) getAttempt() record.Attempt {
 }
 
 func (s *statusState) isPending(attempt record.Attempt) bool {
+	//mutation:C5.attempt true 2 of 2
 	return s.record.GetState() == record.Status_PENDING && s.getAttempt() == attempt
 }
 
@@ -157,6 +162,7 @@ func (s *statusState) getOutcome(attempt record.Attempt) *message.Outcome {
 	case order > 0 || order == 0 && state == record.Status_ABORTED:
 		outcome.State, outcome.RecordAttemptNumber = message.Outcome_ABORTED, s.record.AttemptNumber
 		outcome.IsSuperseded = state == record.Status_PENDING
+	//mutation:C1.horizonFirst replace s.horizonMs => s.horizonMs+20
 	case order < 0 && s.id.GetTimeMs() < s.horizonMs:
 		outcome.State = message.Outcome_EXPIRED
 	}
@@ -166,8 +172,10 @@ func (s *statusState) getOutcome(attempt record.Attempt) *message.Outcome {
 // canGuaranteeUndecided reports whether the agent can say, without waiting, that an undecided
 // attempt of the ID will commit above timestamp (R2). The clock must have reached timestamp.
 func (a *Agent) canGuaranteeUndecided(status *statusState, timestamp hlc.Timestamp) bool {
+	//mutation:R2.wait false
 	isCommitInFlight := status.inFlightCommitTs != 0 && status.inFlightCommitTs <= timestamp
 	// An earlier owner's commit CAS may still apply to a PENDING record of its epoch.
+	//mutation:R2.rewrite false
 	isUnfenced := status.record.GetState() == record.Status_PENDING && status.record.Epoch < a.getEpoch()
 	return status.isLoaded && !isCommitInFlight && !isUnfenced
 }
@@ -176,5 +184,6 @@ func (a *Agent) canGuaranteeUndecided(status *statusState, timestamp hlc.Timesta
 // needs the answer passes its own ownership check afterwards.
 func (a *Agent) isLocallyUndecided(attempt record.Attempt, timestamp hlc.Timestamp) bool {
 	status := a.findStatus(attempt.ID)
+	//mutation:O2.localStatus true 4 of 4
 	return status != nil && status.isPending(attempt) && a.canGuaranteeUndecided(status, timestamp) && timestamp <= a.storedShard.CeilingTs
 }

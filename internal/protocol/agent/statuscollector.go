@@ -38,12 +38,16 @@ func (a *Agent) collectStatusRecords() {
 		return
 	}
 	dueTs := a.proposedShard.StatusScan.GetDueTs()
+	//mutation:G8.status replace dueTs <= a.clock.Read() => dueTs == 0
 	if dueTs <= a.clock.Read() { // G8
 		interval := max(statusRescanPeriod*a.config.CollectInterval, min(a.config.IDRetention, a.config.ScanInterval))
 		a.statusCursor, a.keptCursor, dueTs = "", "", a.getNextDueTs(interval)
+		//mutation:G7.keptRecords false
 	} else if a.keptCursor != "" && a.keptVisitAt <= a.now {
 		a.statusCursor, a.keptCursor = a.keptCursor, ""
 	}
+	//mutation:G7.horizon replace a.storedShard.IdHorizonMs => a.storedShard.IdHorizonMs+a.config.IDRetention.Milliseconds()
+	//mutation:G7.durableHorizon replace storedShard => proposedShard
 	start, end := cmp.Or(a.statusCursor, record.StatusKeyPrefix), record.GetStatusKey(record.ID{High: uint64(a.storedShard.IdHorizonMs) << 16})
 	if start >= end {
 		return
@@ -53,6 +57,7 @@ func (a *Agent) collectStatusRecords() {
 	s.request.IsRelaxed = true // Every idle shard repeats this scan. A later one visits a record that it omits (G8).
 	s.finishPage = func(entries []kv.Entry) {
 		if a.statusCursor = end; s.hasMore {
+			//mutation:G7.pacing replace a.getStatusPause(entries) => 0
 			a.statusCursor, s.pageInterval = s.request.Start, a.getStatusPause(entries)
 		}
 		a.pageDeletionCount, a.hasFoundStatus = 0, len(entries) > 0
@@ -106,10 +111,15 @@ func (a *Agent) keepStatusRecord(storeKey string) {
 func (a *Agent) isResolvedEverywhere(storeKey string, status *record.Status) bool {
 	isListed := func(unresolved *record.UnresolvedVersion) bool {
 		attempt := unresolved.Attempt.Decode()
+		//mutation:G7.listed false
 		return attempt.Nonce == status.AttemptNonce && record.GetStatusKey(attempt.ID) == storeKey
 	}
+	//mutation:G7.writtenShards replace WrittenShards => WrittenShards[:min(len(status.WrittenShards), 1)]
+	//mutation:G7.onlyWrittenShards before for shard := range a.config.ShardCount { status.WrittenShards = append(status.WrittenShards, uint32(shard)) }
 	for _, shard := range status.WrittenShards {
 		resolvedState := a.findResolvedState(int(shard))
+		//mutation:G7.settled false 1 of 2
+		//mutation:G7.sameCopy replace resolvedState.GetUnresolvedVersions => a.environment.GetResolvedState(int(shard)).GetUnresolvedVersions
 		if resolvedState.GetResolvedTs() < status.CommitTs || slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), isListed) {
 			return false
 		}

@@ -65,12 +65,14 @@ func (a *Agent) handleSyncReport(key requestKey, report *message.SyncReport) {
 		a.answerSyncReport(group, member)
 	case report.Step == message.SyncStep_SYNC_CANCEL:
 		a.startSyncStep(group, report.Step)
+	//mutation:V5.firstReport true 2 of 2
 	case report.Step == group.step && member.nextStep == group.step:
 		if report.Step == message.SyncStep_SYNC_PAUSE {
 			member.owner, member.watermarkTs = report.Owner, report.Timestamp
 		}
 		group.snapshotTs = max(group.snapshotTs, report.Timestamp)
 		member.nextStep++
+		//mutation:V5.allMembers replace len(group.members) => 1
 		if group.reportCount++; group.reportCount == len(group.members) {
 			a.startSyncStep(group, group.step+1)
 		}
@@ -92,6 +94,7 @@ func (a *Agent) findOrAddSyncGroup(report *message.SyncReport) *syncGroup {
 		a.syncGroups[id] = group
 		a.scheduleAfter(2*a.getSyncTimeout(), func() { delete(a.syncGroups, id) })
 	}
+	//mutation:V5.incarnation false 2 of 3
 	if len(group.members) != memberCount || report.Incarnation != 0 && report.Incarnation != group.incarnation {
 		return nil
 	}

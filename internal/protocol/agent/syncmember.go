@@ -48,6 +48,7 @@ func (m *syncMember) runStep() bool {
 	}
 	switch m.rootReply.Step {
 	case message.SyncStep_SYNC_LOAD:
+		//mutation:V5.interval true 2 of 2
 		if r.waitForLoads() && m.waitForPauseInterval() {
 			m.sendReport(0)
 		}
@@ -77,6 +78,7 @@ func (m *syncMember) finishRead() bool {
 		return true
 	}
 	if m.rootReply.Step == message.SyncStep_SYNC_READ {
+		//mutation:V5.snapshotTs replace max(reply.ValidUntilTs, reply.MinSnapshotTs) => 0
 		m.sendReport(max(reply.ValidUntilTs, reply.MinSnapshotTs))
 		return false
 	}
@@ -204,6 +206,7 @@ func (m *syncMember) resumeWrites() {
 func (r *prepareRequest) waitForWritePauses() bool {
 	for index := range r.keys {
 		key := &r.keys[index]
+		//mutation:V5.laterPauses true 3 of 3
 		if members := key.key.pausingMembers; key.version != nil && len(members) > 0 && members[0].pauseTs <= r.executedTs {
 			r.agent.countPath(pathWritePaused)
 			if r.body.HasConditions { // Unconditional writes wait concurrently, so pauses do not limit their rate.

@@ -94,6 +94,7 @@ func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write,
 // restoreVersion adds a version of a loaded record.
 func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
 	v := &version{Write: item.NewWrite(stored.Operations), stored: stored, sizeBytes: stored.SizeVT(), key: k, isStored: true, isMarkStored: stored.IsMarked}
+	//mutation:V1.loaded replace hlc.Infinity => stored.PrepareTs
 	v.OriginTs = hlc.Infinity // V1: a validation may have followed prepareTs.
 	if stored.CommitTs != 0 {
 		k.insertCommitted(v, stored.CommitTs)
@@ -129,6 +130,7 @@ func (k *keyState) countVersion(v *version, sign int) {
 func (k *keyState) removeUndecided(v *version, state versionState) {
 	k.countVersion(v, -1)
 	if index := slices.Index(k.undecided, v); index >= 0 {
+		//mutation:R1.masks replace slices.Delete(k.undecidedMasks, index, index+1) => k.undecidedMasks[:len(k.undecidedMasks)-1]
 		k.undecided, k.undecidedMasks = slices.Delete(k.undecided, index, index+1), slices.Delete(k.undecidedMasks, index, index+1)
 	}
 	k.markReleasedWaiters(&emptyFootprint, &v.Footprint, v.attempt)
@@ -155,6 +157,9 @@ func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
 	case commitTs == 0:
 		a.countPath(pathVersionAborted)
 		a.requestWrite(k)
+	//mutation:G2.lateDuplicate false 1 of 2
+	//mutation:G2.neverStored false 2 of 2
+	//mutation:G2.both false
 	case v.stored.PrepareTs > commitTs || !v.isStored:
 		// G2: the attempt committed without this copy of its version.
 		a.countPath(pathLateDuplicateDropped)
@@ -167,6 +172,7 @@ func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
 
 // foldVersions implements G4 and G9.
 func (a *Agent) foldVersions(k *keyState) {
+	//mutation:S2.hold and false
 	if a.waitForPreImage(k) {
 		return
 	}
@@ -188,6 +194,8 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	}
 	for _, v := range k.committed {
 		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
+		//mutation:G4.undecided false 2 of 3
+		//mutation:G4.order replace unfolded => unfolded[:0]
 		if slices.ContainsFunc(unfolded, isBlocker) || v.CommitTs >= leastBoundTs && k.hasFoldBlocker(v) {
 			a.countPath(pathFoldBlocked)
 			unfolded = append(unfolded, v)
@@ -219,6 +227,7 @@ func (k *keyState) iterateOverlapping(footprint *item.Footprint) iter.Seq[*versi
 func (k *keyState) findLeastLowerBound() hlc.Timestamp {
 	leastTs := hlc.Infinity
 	for _, v := range k.undecided {
+		//mutation:G4.leastBound drop 1 of 2
 		leastTs = min(leastTs, v.getLowerBound())
 	}
 	return leastTs

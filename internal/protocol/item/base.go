@@ -32,6 +32,7 @@ type undoRecord struct {
 // resolvedTs, because its tombstone may have been deleted (G6).
 func NewBase(item *Item, ts, resolvedTs hlc.Timestamp) Base {
 	if ts == 0 {
+		//mutation:G6.tooOld replace Base{floorTs: resolvedTs} => Base{}
 		return Base{floorTs: resolvedTs}
 	}
 	return Base{item: item, ts: ts, floorTs: ts, floorVersion: ts}
@@ -58,6 +59,7 @@ func (b *Base) Fold(write *Write, now time.Duration) {
 	for _, operation := range write.Operations {
 		b.item = applyOperation(b.item, operation, write.CommitTs)
 	}
+	//mutation:G4.largestTs drop 1 of 2
 	b.ts = max(b.ts, write.CommitTs)
 	index := len(b.undoLog)
 	for index > 0 && b.undoLog[index-1].commitTs > write.CommitTs {
@@ -91,9 +93,12 @@ func (b *Base) DiscardHistory(commitTs hlc.Timestamp) {
 // FindOriginTs returns the largest of minTs and the originTs of each folded write that committed at or below
 // snapshotTs and overlaps footprint (V1). floorTs stands for the writes that have left the undo log.
 func (b *Base) FindOriginTs(snapshotTs hlc.Timestamp, footprint *Footprint, minTs hlc.Timestamp) hlc.Timestamp {
+	//mutation:V1.evicted drop 2 of 2
+	//mutation:V1.deleted replace floorTs => floorVersion
 	originTs := max(minTs, b.floorTs)
 	for index := len(b.undoLog) - 1; index >= 0 && b.undoLog[index].commitTs > originTs; index-- {
 		if undo := &b.undoLog[index]; undo.commitTs <= snapshotTs && undo.footprint.Overlaps(footprint) {
+			//mutation:V1.folded skip
 			originTs = max(originTs, undo.originTs)
 		}
 	}
@@ -143,6 +148,7 @@ type State struct {
 func (s *State) SatisfiesCondition(condition *record.Condition) bool {
 	if condition.Kind == record.Condition_RANGE_EQUALS {
 		entries := s.Item.iterateRange(nameRange{startAfter: condition.Name, end: condition.EndName})
+		//mutation:R6.page true
 		return bytes.Equal(record.HashEntries(entries), condition.Value)
 	}
 	return condition.IsSatisfied(s.Version, s.Item.GetEntry(condition.Name))
@@ -160,8 +166,10 @@ func (b *Base) GetStateAt(snapshotTs hlc.Timestamp, unfolded []*Write, footprint
 			version = max(version, undo.commitTs)
 			break
 		}
+		//mutation:R3.history skip
 		view.revertWrite(undo)
 	}
+	//mutation:R3.createdTs false
 	if view.item != nil && view.item.createdTs > snapshotTs {
 		view.item = nil
 	}
@@ -172,6 +180,8 @@ func (b *Base) GetStateAt(snapshotTs hlc.Timestamp, unfolded []*Write, footprint
 		version = max(version, write.CommitTs)
 		view.applyWrite(write)
 	}
+	//mutation:T2.blank drop 2 of 2
+	//mutation:R3.blank drop 2 of 2
 	state := State{Item: view.item, Ts: max(version, b.floorTs)}
 	if view.item != nil {
 		state.Version = version

@@ -130,6 +130,7 @@ func (f *Footprint) Overlaps(other *Footprint) bool {
 		f, other = other, f
 	}
 	for r := f.ranges; r != nil; r = r.next {
+		//mutation:R6.pageGuard false
 		if other.overlapsRange(r) {
 			return true
 		}

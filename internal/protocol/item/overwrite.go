@@ -12,9 +12,12 @@ func (w *Write) ReplacesOperation(operation *record.Operation) bool {
 		return true
 	}
 	if w.fieldFootprint == nil {
+		//mutation:G9.addition replace slices.DeleteFunc(slices.Clone(w.Operations), isAddition) => w.Operations
 		footprint := NewOperationsFootprint(slices.DeleteFunc(slices.Clone(w.Operations), isAddition))
 		w.fieldFootprint = &footprint
 	}
+	//mutation:G9.footprint true 3 of 3
+	//mutation:G9.counter true 2 of 3
 	return !isWholeOperation(operation) && !isAddition(operation) && w.fieldFootprint.Contains(operation.Name)
 }
 

@@ -61,6 +61,7 @@ func (s *CounterSlacks) AddCondition(state *Item, condition *record.Condition) {
 
 // AdmitsWrite reports whether the conditions hold whether or not write commits.
 func (s *CounterSlacks) AdmitsWrite(write *Write) bool {
+	//mutation:C10.put false
 	if write.Footprint.IsWhole() {
 		return false
 	}

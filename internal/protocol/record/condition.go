@@ -33,6 +33,7 @@ func (c *Condition) IsSatisfied(version uint64, entry *Entry) bool {
 	case Condition_COUNTER_ABSENT:
 		return !entry.GetHasCounter()
 	case Condition_ENTRY_EXISTS:
+		//mutation:R6.nextEntry true
 		return entry != nil
 	case Condition_COUNTER_IN_RANGE:
 		return c.Counter <= entry.GetCounter() && entry.GetCounter() <= c.MaxCounter

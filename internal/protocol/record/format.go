@@ -87,6 +87,7 @@ func GetDataKey(key string) string { return DataKeyPrefix + key }
 // GetStatusKey returns the store key of the status record of id. Status keys sort by ID age.
 func GetStatusKey(id ID) string {
 	bytes := id.UUID()
+	//mutation:T3.statusKey before clear(bytes[6:])
 	return StatusKeyPrefix + string(bytes[:])
 }
 

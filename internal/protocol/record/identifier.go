@@ -82,6 +82,7 @@ func GetFinalAttempt(id ID) Attempt { return Attempt{ID: id, Number: FinalAttemp
 
 // Compare orders two attempts of one ID.
 func (a Attempt) Compare(other Attempt) int {
+	//mutation:T4.order replace other.Nonce => a.Nonce
 	return cmp.Or(cmp.Compare(a.Number, other.Number), cmp.Compare(a.Nonce, other.Nonce))
 }
 

@@ -53,6 +53,7 @@ func (c *counterChanges) applyOperation(kind record.Operation_Kind, name string,
 	case record.Operation_ADD_COUNTER:
 		sum := big.NewInt(delta)
 		if previous := c.sums[name]; previous != nil {
+			//mutation:C10.earlierWrites skip
 			sum.Add(sum, previous)
 		}
 		c.sums[name] = sum
@@ -84,6 +85,7 @@ func (c *counterChanges) getStoredRange(name string, bounds CounterBounds) (lowe
 // again with the counter in its snapshot (C10).
 func (c *Commit) handleFailedCondition(failure *ConditionError) {
 	t := c.transaction
+	//mutation:C10.closureSnapshot true
 	if t == nil || !slices.ContainsFunc(t.snapshot.lookups, func(s lookup) bool { return s.isExposed }) {
 		c.shouldAbortID = true
 		c.failFirstRound(failure)

@@ -17,6 +17,7 @@ func (c *Commit) handleLockReport(r *request, report *message.Failure) {
 	}
 	r.waitsForOlder, c.blocksOlder = report.WaitsForOlder, c.blocksOlder || report.BlocksOlder
 	if !c.blocksOlder || !slices.ContainsFunc(c.requests, func(other *request) bool { return other.isLive && other.waitsForOlder }) {
+		//mutation:Q8.notify skip
 		c.inheritPriority(r, report.InheritedStartTimeUs)
 		return
 	}

@@ -44,6 +44,7 @@ func (w *Writer) startProbe(shard int) {
 
 // probeIfSuspected reports whether an optional request should skip shard. Only a result ends a suspicion, so a probe replaces that request.
 func (w *Writer) probeIfSuspected(shard int) (isSuspected bool) {
+	//mutation:V3.probe false
 	if isSuspected = w.shards[shard].isDown || w.config.SuspectedShards[shard].Load(); isSuspected {
 		w.startProbe(shard)
 	}

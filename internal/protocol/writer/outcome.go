@@ -63,6 +63,8 @@ func (t *task) learnOutcome(id record.ID, outcome *message.Outcome) OutcomeResul
 	t.writer.observeClusterTime(outcome.ClusterTimeMs)
 	switch {
 	case outcome.CommitTs != 0:
+		//mutation:T2.commit replace t.raiseToken(outcome.CommitTs) => if outcome.State != message.Outcome_COMMITTED { t.raiseToken(outcome.CommitTs) }
+		//mutation:T2.foundCommitted replace t.raiseToken(outcome.CommitTs) => if outcome.State == message.Outcome_COMMITTED { t.raiseToken(outcome.CommitTs) }
 		t.raiseToken(outcome.CommitTs)
 		var elements []planElement
 		if commit, isCommit := t.operation.(*Commit); isCommit && commit.id == id && outcome.State == message.Outcome_COMMITTED {

@@ -135,6 +135,7 @@ func (r *Read) startOperation() {
 		r.transaction.observedKeys = observedKeySet{position: r.session.commits.getEnd()}
 	}
 	if r.transaction == nil || !r.transaction.hasRead {
+		//mutation:R4.token skip
 		r.snapshot.timestamp = r.session.GetToken()
 	} else if r.sendTokenCheck() {
 		return
@@ -178,14 +179,21 @@ func (r *Read) startRound() {
 	s, hasOmittedLookups := r.snapshot, r.syncRound != nil && r.syncRound.omitsStableLookups
 	r.retireRequests()
 	r.isFetching, r.isValidating, r.isCheckingToken, r.syncRound = false, false, false, nil
+	//mutation:R4.readAt false predicate
+	//mutation:R5.reread replace candidate.validUntilTs < s.timestamp => !candidate.isExposed && candidate.validUntilTs < s.timestamp
 	isOutdated := func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }
 	switch {
 	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
+	//mutation:V5.stableReads false
+	//mutation:V5.stableKeys false
 	case hasOmittedLookups && r.selectLookups(func(candidate *lookup) bool { return !candidate.isVolatile }):
 		r.sendStableReads()
+	//mutation:V5.round false
 	case r.Result.RoundCount-r.lastSyncRound >= r.writer.config.MaxOrdinaryRounds && (s.views.selectStale() || r.selectLookups(isOutdated)):
 		r.sendSyncRound(false)
+	//mutation:V2.validation false
+	//mutation:V2.repeated replace s.views.selectStale() => r.Result.RoundCount < 2 && s.views.selectStale()
 	case s.views.selectStale():
 		r.sendValidation()
 	case r.selectLookups(isOutdated):
@@ -204,6 +212,7 @@ func (r *Read) sendFirstReads() {
 		return
 	}
 	s.assignViews()
+	//mutation:V3.readAt false
 	if r.areRoundShardsSynchronized() && r.session.GetToken() <= s.timestamp {
 		r.writer.countPath("V3 later key read at the snapshot")
 		r.sendRound(s.timestamp)
@@ -317,9 +326,11 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	replyBytes := r.replyBytes
 	validUntilTs := cmp.Or(snapshotTs, result.ValidUntilTs)
 	view := &s.views[s.lookups[r.roundLookups[request.index]].viewIndex]
+	//mutation:V2.readAt replace r.writer.recordOrigin(view, result.OriginTs, reply) => if snapshotTs == 0 { r.writer.recordOrigin(view, result.OriginTs, reply) }
 	r.writer.recordOrigin(view, result.OriginTs, reply)
 	s.newestWriteTs = max(s.newestWriteTs, result.MinSnapshotTs)
 	if snapshotTs == 0 {
+		//mutation:R4.minSnapshotTs replace max(s.timestamp, result.MinSnapshotTs) => s.timestamp
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)
 	} else if r.isFetching {
 		view.readTs = min(view.readTs, view.known.watermarkTs) // V3
@@ -337,6 +348,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 		}
 		switch {
 		case r.isFetching:
+			//mutation:R4.commitTs replace state.Version => 0
 			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
 			target.state, target.validUntilTs = state, validUntilTs
@@ -347,8 +359,10 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			}
 		case !target.isExposed:
 			target.state, target.validUntilTs = target.applyDifference(state), validUntilTs
+			//mutation:R4.unknownVersion false 1 of 2
 			target.isVersionUnknown = target.isVersionUnknown || state.IsVersionUnknown
 		case target.isUnchanged(state, r.transaction.isReadOnly):
+			//mutation:R5.versionConflict false
 			if target.hasVersionConflict(state) {
 				r.transaction.recordVersionConflict(target.selection.Key)
 				r.finishOperation(ErrRestart)
@@ -359,6 +373,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			r.writer.countPath("R5 restart: key changed")
 			r.transaction.markExclusive(target.selection.Key, target.selection.Names...)
 			if r.isValidating && r.transaction.isReadOnly { // Other transactions reserve the key.
+				//mutation:V3.restarts skip
 				r.transaction.failedValidationCount++
 			}
 			r.finishOperation(ErrRestart)
@@ -412,6 +427,7 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		return
 	}
 	r.writer.countPath("R4 restart: snapshot too old")
+	//mutation:R5.tooOld false predicate
 	if slices.ContainsFunc(r.snapshot.lookups, func(candidate lookup) bool { return candidate.isExposed }) {
 		r.finishOperation(ErrRestart)
 		return
@@ -429,6 +445,7 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 func (r *Read) collectResult() error {
 	s := r.snapshot
 	r.Result.SnapshotTs = s.timestamp
+	//mutation:T2.read skip
 	r.raiseToken(s.timestamp)
 	if r.transaction != nil {
 		r.notifyEnclosing(s.newestWriteTs)

@@ -15,6 +15,7 @@ func isLoadRefusal(failure *message.Failure) bool {
 // splitRequest replaces refused, which has several keys, by parts of half its length.
 func (r *Read) splitRequest(refused *request) {
 	r.writer.countPath("R4 request split")
+	//mutation:V5.volatileKeys skip
 	r.wasSplit = true
 	refused.retireRequest()
 	keys := refused.message.GetRead().Keys
@@ -24,6 +25,7 @@ func (r *Read) splitRequest(refused *request) {
 // sendNextPart follows the reply to answered. The parts of a request run one at a time, because the size of an item is unknown until it is in memory.
 func (r *Read) sendNextPart(answered *request) {
 	if keys, partLength := r.deferredKeys[answered], len(answered.message.GetRead().Keys); len(keys) > 0 {
+		//mutation:R4.nextPart replace answered.index+partLength => answered.index
 		r.sendPart(answered, answered.index+partLength, keys, partLength)
 	}
 }

@@ -107,6 +107,7 @@ func getOutcome(reply *message.Message) *message.Outcome {
 
 // isAbortFinal reports whether no attempt of the ID ever commits (C9).
 func isAbortFinal(outcome *message.Outcome) bool {
+	//mutation:C9.final true 3 of 3
 	return outcome.State == message.Outcome_ABORTED && outcome.CommitTs == 0 &&
 		outcome.RecordAttemptNumber == record.FinalAttemptNumber
 }

@@ -59,7 +59,9 @@ func (r *Read) newReserver() *message.Reserver {
 	if t := r.transaction; t != nil {
 		attempt = record.Attempt{ID: t.id, Number: uint32(max(t.restartCount, 1))}
 		reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
+		//mutation:Q8.inherit false
 		reserver.IsFirstRead = !slices.ContainsFunc(r.snapshot.lookups, func(s lookup) bool { return s.isExposed })
+		//mutation:Q4.holdTime skip
 		holdTime += 2 * t.longestRunTime
 	}
 	reserver.Attempt, reserver.HoldMs = attempt.Encode(), min(convertToMs(holdTime), reserver.TimeoutMs)
@@ -89,6 +91,7 @@ func (r *Read) getLockMode(lookupIndex int) message.KeyRead_LockMode {
 	case t.needsExclusiveLock(target.selection) && !target.isBoundedCounter:
 		return message.KeyRead_EXCLUSIVE
 	}
+	//mutation:Q4.sharedLock replace KeyRead_SHARED => KeyRead_NO_LOCK
 	return message.KeyRead_SHARED
 }
 

@@ -138,6 +138,7 @@ func (s *lookup) applyDifference(received *message.KeyState) *message.KeyState {
 	state := &message.KeyState{Exists: received.Exists, Version: received.Version, Value: s.state.Value, Entries: append(entries, known[start:]...)}
 	if received.HasMore {
 		end, _ := findEntry(state, received.NextName)
+		//mutation:R5.pageDifferenceEnd replace end => max(end, len(state.Entries))
 		state.Entries, state.HasMore, state.NextName = state.Entries[:end], true, received.NextName
 	}
 	return state
@@ -146,10 +147,14 @@ func (s *lookup) applyDifference(received *message.KeyState) *message.KeyState {
 // isUnchanged reports whether a closure that saw the lookup's state could equally have seen state.
 func (s *lookup) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
 	if kind := s.selection.Selection; kind != message.KeyRead_NAMES && (kind != message.KeyRead_RANGE || isReadOnly) {
+		//mutation:R5.version true
 		return state.Version == s.state.Version
 	}
 	state = s.applyDifference(state)
+	//mutation:R5.existence true 1 of 8
+	//mutation:R5.pageHasMore true 2 of 8
 	return state.Exists == s.state.Exists && state.HasMore == s.state.HasMore && slices.EqualFunc(state.Entries, s.state.Entries, func(a, b *record.Entry) bool {
+		//mutation:R5.entries true 5 of 5
 		return a.Name == b.Name && a.HasField == b.HasField && bytes.Equal(a.Field, b.Field) &&
 			a.HasCounter == b.HasCounter && a.Counter == b.Counter
 	})
@@ -158,15 +163,19 @@ func (s *lookup) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
 // appendConditions appends the conditions that hold exactly while the lookup is unchanged (R6).
 func (s *lookup) appendConditions(conditions []Condition) []Condition {
 	key := s.selection.Key
+	//mutation:R6.pageOnly false 2 of 2
 	if s.selection.Selection == message.KeyRead_RANGE && s.state.Exists {
 		return s.appendPageConditions(conditions)
 	}
 	if s.selection.Selection != message.KeyRead_NAMES {
+		//mutation:R6.version drop 2 of 2
 		return append(conditions, Condition{Key: key, Kind: record.Condition_VERSION_EQUALS, Version: s.state.Version})
 	}
+	//mutation:R6.absence false
 	if s.needsExistence && !s.state.Exists {
 		return append(conditions, Condition{Key: key, Kind: record.Condition_KEY_ABSENT})
 	}
+	//mutation:R6.existence false
 	if s.needsExistence && len(s.state.Entries) == 0 { // An entry implies the item.
 		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_KEY_EXISTS})
 	}
@@ -180,6 +189,8 @@ func (s *lookup) appendConditions(conditions []Condition) []Condition {
 		if entry.GetHasCounter() {
 			counter.Kind, counter.Counter = record.Condition_COUNTER_EQUALS, entry.Counter
 		}
+		//mutation:R6.field drop 2 of 3
+		//mutation:R6.counter drop 3 of 3
 		conditions = append(conditions, field, counter)
 	}
 	return conditions
@@ -192,9 +203,11 @@ func (s *lookup) appendPageConditions(conditions []Condition) []Condition {
 	if s.state.HasMore {
 		page.endName = entries[len(entries)-1].Name
 		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_ENTRY_EXISTS, Name: s.state.NextName, derived: &derivedCondition{}})
+		//mutation:R6.emptyPage false
 	} else if len(entries) == 0 {
 		conditions = append(conditions, Condition{Key: key, Kind: record.Condition_KEY_EXISTS})
 	}
+	//mutation:R6.lastPage before if len(entries) > 0 { page.endName = entries[len(entries)-1].Name }
 	digest := record.HashEntries(slices.Values(entries))
 	return append(conditions, Condition{Key: key, Kind: record.Condition_RANGE_EQUALS, Name: s.selection.StartAfter, Value: digest, derived: page})
 }

@@ -27,6 +27,7 @@ func (r *Read) sendSyncRound(includesAllShards bool) {
 	for index := range s.views {
 		s.views[index].isRetained = false
 	}
+	//mutation:V5.stableKeys true 1 of 3
 	omitsStableLookups := r.wasSplit && !includesAllShards && slices.ContainsFunc(s.lookups, func(candidate lookup) bool { return candidate.isVolatile })
 	r.selectLookups(func(candidate *lookup) bool { return candidate.isVolatile || !omitsStableLookups })
 	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards, omitsStableLookups: omitsStableLookups}, !includesAllShards
@@ -86,6 +87,8 @@ func (r *Read) recordSyncReply(reply *message.Message, view *shardView) {
 // areRoundShardsSynchronized reports whether the shards of all roundLookups have completed the round that started the run (V3).
 func (r *Read) areRoundShardsSynchronized() bool {
 	s := r.snapshot
+	//mutation:V3.allShards false predicate
+	//mutation:V3.someShards replace !s.isShardSynchronized[s.lookups[index].shard] => slices.Contains(s.isShardSynchronized, false)
 	return s.isShardSynchronized != nil && !slices.ContainsFunc(r.roundLookups, func(index int) bool { return !s.isShardSynchronized[s.lookups[index].shard] })
 }
 

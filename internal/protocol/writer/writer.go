@@ -134,6 +134,7 @@ func (w *Writer) Receive(reply *message.Message) {
 	w.now = w.environment.GetElapsed()
 	if r == nil || !r.isLive {
 		w.observeReply(nil, reply)
+		//mutation:Q2.answeredPrepare false 2 of 3
 		if report := reply.GetFailure(); r != nil && (report.GetBlocksOlder() || report.GetInheritedStartTimeUs() != 0) {
 			r.task.operation.handleLockReport(r, report)
 		}

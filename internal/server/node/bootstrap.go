@@ -61,6 +61,7 @@ func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions)
 	if store == nil {
 		return errors.New("a cluster with an outside store needs no bootstrap")
 	}
+	//mutation:discard.earlierBootstrap false
 	if !request.GetIsLossChecked() && !request.GetIsNewCluster() {
 		return errUncheckedLoss
 	}
@@ -79,6 +80,7 @@ func (n *Node) ForceConfiguration(ctx context.Context, request *adminpb.ForcedCo
 	if store == nil {
 		return errors.New("a cluster with an outside store has no Raft configurations")
 	}
+	//mutation:discard.earlierAcceptLoss false
 	if !request.GetIsLossChecked() {
 		return errUncheckedLoss
 	}

@@ -20,6 +20,7 @@ func (n *Node) handleGossip(connection *transport.Connection, payload []byte) {
 		defer n.gossipHandlerCount.Add(-1)
 		if reply, err := n.gossiper.Receive(connection.GetPeer().NodeID, payload); err != nil {
 			connection.Refuse(err)
+			//mutation:lease.answerNoGossip true 2 of 2
 		} else if reply != nil && !n.guardedStore.IsHalted() { // The reply could describe lost writes.
 			connection.Send(transport.ChannelGossip, reply, 0)
 		}

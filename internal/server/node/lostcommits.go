@@ -56,6 +56,7 @@ func (n *Node) compareWithStoredLeaders(store *storage.Node, shard int, latest, 
 			leader, err := continuity.DecodeValue[continuity.Leader](entry.Value)
 			return err == nil && leader.Contradicts(known)
 		}) {
+			//mutation:knownCommit.storedLeaders skip
 			latest.IsForked = true
 			table.AddCommit(shard, latest)
 		}

@@ -54,5 +54,6 @@ type gossipNetwork struct {
 
 // Send implements gossip.Network.
 func (g gossipNetwork) Send(node topology.NodeID, channel transport.Channel, payload transport.Payload, maxDelay time.Duration) bool {
+	//mutation:lease.sendNoGossip true 1 of 2
 	return !g.guard.IsHalted() && g.Network.Send(node, channel, payload, maxDelay)
 }

@@ -40,6 +40,7 @@ func CompareCommits(a, b Commit) int {
 // mustInclude reports whether earlier is of the same history, and every quorum of its voters has a voter of c.
 // Former replicas with old disks can have made any other commit by themselves, and must not stop the current ones.
 func (c Commit) mustInclude(earlier Commit) bool {
+	//mutation:knownCommit.history false 2,3 of 3
 	if earlier.Index == 0 || earlier.HistoryID != c.HistoryID || c.Generation-earlier.Generation > maxGenerationDistance {
 		return false
 	}
@@ -52,6 +53,7 @@ func (c Commit) mustInclude(earlier Commit) bool {
 			formerCount++
 		}
 	}
+	//mutation:knownCommit.formerVoters replace voterCount/2 => voterCount
 	return earlier.Generation == c.Generation || (voterCount > 0 && formerCount <= voterCount/2)
 }
 

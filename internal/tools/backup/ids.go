@@ -74,6 +74,7 @@ func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, source Sourc
 		return nil
 	}
 	if idHorizonMs == 0 && source != SourceOldExport {
+		//mutation:import.requireSource replace errSourceRequired => nil
 		return errSourceRequired
 	}
 	highest, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS})
@@ -81,6 +82,7 @@ func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, source Sourc
 		return err
 	}
 	if source == SourceOldExport {
+		//mutation:import.waitForOldExport replace unlistedIDLookahead.Milliseconds() => 1
 		idHorizonMs = max(idHorizonMs, highest.ClusterTimeMs+unlistedIDLookahead.Milliseconds())
 	}
 	delay := max(time.UnixMilli(idHorizonMs).Sub(time.UnixMilli(highest.ClusterTimeMs)), 0)

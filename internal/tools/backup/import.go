@@ -78,6 +78,8 @@ func (c *Cluster) importOpenFile(ctx context.Context, client *jubilee.Client, fi
 	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, source, options) }
 	return l.runLoad(ctx, validation, expireIDs, func() error {
 		initialSource, hasExpired := l.startPositions[idsExpiredField]
+		//mutation:import.checkAtResume replace !hasExpired || source == SourceOldExport && Source(initialSource) != SourceOldExport => hasExpired && source == SourceOldExport && Source(initialSource) != SourceOldExport
+		//mutation:import.waitAtResume false 3 of 4
 		if options.Resume && (!hasExpired || source == SourceOldExport && Source(initialSource) != SourceOldExport) {
 			if err := expireIDs(); err != nil {
 				return err

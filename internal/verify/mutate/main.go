@@ -1,13 +1,15 @@
 // Command mutate shows that the simulation can fail. It breaks one clause of the protocol at a
-// time, with go build -overlay, and requires the simulation to report a violation.
+// time, and requires the simulation to report a violation.
 //
 //	go run ./internal/verify/mutate [-run REGEXP] [-seeds N]
 //
-// It must run in the module's root directory. docs/simulation.md describes the results.
+// Directive comments in the product's code define the mutations. The command turns them into run-time
+// switches in a go build -overlay, so it builds each test package once, and a release contains no switch.
+//
+// It must run in the module's root directory. docs/internals/simulation.md describes the directives.
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -21,6 +23,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -62,22 +65,18 @@ func checkMutations(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	originals := map[string]string{} // By testPackage.
-	for _, m := range selected {
-		if originals[m.testPackage] == "" {
-			path := filepath.Join(directory, "original"+strconv.Itoa(len(originals)))
-			if originals[m.testPackage], err = buildTests(ctx, path, m.testPackage, nil); err != nil {
-				return err
-			}
-		}
+	executables, err := buildTests(ctx, directory, selected)
+	if err != nil {
+		return err
 	}
+	c := checker{executables: executables}
 	var survivorCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(*workerCount, 1))
-	for index, m := range selected {
+	for _, m := range selected {
 		group.Go(func() error {
 			start := time.Now()
-			evidence, err := checkMutation(ctx, m, originals[m.testPackage], filepath.Join(directory, strconv.Itoa(index)))
+			evidence, err := c.checkMutation(ctx, m)
 			if err != nil {
 				return fmt.Errorf("mutation %q: %w", m.name, err)
 			}
@@ -104,22 +103,24 @@ var (
 	testFailurePattern = regexp.MustCompile(`--- FAIL: \S+`)
 )
 
-// checkMutation returns a description of a failure that only the mutated build has, or "".
-func checkMutation(ctx context.Context, m mutation, original, directory string) (string, error) {
-	defer os.RemoveAll(directory)
-	mutated, err := buildTests(ctx, directory, m.testPackage, m.edits)
-	if err != nil {
-		return "", err
-	}
+// checker runs detectors. Its methods are safe for concurrent use.
+type checker struct {
+	executables map[string]string // By testPackage.
+	controlRuns sync.Map          // Maps a command line to a memoized func() error.
+}
+
+// checkMutation returns a description of a failure that occurs only while m is active, or "".
+func (c *checker) checkMutation(ctx context.Context, m mutation) (string, error) {
+	executable := c.executables[m.testPackage]
 	detector := m.detector
 	if *detectorFlag != "" && m.testPackage == "" {
 		detector = *detectorFlag
 	}
-	arguments := []string{"-test.run", "^" + detector + "$", "-test.timeout", "5m"}
+	arguments := []string{"-test.run", "^" + detector + "$", "-test.timeout", "5m", "-test.failfast"}
 	if !strings.HasPrefix(detector, "Test") {
 		arguments = getSearchArguments(detector, strconv.FormatUint(*firstSeed, 10), *seedCount)
 	}
-	output, hasFailed, err := runTests(ctx, mutated, arguments)
+	output, hasFailed, err := runTests(ctx, executable, m.name, arguments)
 	if err != nil || !hasFailed {
 		return "", err
 	}
@@ -129,10 +130,19 @@ func checkMutation(ctx context.Context, m mutation, original, directory string) 
 	} else if evidence == "" || !strings.HasPrefix(detector, "Test") {
 		return "", fmt.Errorf("the tests failed without a violation:\n%s", output)
 	}
-	if output, hasFailed, err = runTests(ctx, original, arguments); hasFailed {
-		return "", fmt.Errorf("the unmodified code fails too:\n%s", output)
-	}
-	return evidence, err
+	return evidence, c.runControl(ctx, executable, arguments)
+}
+
+// runControl requires the tests to pass while no mutation is active. Equal command lines share one run.
+func (c *checker) runControl(ctx context.Context, executable string, arguments []string) error {
+	run, _ := c.controlRuns.LoadOrStore(fmt.Sprint(executable, arguments), sync.OnceValue(func() error {
+		output, hasFailed, err := runTests(ctx, executable, "", arguments)
+		if hasFailed {
+			return fmt.Errorf("the unmodified code fails too:\n%s", output)
+		}
+		return err
+	}))
+	return run.(func() error)()
 }
 
 func getSearchArguments(profile, seed string, count uint64) []string {
@@ -142,24 +152,40 @@ func getSearchArguments(profile, seed string, count uint64) []string {
 	}
 }
 
-// buildTests compiles the tests of testPackage, or of the simulation, with edits applied, and returns the executable's path.
-func buildTests(ctx context.Context, directory, testPackage string, edits []edit) (string, error) {
-	overlayPath, err := writeOverlay(".", directory, edits)
+// buildTests compiles the test packages of mutations with a switch for each of them, and returns the paths of the
+// executables by testPackage.
+func buildTests(ctx context.Context, outputDirectory string, mutations []mutation) (map[string]string, error) {
+	files, err := loadSourceFiles(".")
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	executable := filepath.Join(directory, "package.test")
-	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, cmp.Or(testPackage, "./internal/verify/simulation"))
-	if output, err := build.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build the tests: %w\n%s", err, output)
+	if err := checkOrphans(files, listMutations()); err != nil {
+		return nil, err
 	}
-	return executable, nil
+	overlayPath, err := writeOverlay(outputDirectory, instrumentFiles(files, mutations))
+	if err != nil {
+		return nil, err
+	}
+	executables := map[string]string{}
+	for _, m := range mutations {
+		if executables[m.testPackage] != "" {
+			continue
+		}
+		executable := filepath.Join(outputDirectory, strconv.Itoa(len(executables))+".test")
+		build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-tags=integration", "-ldflags=-s -w",
+			"-overlay", overlayPath, "-o", executable, m.getTestPackage())
+		if output, err := build.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("build the tests of %s: %w\n%s", m.getTestPackage(), err, output)
+		}
+		executables[m.testPackage] = executable
+	}
+	return executables, nil
 }
 
-// runTests runs a test executable on one core.
-func runTests(ctx context.Context, executable string, arguments []string) (output string, hasFailed bool, err error) {
+// runTests runs a test executable on one core. mutationName is the active mutation, or "" for none.
+func runTests(ctx context.Context, executable, mutationName string, arguments []string) (output string, hasFailed bool, err error) {
 	command := exec.CommandContext(ctx, executable, arguments...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", switchVariable+"="+mutationName)
 	combined, err := command.CombinedOutput()
 	if _, isExit := errors.AsType[*exec.ExitError](err); isExit && ctx.Err() == nil {
 		return string(combined), true, nil

@@ -1,8 +1,25 @@
 package main
 
-import "slices"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
 
-// mutation breaks one clause of docs/protocol.md, docs/recovery.md or docs/own-store.md.
+// The packages that have detectors.
+const (
+	adminPackage      = "./internal/cluster/admin"
+	backupPackage     = "./internal/tools/backup"
+	etcdPackage       = "./kv/etcd"
+	leasePackage      = "./internal/cluster/lease"
+	nodePackage       = "./internal/server/node"
+	simulationPackage = "./internal/verify/simulation"
+	storagePackage    = "./internal/storage"
+)
+
+// mutation breaks one clause of the protocol, of docs/recovery.md or of docs/own-store.md.
+// The directives with its name define the fault.
 type mutation struct {
 	// name is the rule, a dot and the clause.
 	name string
@@ -12,31 +29,44 @@ type mutation struct {
 	testPackage string
 	// redundancy, if set, says why no result changes. The mutation then has no detector.
 	redundancy string
-	edits      []edit
 }
 
 func listMutations() []mutation {
-	return slices.Concat(timestampMutations, ownershipMutations, commitMutations, readMutations, lockMutations, collectionMutations, chunkMutations, snapshotMutations, realTimeMutations, recoveryMutations, dataLossMutations, leaseMutations, refusalMutations)
+	return slices.Concat(
+		timestampMutations,
+		ownershipMutations,
+		commitMutations,
+		readMutations,
+		lockMutations,
+		collectionMutations,
+		chunkMutations,
+		snapshotMutations,
+		realTimeMutations,
+		recoveryMutations,
+		dataLossMutations,
+		leaseMutations,
+		refusalMutations,
+	)
 }
 
-// newMutation returns a mutation with one edit.
-func newMutation(name, detector, file, original, replacement string) mutation {
-	return mutation{name: name, detector: detector}.addEdit(file, original, replacement)
-}
+func (m mutation) getTestPackage() string { return cmp.Or(m.testPackage, simulationPackage) }
 
-// newRedundantMutation returns a mutation with one edit that other clauses make harmless.
-func newRedundantMutation(name, redundancy, file, original, replacement string) mutation {
-	return mutation{name: name, redundancy: redundancy}.addEdit(file, original, replacement)
-}
-
-// addEdit returns m with one more edit.
-func (m mutation) addEdit(file, original, replacement string) mutation {
-	m.edits = append(slices.Clip(m.edits), edit{file, original, replacement})
-	return m
-}
-
-// setTestPackage returns a copy of m whose detector is a test of testPackage.
-func (m mutation) setTestPackage(testPackage string) mutation {
-	m.testPackage = testPackage
-	return m
+// checkOrphans requires a table row for each directive in files, and a directive for each of mutations.
+func checkOrphans(files []*sourceFile, mutations []mutation) error {
+	var errs []error
+	hasSite := map[string]bool{}
+	for _, f := range files {
+		for _, s := range f.sites {
+			hasSite[s.name] = true
+			if !slices.ContainsFunc(mutations, func(m mutation) bool { return m.name == s.name }) {
+				errs = append(errs, fmt.Errorf("%s: mutation %s has no row in a table", s.position, s.name))
+			}
+		}
+	}
+	for _, m := range mutations {
+		if !hasSite[m.name] {
+			errs = append(errs, fmt.Errorf("mutation %s has no directive in the code", m.name))
+		}
+	}
+	return errors.Join(errs...)
 }

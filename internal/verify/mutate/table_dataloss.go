@@ -2,63 +2,34 @@ package main
 
 // dataLossMutations break the rules of docs/recovery.md for --discard-writes, and for the origin of sync records.
 var dataLossMutations = []mutation{
-	newOriginMutation("inMemory", "TestRestoredSyncRecordDoesNotConfirmACopy", "!isInMemory(f.path)", "false"),
-	newOriginMutation("identity", "TestRestoredSyncRecordDoesNotConfirmACopy", "content, f.readIdentity()", "content, nil"),
-	newOriginMutation("changeTime", "TestRestoredSyncRecordDoesNotConfirmACopy", "fileStatus.Ctim != fileStatus.Mtim", "false"),
-	newOriginMutation("fileSystem", "TestSyncRecordOnTheFileSystemOfACopiedDataDirectoryDoesNotVouch", "directory.isCopy()", "false"),
-	newOriginMutation("copy", "TestRestoredSyncRecordDoesNotConfirmACopy", "= true, true", "= true, false"),
-	newOriginMutation("image", "TestRestoredSyncRecordsDoNotProveTwoImagesCurrent", "= true, true", "= false, true"),
-	newOriginMutation("detection", "TestSyncRecordOnADiskStillProvesAnImageOld",
-		"records[shard] = record.revokeProof()", "records[shard] = syncRecord{term: record.term}.revokeProof()"),
-	newStorageMutation("origin.original", "TestOriginalSyncRecordsInMemoryProveTwoDisksCurrent", "storage/syncrecord.go",
-		"f.identity = f.readIdentity()", ""),
-	newStorageMutation("origin.pause", "TestTwoVotersResumeAfterAPauseWithSyncRecordsOnADisk", "storage/longpause.go",
-		"loaded == record.revokeProof()", "loaded == record"),
-
-	newStorageMutation("evidence.syncRecords", "TestDataEvidenceOfAnEmptyDiskOutlastsARestartAndAReboot", "storage/dataevidence.go",
-		"record.last != position{}", "false"),
-	newStorageMutation("evidence.floor", "TestDataEvidenceOfAnEmptyDiskOutlastsARestartAndAReboot", "storage/dataevidence.go",
-		"r.recovery.rollbackFloor != position{}", "false"),
-	newStorageMutation("evidence.otherDirectory", "TestSyncRecordsOfAnotherDataDirectoryAreDataEvidence", "storage/dataevidence.go",
-		"len(f.records) == 0", "false"),
-	newStorageMutation("evidence.log", "TestLogsCommitsAndFormerStatesAreDataEvidence", "storage/dataevidence.go",
-		"r.log.last.Index > 0", "false"),
-	newStorageMutation("evidence.commit", "TestLogsCommitsAndFormerStatesAreDataEvidence", "storage/dataevidence.go",
-		"n.config.KnownCommits.GetLatestCommit(shard).Index > 0", "false"),
-	newStorageMutation("evidence.retained", "TestLogsCommitsAndFormerStatesAreDataEvidence", "storage/dataevidence.go",
-		"strings.HasPrefix(name, retainedPrefix)", "false"),
-
-	newPolicyMutation("traces", "TestBootstrapRefusalNamesTheEvidence", "losspolicy.go", "slices.Clone(evidence.GetTraces())", "[]string{}"),
-	newPolicyMutation("deadNode", "TestBootstrapRefusalNamesTheEvidence", "losspolicy.go", "node.Status == nil", "false"),
-	newPolicyMutation("earlierNode", "TestBootstrapRefusalNamesTheEvidence", "losspolicy.go", "evidence == nil && !isNewCluster", "false"),
-	newPolicyMutation("diskError", "TestBootstrapWaitsForANodeWithADiskError", "losspolicy.go", "return diskErr", "return nil"),
-	newPolicyMutation("knownCommit", "TestBootstrapRefusalNamesTheEvidence", "losspolicy.go", "slices.Contains(emptyShards, int(shard))", "false"),
-	newPolicyMutation("otherShards", "TestBootstrapRefusalNamesTheEvidence", "losspolicy.go", "replica.LastIndex > 0", "false"),
-	newPolicyMutation("interrupted", "TestInterruptedFirstBootstrapNeedsNoFlag", "losspolicy.go", "replica.Generation <=", "0 <="),
-	newPolicyMutation("lostCount", "TestOnlyALossyResumptionIsRefused", "losspolicy.go", "len(o.listLostNodes()) <= 1", "true"),
-	newPolicyMutation("reportedLoss", "TestOnlyALossyResumptionIsRefused", "losspolicy.go", "!o.isLossReported", "true"),
-	newPolicyMutation("intactCount", "TestOnlyALossyResumptionIsRefused", "losspolicy.go", "o.intactCount >= 2", "true"),
-	newPolicyMutation("copiedLearner", "TestOnlyALossyResumptionIsRefused", "outage.go", " || replica.IsUnconfirmedCopy", ""),
-
-	newPackageMutation("discard.earlierBootstrap", "TestCommandsOfEarlierReleasesCannotDiscardWrites", "server/node").
-		addEdit("server/node/bootstrap.go", "!request.GetIsNewCluster()", "false"),
-	newPackageMutation("discard.earlierAcceptLoss", "TestCommandsOfEarlierReleasesCannotDiscardWrites", "server/node").
-		addEdit("server/node/bootstrap.go", "if !request.GetIsLossChecked() {", "if false {"),
-	newPackageMutation("discard.bootstrap", "TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites", "server/node").
-		addEdit("cluster/admin/bootstrap.go", "policy == KeepWrites", "false"),
-	newPackageMutation("discard.acceptLoss", "TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites", "server/node").
-		addEdit("cluster/admin/acceptloss.go", "policy == KeepWrites", "false"),
-}
-
-// newPackageMutation returns a mutation without edits, whose detector is in packagePath below internal.
-func newPackageMutation(name, detector, packagePath string) mutation {
-	return mutation{name: name, detector: detector, testPackage: "./internal/" + packagePath}
-}
-
-func newOriginMutation(clause, detector, original, replacement string) mutation {
-	return newStorageMutation("origin."+clause, detector, "storage/syncrecordorigin.go", original, replacement)
-}
-
-func newPolicyMutation(clause, detector, file, original, replacement string) mutation {
-	return newPackageMutation("discard."+clause, detector, "cluster/admin").addEdit("cluster/admin/"+file, original, replacement)
+	{name: "origin.inMemory", detector: "TestRestoredSyncRecordDoesNotConfirmACopy", testPackage: storagePackage},
+	{name: "origin.identity", detector: "TestRestoredSyncRecordDoesNotConfirmACopy", testPackage: storagePackage},
+	{name: "origin.changeTime", detector: "TestRestoredSyncRecordDoesNotConfirmACopy", testPackage: storagePackage},
+	{name: "origin.fileSystem", detector: "TestSyncRecordOnTheFileSystemOfACopiedDataDirectoryDoesNotVouch", testPackage: storagePackage},
+	{name: "origin.copy", detector: "TestRestoredSyncRecordDoesNotConfirmACopy", testPackage: storagePackage},
+	{name: "origin.image", detector: "TestRestoredSyncRecordsDoNotProveTwoImagesCurrent", testPackage: storagePackage},
+	{name: "origin.detection", detector: "TestSyncRecordOnADiskStillProvesAnImageOld", testPackage: storagePackage},
+	{name: "origin.original", detector: "TestOriginalSyncRecordsInMemoryProveTwoDisksCurrent", testPackage: storagePackage},
+	{name: "origin.pause", detector: "TestTwoVotersResumeAfterAPauseWithSyncRecordsOnADisk", testPackage: storagePackage},
+	{name: "evidence.syncRecords", detector: "TestDataEvidenceOfAnEmptyDiskOutlastsARestartAndAReboot", testPackage: storagePackage},
+	{name: "evidence.floor", detector: "TestDataEvidenceOfAnEmptyDiskOutlastsARestartAndAReboot", testPackage: storagePackage},
+	{name: "evidence.otherDirectory", detector: "TestSyncRecordsOfAnotherDataDirectoryAreDataEvidence", testPackage: storagePackage},
+	{name: "evidence.log", detector: "TestLogsCommitsAndFormerStatesAreDataEvidence", testPackage: storagePackage},
+	{name: "evidence.commit", detector: "TestLogsCommitsAndFormerStatesAreDataEvidence", testPackage: storagePackage},
+	{name: "evidence.retained", detector: "TestLogsCommitsAndFormerStatesAreDataEvidence", testPackage: storagePackage},
+	{name: "discard.traces", detector: "TestBootstrapRefusalNamesTheEvidence", testPackage: adminPackage},
+	{name: "discard.deadNode", detector: "TestBootstrapRefusalNamesTheEvidence", testPackage: adminPackage},
+	{name: "discard.earlierNode", detector: "TestBootstrapRefusalNamesTheEvidence", testPackage: adminPackage},
+	{name: "discard.diskError", detector: "TestBootstrapWaitsForANodeWithADiskError", testPackage: adminPackage},
+	{name: "discard.knownCommit", detector: "TestBootstrapRefusalNamesTheEvidence", testPackage: adminPackage},
+	{name: "discard.otherShards", detector: "TestBootstrapRefusalNamesTheEvidence", testPackage: adminPackage},
+	{name: "discard.interrupted", detector: "TestInterruptedFirstBootstrapNeedsNoFlag", testPackage: adminPackage},
+	{name: "discard.lostCount", detector: "TestOnlyALossyResumptionIsRefused", testPackage: adminPackage},
+	{name: "discard.reportedLoss", detector: "TestOnlyALossyResumptionIsRefused", testPackage: adminPackage},
+	{name: "discard.intactCount", detector: "TestOnlyALossyResumptionIsRefused", testPackage: adminPackage},
+	{name: "discard.copiedLearner", detector: "TestOnlyALossyResumptionIsRefused", testPackage: adminPackage},
+	{name: "discard.earlierBootstrap", detector: "TestCommandsOfEarlierReleasesCannotDiscardWrites", testPackage: nodePackage},
+	{name: "discard.earlierAcceptLoss", detector: "TestCommandsOfEarlierReleasesCannotDiscardWrites", testPackage: nodePackage},
+	{name: "discard.bootstrap", detector: "TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites", testPackage: nodePackage},
+	{name: "discard.acceptLoss", detector: "TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites", testPackage: nodePackage},
 }
