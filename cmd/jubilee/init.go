@@ -43,6 +43,9 @@ func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	if err := config.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	if len(c.Store) == 0 { // Agent nodes need no majority.
+		config.SelectPlacementVersion()
+	}
 	configPath, err := filepath.Join(c.OutputDir, topology.FileName), c.writeCluster(ctx, c.OutputDir, config, c.ClusterID != "")
 	if errors.Is(err, fs.ErrExist) {
 		return withExitCode(exitUsage, fmt.Errorf("init does not overwrite a cluster's files: %w", err))

@@ -335,7 +335,7 @@ func (c *nodePrintConfigCommand) Run(ctx context.Context, env *environment) erro
 		if err := client.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
 			return err
 		}
-		config.StorageNodes, config.Seeds = nil, chooseSeeds(client.GetPlacement().GetTable())
+		config.StorageNodes, config.PlacementVersion, config.Seeds = nil, 0, chooseSeeds(client.GetPlacement().GetTable())
 		// The result is meant for the directory of the original file.
 		if relative, err := filepath.Rel(filepath.Dir(c.Config), config.CredentialsDirectory); err == nil && filepath.IsLocal(relative) {
 			config.CredentialsDirectory = relative

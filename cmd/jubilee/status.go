@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -24,7 +25,7 @@ type statusCommand struct {
 	configFlag
 	StatusRecords bool          `default:"true" negatable:"" help:"Count the status records, which scans all of them."`
 	Key           *string       `help:"Show the shard of this key, and the transactions that block it."`
-	Check         bool          `help:"After printing the status, exit with code 1 unless every shard serves."`
+	Check         bool          `help:"After printing the status, exit with code 1 unless every shard serves, and none depends on one zone."`
 	Verbose       bool          `help:"List every shard, not only the degraded ones. With --json, add how often each protocol path ran."`
 	Timeout       time.Duration `default:"30s" help:"Longest time to wait for the nodes."`
 }
@@ -44,7 +45,7 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 			return err
 		}
 		if err := status.CheckNoAgentHalted(); err != nil || len(status.UnavailableShards)+status.ClosedShardCount == 0 {
-			return err
+			return cmp.Or(err, status.Zones.CheckTolerance())
 		}
 		if len(status.UnavailableShards) == 0 {
 			return fmt.Errorf("%d of %d shards are closed until `jubilee restore` completes", status.ClosedShardCount, len(status.Shards))

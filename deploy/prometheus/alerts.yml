@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards have a replica that is unreachable or far behind."
           runbook: docs/runbook.md#a-lost-node
+      - alert: JubileeShardsDependOnZone
+        expr: max by (cluster_id) (jubilee_cluster_zone_dependent_shards) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have too many replicas in one zone to survive its loss."
+          runbook: docs/membership.md#zones
       - alert: JubileeProcessNotReady
         expr: jubilee_process_ready == 0
         for: 5m

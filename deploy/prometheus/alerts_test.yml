@@ -10,6 +10,7 @@ tests:
       - {series: 'jubilee_node_serving_shards{instance="a"}', values: 10x20}
       - {series: 'jubilee_node_serving_shards{instance="b"}', values: 5x20}
       - {series: jubilee_storage_degraded_shards, values: 0 5 0x18}
+      - {series: jubilee_cluster_zone_dependent_shards, values: 10x5 0x14}
       - {series: jubilee_process_ready, values: 1x20}
       - {series: jubilee_storage_failed, values: 0x20}
       - {series: jubilee_storage_disk_failures_total, values: 3x20}
@@ -31,6 +32,7 @@ tests:
       - {series: jubilee_cluster_shards, values: 15x1500}
       - {series: jubilee_node_serving_shards, values: 10x1500}
       - {series: jubilee_storage_degraded_shards, values: 5x1500}
+      - {series: jubilee_cluster_zone_dependent_shards, values: 10x1500}
       - {series: jubilee_process_ready, values: 0x1500}
       - {series: jubilee_storage_failed, values: 0x1500}
       - {series: jubilee_storage_disk_failures_total, values: 0+1x1500}
@@ -45,7 +47,7 @@ tests:
       - {series: jubilee_node_clock_offset_seconds, values: -5x1500}
       - {series: jubilee_node_trusted_authorities, values: 2x1500}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25h, exp_samples: [{value: 12}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25h, exp_samples: [{value: 13}]}
   - name: a cluster without nodes raises an alert
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="JubileeAllNodesDown", alertstate="firing"})', eval_time: 5m, exp_samples: [{value: 1}]}

@@ -50,6 +50,7 @@ type ClusterStatus struct {
 	PinnedSnapshots map[uint64]int `json:"pinned_snapshots"`
 	// Membership describes the placement table.
 	Membership Membership `json:"membership"`
+	Zones      ZoneReport `json:"zones"`
 	// Nodes is in ascending order of ID, and Shards is indexed by shard.
 	Nodes  []NodeReport  `json:"nodes"`
 	Shards []ShardReport `json:"shards"`
@@ -96,6 +97,7 @@ func (c *Client) GetClusterStatus(ctx context.Context, options *adminpb.StatusOp
 	current, reports := c.queryNodes(ctx, options, func(*adminpb.NodeStatus) {})
 	status := summarizeNodes(c.cluster.ClusterID, current, reports, options)
 	status.addUnknownNodes(c.cluster, current)
+	status.Zones = c.describeZones(current)
 	return status
 }
 

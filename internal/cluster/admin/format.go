@@ -72,6 +72,7 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 		fmt.Fprintf(table, "closed shards\t%d refuse reads and commits until a restore completes; if it has stopped, run `jubilee restore --resume`\n", s.ClosedShardCount)
 	}
 	s.Membership.writeSummary(table)
+	s.Zones.writeSummary(table)
 	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)
 	fmt.Fprintf(table, "status records\t%s\n", statusRecords)
 	fmt.Fprintf(table, "tombstones\t%s%d\n", qualifier, s.Tombstones)

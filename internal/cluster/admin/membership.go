@@ -139,8 +139,19 @@ func (c *Client) checkController(ctx context.Context, isDone func(*adminpb.Contr
 	return nil
 }
 
-// WaitUntilBalanced waits until the controller has nothing left to do, and every replica votes.
+// WaitUntilBalanced waits until the controller has nothing left to do, and every replica votes. It returns an error if a
+// shard then still depends on one zone.
 func (c *Client) WaitUntilBalanced(ctx context.Context) error {
+	if err := c.waitUntilFinal(ctx); err != nil {
+		return errors.Join(err, c.describeZones(c.GetPlacement()).CheckTolerance())
+	}
+	if err := c.describeZones(c.GetPlacement()).CheckTolerance(); err != nil {
+		return fmt.Errorf("no replica can move, but %w: add nodes or disk space to the smallest zone", err)
+	}
+	return nil
+}
+
+func (c *Client) waitUntilFinal(ctx context.Context) error {
 	return repeatUntilSuccess(ctx, func() error {
 		if err := c.checkController(ctx, func(status *adminpb.ControllerStatus, _ *topology.Placement) bool { return status.PendingWork == "" }); err != nil {
 			return err

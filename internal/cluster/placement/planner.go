@@ -22,8 +22,6 @@ const (
 	// outageLimitDivisor, are out of service: that suggests a partition or the outage of a zone.
 	minOutageLimit     = 2
 	outageLimitDivisor = 10
-	// capacityFactor times the mean replica count is the most that a node gets for the sake of zones.
-	capacityFactor = 2
 )
 
 // Health says that a node has been in service, or out of it, for Duration. The zero value is unknown.
@@ -102,15 +100,17 @@ type planner struct {
 }
 
 // ComputePlan is a pure function that takes the next step toward a placement in which, in descending
-// priority: no dead, draining or leaving node has a replica; each shard spans as many zones as
-// possible; nodes have equal numbers of replicas; nodes have few Raft peers; and they lead equal
-// numbers of shards. The initial table stays as it is until a node dies.
+// priority: no dead, draining or leaving node has a replica; each shard is divided evenly among the
+// zones; nodes have equal numbers of replicas; nodes have few Raft peers; and they lead equal
+// numbers of shards. The initial table stays as it is until a node dies, unless a shard can gain a zone.
 func ComputePlan(current *topologypb.Table, observation Observation) Plan {
 	p := newPlanner(proto.CloneOf(current), observation)
 	p.table.Version++
 	p.updateDeaths()
-	if current.Version > topology.InitialVersion {
-		p.countReplicas()
+	p.countReplicas()
+	if current.Version == topology.InitialVersion {
+		p.spreadOverZones()
+	} else {
 		p.redirectMoves()
 		if isEvacuated := p.evacuateNodes(); isEvacuated {
 			p.spreadOverZones()
@@ -235,7 +235,7 @@ func (p *planner) countReplicas() {
 		}
 	}
 	p.meanReplicaCount = topology.ReplicaCount * len(p.table.Shards) / max(retainedCount, 1)
-	p.capacity = capacityFactor * (p.meanReplicaCount + 1)
+	p.capacity = topology.GetNodeCapacity(p.meanReplicaCount)
 }
 
 // addReplicas adds sign to the counts that the desired replicas of shard contribute to.

@@ -168,7 +168,7 @@ func getSpread(sorted []int) int { return sorted[len(sorted)-1] - sorted[0] }
 // checkFinal checks a placement for which the planner has no work.
 func (m *model) checkFinal() {
 	table, retained := m.current.GetTable(), m.getRetainedNodes()
-	capacity := capacityFactor * (topology.ReplicaCount*len(table.Shards)/len(retained) + 1)
+	capacity := 2 * (topology.ReplicaCount*len(table.Shards)/len(retained) + 1)
 	for _, node := range table.Nodes {
 		require.NotEqual(m.t, topologypb.Node_LEAVING, node.State)
 		require.True(m.t, slices.Contains(retained, node) || m.countReplicas(node.Id) == 0, "node %v has replicas", node)

@@ -3,8 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-
-	"jubilee.example/jubilee/internal/config/topology"
 )
 
 // evacuateNodes moves replicas off the nodes that should hold none, first off those that are out of
@@ -80,21 +78,20 @@ func (p *planner) chooseTarget(shard, position int, isEligible func(*nodeState) 
 	return best
 }
 
-// getZoneGain returns the change in the number of zones of the shard.
+// getZoneGain returns by how many pairs move reduces topology.CountSameZonePairs.
 func (p *planner) getZoneGain(move candidateMove) int {
-	replicas := p.replicas[move.shard]
-	before := countZones(replicas)
-	replicas[move.position] = move.target
-	return countZones(replicas) - before
+	return p.countOthersInZone(move.shard, move.position, p.getSourceNode(move).Zone) -
+		p.countOthersInZone(move.shard, move.position, move.target.Zone)
 }
 
-func countZones(replicas [topology.ReplicaCount]*nodeState) (zoneCount int) {
-	for index, node := range replicas {
-		if !slices.ContainsFunc(replicas[:index], func(other *nodeState) bool { return other.Zone == node.Zone }) {
-			zoneCount++
+// countOthersInZone counts the replicas of shard in zone, except the one at position.
+func (p *planner) countOthersInZone(shard, position int, zone string) (replicaCount int) {
+	for index, node := range p.replicas[shard] {
+		if index != position && node.Zone == zone {
+			replicaCount++
 		}
 	}
-	return zoneCount
+	return replicaCount
 }
 
 // getPeerCost is lower for a move that concentrates the shards of each node on fewer peers. Its first
@@ -124,30 +121,30 @@ func (p *planner) isMovable(shard int) bool {
 	return !slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.canReceive() || !node.isVoting(shard) })
 }
 
-// spreadOverZones moves a replica of each shard that can gain a zone.
-func (p *planner) spreadOverZones() {
-	zones := map[string]bool{}
-	for _, node := range p.nodes {
-		if node.canGrow() && node.replicaCount < p.capacity {
-			zones[node.Zone] = true
+// findZoneSurplus returns the position of the replica of shard that shares its zone with the most others, and their
+// number. Among equals it prefers the fullest node.
+func (p *planner) findZoneSurplus(shard int) (position, maxOtherCount int) {
+	for index, node := range p.replicas[shard] {
+		otherCount := p.countOthersInZone(shard, index, node.Zone)
+		if cmp.Or(otherCount-maxOtherCount, node.replicaCount-p.replicas[shard][position].replicaCount) >= 0 {
+			position, maxOtherCount = index, otherCount
 		}
 	}
-	for shard, replicas := range p.replicas {
-		if countZones(replicas) == topology.ReplicaCount || p.table.Shards[shard].Move != nil || !p.isMovable(shard) {
-			continue
+	return position, maxOtherCount
+}
+
+// spreadOverZones moves a replica of each shard that has at least two more in one zone than in another.
+func (p *planner) spreadOverZones() {
+	var zones []string
+	for _, node := range p.nodes {
+		if node.canGrow() && node.replicaCount < p.capacity && !slices.Contains(zones, node.Zone) {
+			zones = append(zones, node.Zone)
 		}
-		unusedZoneCount, position := len(zones), -1
-		for index, node := range replicas {
-			hasZone := func(other *nodeState) bool { return other.Zone == node.Zone }
-			if zones[node.Zone] && !slices.ContainsFunc(replicas[:index], hasZone) {
-				unusedZoneCount--
-			}
-			isDuplicate := slices.ContainsFunc(replicas[:index], hasZone) || slices.ContainsFunc(replicas[index+1:], hasZone)
-			if isDuplicate && (position < 0 || node.replicaCount >= replicas[position].replicaCount) {
-				position = index
-			}
-		}
-		if unusedZoneCount == 0 {
+	}
+	for shard := range p.replicas {
+		position, otherCount := p.findZoneSurplus(shard)
+		hasFewerReplicas := func(zone string) bool { return p.countOthersInZone(shard, position, zone) < otherCount }
+		if otherCount == 0 || p.table.Shards[shard].Move != nil || !p.isMovable(shard) || !slices.ContainsFunc(zones, hasFewerReplicas) {
 			continue
 		}
 		move := candidateMove{shard, position, p.chooseTarget(shard, position, (*nodeState).canGrow)}

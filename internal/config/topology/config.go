@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// FormatVersion is the version of cluster.yaml and of the placement function.
+	// FormatVersion is the version of cluster.yaml.
 	FormatVersion = 1
 	// FileName is the conventional name of the configuration file.
 	FileName = "cluster.yaml"
@@ -42,6 +42,8 @@ type Config struct {
 	// ClusterID is a UUID in canonical form.
 	ClusterID  string `yaml:"cluster_id"`
 	ShardCount int    `yaml:"shard_count"`
+	// PlacementVersion selects the function that places the shards on StorageNodes. 0 means 1.
+	PlacementVersion int `yaml:"placement_version,omitempty"`
 	// IDRetention is how long the outcome of a transaction ID stays available.
 	IDRetention time.Duration `yaml:"id_retention"`
 	// CredentialsDirectory holds the files of package credentials. In the file it is absolute or
@@ -137,6 +139,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("cluster_id %q is not a lowercase UUID", c.ClusterID)
 	case c.ShardCount < 1 || c.ShardCount > hlc.MaxShardCount:
 		return fmt.Errorf("shard_count %d is outside the range 1 to %d", c.ShardCount, hlc.MaxShardCount)
+	case c.PlacementVersion < 0 || c.PlacementVersion > ZonedPlacementVersion:
+		return fmt.Errorf("placement_version %d is outside the range 1 to %d", c.PlacementVersion, ZonedPlacementVersion)
 	case c.IDRetention < MinIDRetention:
 		return fmt.Errorf("id_retention %s is below the minimum %s", c.IDRetention, MinIDRetention)
 	case c.CredentialsDirectory == "":

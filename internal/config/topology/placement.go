@@ -49,35 +49,6 @@ func NewPlacement(config *Config) *Placement {
 	return indexTable(table)
 }
 
-// computeInitialReplicas depends only on the shard count and on the IDs and zones of the storage
-// nodes. They form groups of three to five, and a shard stays within one group, so a node has at most
-// four Raft peers. Stored data depends on the result: any change needs a new FormatVersion.
-func computeInitialReplicas(config *Config) [][]NodeID {
-	// Node i joins group i mod groupCount, which puts consecutive nodes of one zone in different groups.
-	nodes := slices.SortedFunc(slices.Values(config.StorageNodes), func(a, b Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.ID, b.ID))
-	})
-	groupCount := len(nodes) / ReplicaCount
-	groups := make([][]NodeID, groupCount)
-	for index, node := range nodes {
-		groups[index%groupCount] = append(groups[index%groupCount], node.ID)
-	}
-
-	shards := make([][]NodeID, config.ShardCount)
-	for shard := range shards {
-		leaderIndex := shard % len(nodes)
-		group, position := groups[leaderIndex%groupCount], leaderIndex/groupCount
-		for offset := range ReplicaCount {
-			shards[shard] = append(shards[shard], group[(position+offset)%len(group)])
-		}
-		// Alternating the second preference divides a failed leader's shards between two nodes.
-		if shard/len(nodes)%2 == 1 {
-			slices.Reverse(shards[shard][1:])
-		}
-	}
-	return shards
-}
-
 func indexTable(table *topologypb.Table) *Placement {
 	p := &Placement{table: table, holders: make([][]NodeID, len(table.Shards)), nodeShards: map[NodeID][]int{}}
 	p.encoded = sync.OnceValue(func() []byte { return encodeTable(table) })

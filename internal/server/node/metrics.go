@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/monitoring"
 	"jubilee.example/jubilee/internal/storage"
 )
@@ -94,6 +95,8 @@ func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *adminpb.Node
 	if config.External.Store != nil {
 		return
 	}
+	dependentShards := topology.ListZoneDependentShards(m.node.GetPlacement().GetTable())
+	sink.emitMetric("cluster_zone_dependent_shards", "Shards with too many replicas in one zone.", float64(len(dependentShards)))
 	const usedHelp = "Disk space in use."
 	sink.emitMetric("storage_used_bytes", usedHelp, float64(status.LogBytes), "component", "log")
 	sink.emitMetric("storage_used_bytes", usedHelp, float64(status.EngineBytes), "component", "engine")
