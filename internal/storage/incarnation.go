@@ -116,7 +116,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
 	}
-	inc.balancer.startTime = time.Now()
+	inc.balancer.incarnation, inc.balancer.startTime = inc, time.Now()
 	inc.freeBytes.Store(math.MaxInt64)
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
 	inc.createTasks(node.config.Loop)
@@ -228,7 +228,7 @@ func (inc *incarnation) handleTick() {
 		s.updateHealth()
 	}
 	inc.monitorLinks()
-	inc.balanceLoad()
+	inc.balancer.handleTick()
 	inc.advanceCheckpoint()
 	inc.truncateLog()
 	inc.releaseDamagedState()

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -105,14 +106,17 @@ func (r *replica) getSuccessorMatch(peer *replicaPeer) uint64 {
 }
 
 // findSuccessor returns the follower that is best suited to take over, or zero. That is the preferred
-// leader, if it is fit.
+// leader, if it is fit, and an avoided one only if no other is.
 func (r *replica) findSuccessor() (successor NodeID) {
 	var bestMatch uint64
 	for _, peer := range r.peers {
 		switch id, match := peer.session.peer, r.getSuccessorMatch(peer); {
 		case match == 0 || !slices.Contains(r.configuration.Voters, id):
-		case id == r.getAssignedNodes()[0]:
+		case id == r.preference.preferred:
 			return id
+		//mutation:leaders.avoidedSuccessor false
+		case r.preference.isAvoided(id):
+			successor = cmp.Or(successor, id)
 		case match > bestMatch:
 			successor, bestMatch = id, match
 		}
@@ -165,8 +169,12 @@ func (r *replica) isHandoverAllowed() bool {
 // handleLeadershipRequest refuses if both replicas consider themselves preferred. One has an old table, and
 // they would pass the leadership back and forth. It also refuses during a snapshot, which would start again.
 func (r *replica) handleLeadershipRequest(peer *replicaPeer, term uint64) {
-	if !r.isPreferred && !r.isSendingSnapshot() && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 && r.takeReturn(peer) {
-		r.planHandover(peer.session.peer)
+	//mutation:leaders.avoidedRequest false
+	if r.preference.isAvoided(peer.session.peer) {
+		return // It has an old table.
+	}
+	if !r.isPreferred && !r.isSendingSnapshot() && r.isHandoverAllowed() && term == r.leadership.term && r.getSuccessorMatch(peer) > 0 {
+		r.incarnation.balancer.returnLeader(r, peer)
 	}
 }
 
@@ -233,7 +241,7 @@ func (r *replica) detectSilentLeader() {
 }
 
 // handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
-// different ticks, to avoid a split vote: first the one after the leader in the table.
+// different ticks, to avoid a split vote.
 func (r *replica) handlePeerLoss(peer NodeID) {
 	if r.raft == nil || r.leader != peer {
 		return
@@ -243,8 +251,7 @@ func (r *replica) handlePeerLoss(peer NodeID) {
 	if len(subtractNodes(r.description.Voters, nodes)) > 0 {
 		nodes = r.description.Voters
 	}
-	distance := (slices.Index(nodes, inc.config.NodeID) - slices.Index(nodes, peer) + len(nodes)) % len(nodes)
-	r.campaignTick, r.lostTerm = inc.tickCount+uint64(distance), r.log.term
+	r.campaignTick, r.lostTerm = inc.tickCount+r.preference.getCampaignRank(nodes, peer, inc.config.NodeID), r.log.term
 	_ = r.raft.ForgetLeader()
 	r.markDirty()
 }

@@ -15,9 +15,10 @@ const (
 	minRateSamples    = 8
 )
 
-// loadBalancer measures the load of a node, and performs the handovers that its loadPolicy selects.
+// loadBalancer measures the load of a node, and performs the handovers that its loadPolicy or the table selects.
 type loadBalancer struct {
 	loadPolicy
+	incarnation           *incarnation
 	startTime, sampleTime time.Time
 	// hasSlowPoint is safe for concurrent use.
 	hasSlowPoint atomic.Bool
@@ -58,35 +59,41 @@ func (s *peerSession) acceptsMovedLeaders() bool {
 	return s.peerLoad.isEligible && s.incarnation.tickCount >= s.refusalTick+moveIntervalSamples*loadSampleTicks
 }
 
-// takeReturn reports whether the link and the load permit a handover to peer, which is the preferred replica.
-func (r *replica) takeReturn(peer *replicaPeer) bool {
-	inc := r.incarnation
-	return !slices.Contains(r.getAssignedNodes(), inc.config.NodeID) ||
-		!r.hasUnstableLink(peer) && inc.balancer.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
+// returnLeader plans a handover of r to peer, which is the preferred replica, if the link and the load permit it.
+func (b *loadBalancer) returnLeader(r *replica, peer *replicaPeer) {
+	self := b.incarnation.config.NodeID
+	isPermitted := !slices.Contains(r.getAssignedNodes(), self)
+	if !isPermitted && !r.hasUnstableLink(peer) {
+		isPermitted = r.preference.isAvoided(self) || b.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
+	}
+	if isPermitted {
+		r.planHandover(peer.session.peer)
+	}
 }
 
-// balanceLoad runs on each tick.
-func (inc *incarnation) balanceLoad() {
+func (b *loadBalancer) handleTick() {
+	inc := b.incarnation
 	if inc.config.TakeRequestCount == nil || inc.tickCount%loadSampleTicks != 0 {
 		return
 	}
-	b := &inc.balancer
 	b.minRate, b.jitter = inc.config.MinBalancedRate, inc.id
 	b.isEligible = inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks
 	for _, r := range inc.replicas {
 		b.isEligible = b.isEligible && r.stableSinceTick <= inc.tickCount // Otherwise its disk has stalled.
 	}
-	delay, peers := inc.sampleDelay()
-	b.addSample(loadPoint{inc.sampleRequestRate(time.Now()), delay}, peers)
+	delay, peers := b.sampleDelay()
+	b.addSample(loadPoint{b.sampleRequestRate(time.Now()), delay}, peers)
 	b.hasSlowPoint.Store(b.slowPoint.delay != 0)
-	for b.requestRate > 0 && inc.moveLeader() { //nolint:revive // The condition does the work.
+	//mutation:leaders.evacuation skip
+	b.evacuateAvoidedLeaders()
+	for b.requestRate > 0 && b.moveLeader() { //nolint:revive // The condition does the work.
 	}
 }
 
 // sampleDelay returns the least delay of the node's links, or zero, and the loads of the peers whose link has one.
 // A slow node raises the delay of all its links, and a healthy one has a link to another healthy one.
-func (inc *incarnation) sampleDelay() (minDelay time.Duration, peers []*nodeLoad) {
-	for _, s := range inc.sessions {
+func (b *loadBalancer) sampleDelay() (minDelay time.Duration, peers []*nodeLoad) {
+	for _, s := range b.incarnation.sessions {
 		delay := s.roundTrips.takeDelay()
 		if delay == 0 {
 			s.peerLoad.delay = 0 // The peer may be down.
@@ -99,8 +106,8 @@ func (inc *incarnation) sampleDelay() (minDelay time.Duration, peers []*nodeLoad
 	return minDelay, peers
 }
 
-func (inc *incarnation) sampleRequestRate(now time.Time) (requestRate float64) {
-	b := &inc.balancer
+func (b *loadBalancer) sampleRequestRate(now time.Time) (requestRate float64) {
+	inc := b.incarnation
 	elapsed := max(now.Sub(b.sampleTime), loadSampleTicks*inc.config.TickInterval)
 	b.sampleTime = now
 	for _, r := range inc.replicas {
@@ -115,28 +122,46 @@ func (inc *incarnation) sampleRequestRate(now time.Time) (requestRate float64) {
 	return requestRate
 }
 
+// evacuateAvoidedLeaders plans a handover of each shard that avoids this node, whatever the load.
+func (b *loadBalancer) evacuateAvoidedLeaders() {
+	for _, r := range b.incarnation.checkpointOrder {
+		if !r.preference.isAvoided(b.incarnation.config.NodeID) {
+			continue
+		}
+		// A node that is leaving may have given up the leadership to unblock its move.
+		isLeaving := func(s *peerSession) bool { return !slices.Contains(r.getAssignedNodes(), s.peer) }
+		recipients := slices.DeleteFunc(listLeaderRecipients(r), isLeaving)
+		if len(recipients) > 0 {
+			index := slices.IndexFunc(recipients, func(s *peerSession) bool { return s.peer == r.preference.preferred })
+			r.planHandover(recipients[max(index, 0)].peer)
+		}
+	}
+}
+
 // moveLeader starts the handover that the policy selects, and reports whether there is one.
-func (inc *incarnation) moveLeader() bool {
+func (b *loadBalancer) moveLeader() bool {
 	var moves []leaderMove
 	var replicas []*replica
 	var recipients []NodeID
-	for _, r := range inc.replicas {
-		for _, peer := range r.peers {
-			if s := peer.session; r.isMovable() && s.acceptsMovedLeaders() && !r.hasUnstableLink(peer) &&
-				r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
-				moves, replicas, recipients = append(moves, leaderMove{r.leadership.requestRate, &s.peerLoad, !r.isPreferred}), append(replicas, r), append(recipients, s.peer)
-			}
+	for _, r := range b.incarnation.replicas {
+		if r.leadership == nil || r.leadership.rateSampleCount < minRateSamples || !r.description.IsStable {
+			continue
+		}
+		for _, s := range listLeaderRecipients(r) {
+			moves = append(moves, leaderMove{r.leadership.requestRate, &s.peerLoad, !r.isPreferred})
+			replicas, recipients = append(replicas, r), append(recipients, s.peer)
 		}
 	}
-	index := inc.balancer.takeMove(moves)
+	index := b.takeMove(moves)
 	if index < 0 {
 		return false
 	}
 	move := moves[index]
-	inc.config.Logger.Info("moving a leader away from this busy or slow node", "shard_id", replicas[index].shard, "peer_node_id", recipients[index],
-		"shard_request_rate", int(move.shardRate), "request_rate", int(inc.balancer.requestRate), "peer_request_rate", int(move.getRecipientRate()),
-		"delay", inc.balancer.delay, "peer_delay", move.recipient.delay)
-	if inc.balancer.slowPoint.delay != 0 {
+	b.incarnation.config.Logger.Info("moving a leader away from this busy or slow node",
+		"shard_id", replicas[index].shard, "peer_node_id", recipients[index], "shard_request_rate", int(move.shardRate),
+		"request_rate", int(b.requestRate), "peer_request_rate", int(move.getRecipientRate()),
+		"delay", b.delay, "peer_delay", move.recipient.delay)
+	if b.slowPoint.delay != 0 {
 		replicas[index].startHandover(recipients[index])
 	} else {
 		replicas[index].planHandover(recipients[index])
@@ -144,7 +169,20 @@ func (inc *incarnation) moveLeader() bool {
 	return true
 }
 
-// isMovable reports whether this replica leads, has measured its shard, and is not moving replicas.
-func (r *replica) isMovable() bool {
-	return r.isReadyLeader() && r.leadership.rateSampleCount >= minRateSamples && r.isHandoverAllowed() && r.description.IsStable && !r.isSendingSnapshot()
+// listLeaderRecipients returns the peers to which r can now hand over although it is still fit to lead.
+func listLeaderRecipients(r *replica) (recipients []*peerSession) {
+	if !r.isReadyLeader() || !r.isHandoverAllowed() || r.isSendingSnapshot() {
+		return nil
+	}
+	for _, peer := range r.peers {
+		s := peer.session
+		//mutation:leaders.avoidedRecipient false
+		if r.preference.isAvoided(s.peer) {
+			continue
+		}
+		if s.acceptsMovedLeaders() && !r.hasUnstableLink(peer) && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
+			recipients = append(recipients, s)
+		}
+	}
+	return recipients
 }

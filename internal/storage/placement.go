@@ -23,6 +23,8 @@ type Assignment struct {
 	Configuration []byte
 	// PausedTarget is the target of a paused move, or zero. It accepts no snapshot of the shard.
 	PausedTarget NodeID
+	// AvoidedLeaders lists the nodes that lead the shard only while no other replica is fit to.
+	AvoidedLeaders []NodeID
 }
 
 // Configuration is a committed membership of a shard's Raft group. Its slices must not be modified.
@@ -109,7 +111,12 @@ func (r *replica) isMovePaused() bool {
 }
 
 func (r *replica) updatePreference() {
-	r.isPreferred = r.getAssignedNodes()[0] == r.incarnation.config.NodeID
+	var avoided []NodeID
+	if table := r.incarnation.placement; table != nil {
+		avoided = table.Shards[r.shard].AvoidedLeaders
+	}
+	r.preference = newLeaderPreference(r.getAssignedNodes(), avoided)
+	r.isPreferred = r.preference.preferred == r.incarnation.config.NodeID
 }
 
 func (c *Config) newPlacementTable(placement Placement) (*placementTable, error) {

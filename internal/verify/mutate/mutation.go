@@ -45,6 +45,7 @@ func listMutations() []mutation {
 		recoveryMutations,
 		dataLossMutations,
 		leaseMutations,
+		placementMutations,
 		refusalMutations,
 	)
 }

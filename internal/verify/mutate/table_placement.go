@@ -1,0 +1,10 @@
+package main
+
+// placementMutations break the rules of docs/membership.md.
+var placementMutations = []mutation{
+	{name: "leaders.evacuation", detector: "TestAvoidedLeaderHandsOverWhileThePreferredNodeIsDown", testPackage: storagePackage},
+	{name: "leaders.avoidedRequest", detector: "TestAvoidedNodeWithAnOldTableIsRefusedTheLeadership", testPackage: storagePackage},
+	{name: "leaders.avoidedRecipient", detector: "TestHotNodeMovesNoLeaderToAnAvoidedNode", testPackage: storagePackage},
+	{name: "leaders.avoidedSuccessor", detector: "TestSuccessorOfALeaderIsNotAnAvoidedNode", testPackage: storagePackage},
+	{name: "leaders.campaignOrder", detector: "TestSuccessorOfALeaderIsNotAnAvoidedNode", testPackage: storagePackage},
+}
