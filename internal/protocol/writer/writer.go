@@ -145,7 +145,7 @@ func (w *Writer) Receive(reply *message.Message) {
 	}
 	w.observeReply(&r.transmission, reply)
 	w.clock = max(w.clock, reply.Clock)
-	w.recordClocks(reply)
+	w.config.ShardClocks.RecordWatermark(int(reply.Shard), reply.Owner, reply.WatermarkTs)
 	defer r.task.releaseIfParked()
 	if failure := reply.GetFailure(); failure != nil {
 		if r.handleFailure(failure); r.isLive && r.isBlockedByShard(failure) { // Its retransmissions poll the key.

@@ -2,29 +2,15 @@ package simulation
 
 import (
 	"errors"
-	"flag"
 	"slices"
-	"strings"
-	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/protocol/message"
-	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/modelload"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
 const modelCallTimeout = 5 * time.Second
-
-var (
-	modelRateFlag     = flag.Float64("model-rate", 70_000, "transactions per second of BenchmarkBoardsModel")
-	modelWritersFlag  = flag.Int("model-writers", 70, "clients of BenchmarkBoardsModel")
-	modelWarmUpFlag   = flag.Duration("model-warm-up", time.Second, "simulated duration of the load before BenchmarkBoardsModel measures")
-	modelShardsFlag   = flag.Int("model-shards", 2000, "shards of BenchmarkBoardsModel")
-	modelDurationFlag = flag.Duration("model-duration", time.Second, "simulated duration of the load of BenchmarkBoardsModel")
-)
 
 // modelLoad holds the results of the transactions that one call of offerLoad started.
 type modelLoad struct {
@@ -48,32 +34,16 @@ func (m *latencyModel) offerLoad(rate float64, duration time.Duration, generate 
 	return load
 }
 
-// startTransaction runs an Update as plain writes. No access list is preloaded, so a condition on a
-// member other than the contractor requires its absence, which holds.
 func (l *modelLoad) startTransaction(session *writer.Session, transaction *workload.Transaction) {
 	if transaction == nil {
 		return
 	}
 	if transaction.Kind == workload.Read {
-		l.startRead(session, transaction.Reads)
+		l.startRead(session, transaction)
 		return
 	}
-	var request writer.CommitRequest
-	for _, condition := range transaction.Conditions {
-		kind := record.Condition_FIELD_ABSENT
-		if condition.Field == "contractor" {
-			kind = record.Condition_FIELD_EXISTS
-		}
-		request.Conditions = append(request.Conditions, writer.Condition{Key: condition.Key, Name: condition.Field, Kind: kind})
-	}
-	kinds := map[workload.Operation]record.Operation_Kind{
-		workload.Put: record.Operation_PUT, workload.SetField: record.Operation_SET_FIELD, workload.DeleteField: record.Operation_DELETE_FIELD,
-	}
-	for _, write := range transaction.Writes {
-		request.Writes = append(request.Writes, writer.Write{Key: write.Key, Kind: kinds[write.Operation], Name: write.Field, Value: write.Value})
-	}
-	commit, err := writer.NewCommit(len(l.agents), session, request)
-	l.runOperation(commit, err, &l.commitLatencies, func() {
+	commit := modelload.NewCommit(len(l.agents), session, transaction)
+	l.runOperation(commit, nil, &l.commitLatencies, func() {
 		if commit.Err == nil {
 			l.startTransaction(session, transaction.Next)
 		} else if !errors.Is(commit.Err, writer.ErrConditionFailed) {
@@ -82,15 +52,9 @@ func (l *modelLoad) startTransaction(session *writer.Session, transaction *workl
 	})
 }
 
-func (l *modelLoad) startRead(session *writer.Session, selectors []workload.Selector) {
-	keys := make([]*message.KeyRead, len(selectors))
-	for index, selector := range selectors {
-		if keys[index] = (&message.KeyRead{Key: selector.Key}); selector.Field != "" {
-			keys[index].Selection, keys[index].Names = message.KeyRead_NAMES, []string{selector.Field}
-		}
-	}
-	read, err := writer.NewRead(len(l.agents), session, keys, nil)
-	l.runOperation(read, err, &l.readLatencies, func() {
+func (l *modelLoad) startRead(session *writer.Session, transaction *workload.Transaction) {
+	read := modelload.NewRead(len(l.agents), session, transaction)
+	l.runOperation(read, nil, &l.readLatencies, func() {
 		if read.Err != nil {
 			l.failureCount++
 		} else if l.roundCounts[min(read.Result.RoundCount, len(l.roundCounts))-1]++; read.Result.RoundCount == 1 {
@@ -125,47 +89,4 @@ func (m *latencyModel) countAgentPath(name string) (count uint64) {
 		count += host.agent.GetStatistics().PathCounts[name]
 	}
 	return count
-}
-
-func newBoardsGenerator(t testing.TB, shardCount int) *workload.Generator {
-	generator, err := workload.NewGenerator(workload.Config{Name: "boards", Seed: 1, KeyCount: 10_000 * shardCount, ValueBytes: workload.MinValueBytes})
-	require.NoError(t, err)
-	return generator
-}
-
-// BenchmarkBoardsModel reports the latencies and the requests of the workload boards in the latency model.
-func BenchmarkBoardsModel(b *testing.B) {
-	for b.Loop() {
-		m := newLatencyModel(*modelShardsFlag, *modelWritersFlag)
-		generate := newBoardsGenerator(b, len(m.agents)).GenerateTransaction
-		m.offerLoad(*modelRateFlag, *modelWarmUpFlag, generate)
-		kindCounts, shardCounts := map[string]float64{}, make([]float64, len(m.agents)) // A shard's count includes its own queries.
-		m.countRequest = func(sender *modelProcess, request *message.Message) {
-			body := request.ProtoReflect()
-			kind := strings.ToLower(string(body.WhichOneof(body.Descriptor().Oneofs().Get(0)).Name()))
-			if request.GetRead().GetSnapshotTs() != 0 {
-				kind = "read-at"
-			}
-			kindCounts[kind]++
-			if shardCounts[request.Shard]++; sender.agent != nil {
-				shardCounts[sender.address]++
-			}
-		}
-		load := m.offerLoad(*modelRateFlag, *modelDurationFlag, generate)
-		for kind, count := range kindCounts {
-			b.ReportMetric(count/float64(len(load.readLatencies)+len(load.commitLatencies)), kind+"/transaction")
-		}
-		slices.Sort(shardCounts)
-		b.ReportMetric(slices.Max(shardCounts)/modelDurationFlag.Seconds(), "busiest-shard-requests/s")
-		b.ReportMetric(shardCounts[len(shardCounts)/2]/modelDurationFlag.Seconds(), "median-shard-requests/s")
-		b.ReportMetric(float64(load.oneRoundReadCount)/float64(len(load.readLatencies)), "one-round-reads")
-		b.ReportMetric(float64(m.countAgentPath("V5 write paused for a read"))/float64(len(load.commitLatencies)), "write-pauses/commit")
-		b.Logf("reads by round count: %v", load.roundCounts)
-		b.ReportMetric(float64(load.failureCount), "failures")
-		b.ReportMetric(float64(m.countAgentPath("R3 write waited for the validUntilTs of a read"))/float64(len(load.commitLatencies)), "validity-waits/commit")
-		for name, latencies := range map[string][]time.Duration{"commit": load.commitLatencies, "read": load.readLatencies} {
-			b.ReportMetric(getPercentile(latencies, 50).Seconds()*1000, name+"-p50-ms")
-			b.ReportMetric(getPercentile(latencies, 99).Seconds()*1000, name+"-p99-ms")
-		}
-	}
 }

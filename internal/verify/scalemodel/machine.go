@@ -1,0 +1,96 @@
+package main
+
+import (
+	"cmp"
+	"container/heap"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// event runs on one machine. source and sequence order equal times, whatever the number of threads.
+type event struct {
+	time     time.Duration
+	source   int
+	sequence uint64
+	callback func()
+}
+
+type eventHeap []event
+
+func (h *eventHeap) Len() int      { return len(*h) }
+func (h *eventHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+
+func (h *eventHeap) Less(i, j int) bool {
+	a, b := &(*h)[i], &(*h)[j]
+	return a.time < b.time || a.time == b.time && cmp.Or(a.source-b.source, cmp.Compare(a.sequence, b.sequence)) < 0
+}
+
+// Push expects that the caller has appended the event, which avoids an allocation.
+func (h *eventHeap) Push(any) {}
+
+// Pop expects that the caller has copied the event.
+func (h *eventHeap) Pop() any {
+	(*h)[len(*h)-1] = event{}
+	*h = (*h)[:len(*h)-1]
+	return nil
+}
+
+// machine is a node or a client. It shares only its inbox with other threads.
+type machine struct {
+	index    int
+	now      time.Duration
+	random   *rand.Rand
+	events   eventHeap
+	sequence uint64
+	isSlow   bool
+	measurements
+
+	inboxMutex sync.Mutex
+	inbox      []event
+}
+
+// scheduleOn runs callback on target at eventTime. For another machine, eventTime must be after the current window.
+func (m *machine) scheduleOn(target *machine, eventTime time.Duration, callback func()) {
+	m.sequence++
+	added := event{eventTime, m.index, m.sequence, callback}
+	if target == m {
+		m.addEvent(added)
+		return
+	}
+	target.inboxMutex.Lock()
+	defer target.inboxMutex.Unlock()
+	target.inbox = append(target.inbox, added)
+}
+
+func (m *machine) scheduleAfter(delay time.Duration, callback func()) {
+	m.scheduleOn(m, m.now+delay, callback)
+}
+
+func (m *machine) addEvent(added event) {
+	m.events = append(m.events, added)
+	heap.Push(&m.events, nil)
+}
+
+// runWindow runs the events before endTime.
+func (m *machine) runWindow(endTime time.Duration) {
+	m.inboxMutex.Lock()
+	received := m.inbox
+	m.inbox = nil
+	m.inboxMutex.Unlock()
+	for _, added := range received {
+		m.addEvent(added)
+	}
+	for len(m.events) > 0 && m.events[0].time < endTime {
+		first := m.events[0]
+		heap.Pop(&m.events)
+		m.now = first.time
+		first.callback()
+	}
+	m.now = endTime
+}
+
+// drawLatency returns a latency, half of whose mean is constant. The rest is exponentially distributed.
+func (m *machine) drawLatency(mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(m.random.ExpFloat64()*float64(mean/2))
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+	"github.com/stretchr/testify/require"
+)
+
+func runSmallModel(t *testing.T, arguments string) *result {
+	t.Helper()
+	var settings options
+	common := "--rate 1500 --shards 60 --clients 20 --keys 50000 --warm-up 400ms --cool-down 100ms "
+	_, err := kong.Must(&settings, defaultVariables).Parse(strings.Fields(common + arguments))
+	require.NoError(t, err)
+	measured, err := runModel(settings)
+	require.NoError(t, err)
+	require.Zero(t, measured.FailedCalls)
+	return measured
+}
+
+func TestResultIsIndependentOfThreadCount(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	sequential := runSmallModel(t, "")
+	runtime.GOMAXPROCS(4)
+	require.Equal(t, sequential, runSmallModel(t, ""))
+}
+
+func TestReadLatencyFollowsSlowdown(t *testing.T) {
+	normalMs := runSmallModel(t, "").LatenciesMs["read"].P50
+	require.InEpsilon(t, 2*normalMs, runSmallModel(t, "--slowdown 2").LatenciesMs["read"].P50, 0.25)
+}
