@@ -106,8 +106,12 @@ func StartPostgres(t *testing.T, settings ...string) *Server {
 	return s
 }
 
-// StartStandby starts a streaming standby of the PostgreSQL primary s.
+// StartStandby starts a streaming standby of the PostgreSQL primary s. It skips the test on a release older
+// than 17.5, most of which the adapter refuses if they have synchronous standbys.
 func (s *Server) StartStandby() *Server {
+	if s.ExecuteSQL("SELECT current_setting('server_version_num')::integer < 170005") == "t" {
+		skipUnlessRequired(s.t, "tests with a standby need PostgreSQL 17.5 or later")
+	}
 	standby := newPostgres(s.t, s.Password, nil)
 	standby.runTool("pg_basebackup", "--dbname", s.URL, "--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
 	standby.Start()
