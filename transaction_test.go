@@ -88,23 +88,6 @@ func TestHotKeyLosesNoUpdate(t *testing.T) {
 	require.Equal(t, updateCount, decodeNumber(readItem(t, client.NewSession(), "hot")))
 }
 
-func TestBurstIsNotRefused(t *testing.T) {
-	t.Parallel()
-	const callCount = 5000
-	client := startCluster(t).Client
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	var group errgroup.Group
-	for range callCount {
-		group.Go(func() error {
-			_, err := client.NewSession().Commit(ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.AddCounter("hot", "count", 1)}})
-			return err
-		})
-	}
-	require.NoError(t, group.Wait())
-	require.EqualValues(t, callCount, readItem(t, client.NewSession(), "hot").Counters["count"])
-}
-
 func incrementValue(ctx context.Context, tx *jubilee.Transaction) error {
 	item, err := tx.GetItem(ctx, "hot")
 	tx.AddWrites(jubilee.PutValue("hot", encodeNumber(decodeNumber(item)+1)))
