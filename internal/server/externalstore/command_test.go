@@ -47,6 +47,7 @@ func requireNoPassword(t *testing.T, servers []*storeserver.Server, text string)
 }
 
 func TestChangedServersAreRefused(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runOnEachStore(t, func(t *testing.T, servers []*storeserver.Server, urls []string) {
 		hosts := []string{transporttest.ReserveAddress(t), transporttest.ReserveAddress(t), transporttest.ReserveAddress(t)}
 		initialize := func(expectedExitCode int, directory string) string {

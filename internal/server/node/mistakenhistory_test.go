@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func (c *testCluster) restartInDirectory(directory string, ids ...topology.NodeID) {
@@ -57,6 +58,7 @@ func (c *testCluster) waitForRecordedHistories() {
 
 // One node keeps the table of the mistaken history, as an unaffected node does. The client is not restarted.
 func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, ids := startTestCluster(t, false), []topology.NodeID{1, 2, 3}
 	c.commitValue("card", "saved")

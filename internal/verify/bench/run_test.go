@@ -151,6 +151,7 @@ func TestRunFailsIfTheClusterStaysDown(t *testing.T) {
 }
 
 func TestCancellationDeletesTheCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -238,6 +239,7 @@ func TestCommandExitsWithCode4OnAViolation(t *testing.T) {
 }
 
 func TestCommandRefusesInvalidFlags(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	existingPath := filepath.Join(t.TempDir(), "existing")
 	require.NoError(t, os.WriteFile(existingPath, []byte("content"), 0o600))

@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // Closures use 70% of the capacity of one key. A fifth of them also need a shard that is cut off for a time. They hold the
 // lock of the key until their writers find that shard down, and their backlog has the highest priority when it returns.
 func TestCutOffShardCausesNoRefusalOnAHealthyKey(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for _, speedup := range []time.Duration{10, 22} {
 		l := newClosureLoad(t)

@@ -8,6 +8,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // updateCounts holds the results of the closures of startUpdate.
@@ -54,6 +55,7 @@ func (s *scenario) offerUpdates(grantInterval, timeout time.Duration, loadFactor
 }
 
 func TestOverloadedKeyKeepsItsCommitRate(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runScenario(t, func(s *scenario) {
 		const loadFactor, grantCount = 6, 60
 		grantInterval, counts := s.measureGrantInterval(), updateCounts{}

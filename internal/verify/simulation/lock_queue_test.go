@@ -252,6 +252,7 @@ func TestStallIsNotOverload(t *testing.T) {
 }
 
 func TestReadersOfAnUpdatedKeyAreNotRefused(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	requireNoRefusalOfReaders(t, 0.015)
 	requireNoRefusalOfReaders(t, 0.025)

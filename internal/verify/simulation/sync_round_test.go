@@ -20,6 +20,7 @@ func TestQuickSeedsWithSynchronizedReads(t *testing.T) {
 }
 
 func TestQuickSeedsWithSplitReads(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runQuickProfile(t, "split-reads", "writer: R4 request split", "writer: V5 round synchronized")
 }
 
