@@ -62,4 +62,5 @@ These failed later, at a load average of 200 to 600:
 
 The rest of the store's fault suite and the membership tests still use real time, and a slow enough host can fail them. No test shows that, since it is a property of the tests.
 
-`TestBurstIsNotRefused` failed once in a full run with `-race`, beside the simulation on 24 threads: a late commit of the burst was refused. It passed 22 other runs beside load. No change.
+`TestBurstIsNotRefused` failed once in a full run with `-race`, beside the simulation on 24 threads: a late commit of the burst was refused. It passed 22 other runs beside load.
+It now has [virtual time](test-tiers.md#tests-that-changed).

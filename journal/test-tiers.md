@@ -1,0 +1,52 @@
+# Quick and integration tests, and parallel CI
+
+`go test ./...` took 18 minutes on two cores, and `.ci/run` 27 on 32. A model made the changes and measurements below, on a shared host with 32 cores.
+
+## Where the time went
+
+Commit 8b23ec4e, with `GOMAXPROCS=2`, at a load average of about 25. CPU time includes child processes.
+
+| Package | Wall, s | CPU, s | With `-race` and `GOMAXPROCS=4`: wall, s | CPU, s |
+|---|---|---|---|---|
+| `storage` | 281 | 202 | 593 | 1,195 |
+| `placementtest` | 279 | 516 | 161 | 817 |
+| `audit` | 241 | 194 | 234 | 275 |
+| `server/node` | 134 | 51 | 69 | 131 |
+| `cmd/jubilee` | 120 | 95 | 101 | 144 |
+| `simulation` | 68 | 88 | 213 | 743 |
+| `writerhost` | 43 | 57 | 338 | 458 |
+
+## The mechanism
+
+| Option | Decision |
+|---|---|
+| A build tag on files | Rejected. Slow and quick tests share files and helpers, so about 80 files would be split, and the default build would not compile the slow tests. |
+| `testing.Short` | Rejected. The plain command would remain the slow one. |
+| `testtier.SkipUnlessIntegration(t)`, whose constant the tag `integration` sets | Chosen. It is one line per test, and everything always compiles. |
+
+`-run` also enables the slow tests. Otherwise each documented `-run` command, and each mutation whose detector is slow, would print `ok` without running its test.
+
+About 160 tests of 2.5 s or more have the call, as do `startCluster` of `placementtest` and the seeds of `TestRandomFaults` after the first. Some slow tests stay in the quick tier:
+the demo, two tests that kill real processes, 900 simulation seeds, 12 seeds of the store's simulation, the known failures, and a restore and an export.
+The checker's tests all stay, because that package may import nothing of the project.
+CI does not enforce the duration of the quick tier, since that check would fail on a busy host.
+
+## CI
+
+Lint and compilation end first, because they take every core while cluster tests have real timeouts. The other steps form one queue, longest first, with one slot per six cores.
+They share one executable through `TEST_JUBILEE_BINARY`; the README's command still builds its own. A failed step stops no other, and no step is retried.
+
+The first version took 772 s with a warm build cache, at a load average of up to 80. `storage` with the race detector took 712 s of that, so it now runs as two steps.
+They give one pattern to `-run` and to `-skip`, so that no test can fall between them.
+
+## Tests that changed
+
+- **`TestBurstIsNotRefused`** has virtual time. `synctest` alone would have made it vacuous: the 5,000 commits took 0 s, so none waited. Its store now has a latency of 0, 20 or 300 ms.
+  To check its strictness, the clause `isSingleShard` of [the fix that it once led to](bug-burst-retries-without-progress.md) was removed. The test still passed at all eight latencies tried, because
+  only new calls are refused, and in virtual time all arrive at once. With 100 late calls, 50 ms apart, it fails without the clause at 300 ms, and passes with it. Its assertions and timeout are unchanged.
+  It no longer produces a backlog of agent tasks, which needs CPU time; `TestPrepareBehindOtherTasksKeepsItsAttempt` covers that.
+  Its one refusal in real time was not reproduced. By the code, Q6 permits it once a Prepare has waited 0.6 s and its Begin has not yet been handled.
+- **Tests that call `StartStandby`** are skipped on PostgreSQL before 17.5, unless `REQUIRE_STORE_SERVERS` is set. With release 15 in `PATH`, eight of them failed, because the adapter now refuses its synchronous standbys.
+  `.ci/stores` runs them on release 18, with and without the race detector.
+
+The store's random fault tests keep real time. Virtual time advances only when every goroutine is blocked, so a crash after a sleep would mostly find the nodes idle, and the tests would cover fewer interleavings.
