@@ -13,6 +13,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/tuning"
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/storage/witness"
 )
 
@@ -80,6 +81,8 @@ type Config struct {
 	// OnDirectoryEmptied, if set, is called when the running node has claimed DataDirectory again after the loss of its
 	// contents. The caller then writes its own files there again. It must not block.
 	OnDirectoryEmptied func()
+	// VersionGate says which frames the node may send, and which formats it may store.
+	VersionGate *version.Gate
 	// CompleteRetainedCopy, if set, durably adds the caller's own files to the copy of DataDirectory that the node keeps
 	// when it learns that an operator has given up its data.
 	CompleteRetainedCopy func(directory string) error

@@ -21,6 +21,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/token"
@@ -53,6 +54,8 @@ type Cluster struct {
 	CredentialsID string
 	// StoreServerCount is the length of topology.Store.Servers, or 0 without an outside store.
 	StoreServerCount int
+	// VersionGate is raised by the Router of Connect. It is nil for a cluster within this process.
+	VersionGate *version.Gate
 
 	ShardCount int
 	Tokens     *token.Codec
@@ -111,6 +114,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		found, expectedReplyInterval := h.findNode(shard)
 		return &found.peer, expectedReplyInterval
 	}
+	config.VersionGate = cluster.VersionGate
 	config.RequestIDStride = uint64(stripeCount)
 	// Calls that wait for down shards leave at least half of the capacity to the others.
 	config.MaxParkedRequests = max(1, options.MaxInFlight/2/stripeCount)
@@ -165,6 +169,9 @@ func (h *Host) CancelRequest(requestID uint64, cause error) {
 
 // GetShardCount returns the number of shards.
 func (h *Host) GetShardCount() int { return h.cluster.ShardCount }
+
+// GetVersionGate returns the cluster version that the Host has learned from its connections.
+func (h *Host) GetVersionGate() *version.Gate { return h.cluster.VersionGate }
 
 // GetDefaultTimeout returns the timeout of a call whose context has no deadline.
 func (h *Host) GetDefaultTimeout() time.Duration { return h.options.DefaultTimeout }

@@ -49,6 +49,7 @@ func describeCluster(config *topology.Config, routers *router.Factory, logger *s
 
 		CredentialsID: credentials.FormatID(config),
 		ShardCount:    config.ShardCount,
+		VersionGate:   routers.GetVersionGate(config),
 		Tokens:        tokens,
 		WatchTokens: func(ctx context.Context) {
 			keys.Watch(ctx, logger, func() {

@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/base/anonymous"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/filelimit"
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	Placement *topology.Placement
 	// KnownPlacementVersion is that of a client's previous Transport. Nodes of an earlier history stay refused.
 	KnownPlacementVersion uint64
+	// VersionGate receives the cluster version that the process learns. The default is a new one.
+	VersionGate *version.Gate
 	// Handler receives the frames of every connection, except those opened by Dial.
 	Handler Handler
 	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
@@ -110,6 +113,7 @@ func New(config Config) *Transport {
 	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.VersionGate = cmp.Or(config.VersionGate, &version.Gate{})
 	if config.Placement == nil {
 		config.Placement = topology.NewPlacement(config.Cluster)
 	}
@@ -136,6 +140,9 @@ func (t *Transport) IsClosed() bool { return t.ctx.Err() != nil }
 
 // GetLoop returns the event loop that reads and writes the connections. Other components may add tasks until Close.
 func (t *Transport) GetLoop() *eventloop.Loop { return t.loop }
+
+// GetVersionGate returns the cluster version that this process knows.
+func (t *Transport) GetVersionGate() *version.Gate { return t.config.VersionGate }
 
 // startGoroutine runs function, and reports true, unless the Transport is closed.
 func (t *Transport) startGoroutine(function func()) bool {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -25,6 +26,8 @@ type Environment interface {
 // Config holds the parameters of a Writer. Safety depends on none of the durations and limits.
 type Config struct {
 	ShardCount int
+	// VersionGate says which messages the Writer may send.
+	VersionGate *version.Gate
 	// Request IDs are FirstRequestID, which is random, plus multiples of RequestIDStride.
 	FirstRequestID, RequestIDStride uint64
 	// IDClock supplies the time in new IDs. Writers with one origin of elapsed time may share it.

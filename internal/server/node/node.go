@@ -223,6 +223,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		Placement:             new(convertPlacement(placement)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.hasCurrentTable() },
 		MayStartEmpty:         func() bool { return false },
+		VersionGate:           n.transport.GetVersionGate(),
 		KnownCommits:          n.gossiper.GetKnownCommits(),
 		PurgeInterval:         n.config.PurgeInterval,
 		RebuildBytesPerSecond: n.config.RebuildBytesPerSecond,

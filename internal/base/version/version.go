@@ -1,0 +1,71 @@
+// Package version names the cluster versions and the features that each adds, and holds the version that a process
+// knows its cluster to have. docs/internals/versions.md has the rules.
+package version
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+)
+
+// Release is the number of this release.
+const Release = "0.5.0"
+
+// Version identifies a set of messages and stored formats. Release 0.N.0 introduced version N.
+type Version uint16
+
+// This release supports the versions from Previous to Current.
+const (
+	Previous Version = 4
+	Current  Version = 5
+)
+
+// GetRelease returns the release that introduced v.
+func (v Version) GetRelease() string { return fmt.Sprintf("0.%d.0", v) }
+
+// Feature is a message, a stored format or a command that releases before Version do not understand.
+type Feature struct {
+	// Name is the subject of the error of Gate.CheckFeature.
+	Name    string
+	Version Version
+}
+
+// ErrNotFinalized marks the errors of Gate.CheckFeature.
+var ErrNotFinalized = errors.New("upgrade every node, and then run `jubilee upgrade finalize`")
+
+// Gate holds the cluster version that one process knows, which never decreases. Processes learn of a version at
+// different times, so only senders and writers consult their Gate. Receivers accept every format of Current.
+//
+// The zero value has Previous. A nil Gate has Current: it stands for a cluster within one process.
+// A Gate is safe for concurrent use.
+type Gate struct{ raisedVersion atomic.Uint32 }
+
+// GetVersion returns the cluster version.
+func (g *Gate) GetVersion() Version {
+	if g == nil {
+		return Current
+	}
+	return max(Previous, Version(g.raisedVersion.Load()))
+}
+
+// RaiseVersion raises the cluster version to at least next.
+func (g *Gate) RaiseVersion(next Version) {
+	for {
+		known := g.raisedVersion.Load()
+		if known >= uint32(next) || g.raisedVersion.CompareAndSwap(known, uint32(next)) {
+			return
+		}
+	}
+}
+
+// PermitsFeature reports whether the process may send or store feature. It costs one atomic load.
+func (g *Gate) PermitsFeature(feature Feature) bool { return g.GetVersion() >= feature.Version }
+
+// CheckFeature returns an error for the user unless the cluster version permits feature.
+func (g *Gate) CheckFeature(feature Feature) error {
+	if known := g.GetVersion(); known < feature.Version {
+		return fmt.Errorf("%s requires cluster version %d, but the cluster has version %d: %w",
+			feature.Name, feature.Version, known, ErrNotFinalized)
+	}
+	return nil
+}
