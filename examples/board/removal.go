@@ -20,6 +20,8 @@ const (
 	// removalCookiePrefix, the user name and a record form a cookie name. Each removal has its own cookie, so that the
 	// replies to several tabs cannot overwrite each other.
 	removalCookiePrefix = "board_removal_"
+	// removalCookieSeconds is the longest lifetime that browsers accept. A cookie without one ends when the browser closes.
+	removalCookieSeconds = 400 * 24 * 60 * 60
 	// maxRemovalCookieCount is far below the count at which a browser silently evicts cookies.
 	maxRemovalCookieCount = 32
 )
@@ -41,6 +43,10 @@ func getRemovalListKey(user string) string { return "removals/" + user }
 
 func (scope *requestScope) getRemovalCookieName(record string) string {
 	return removalCookiePrefix + scope.user + "." + record
+}
+
+func (scope *requestScope) isRemoval() bool {
+	return strings.HasSuffix(scope.request.Pattern, "/remove") || strings.HasSuffix(scope.request.Pattern, "/delete")
 }
 
 func (scope *requestScope) listCookieRecords() (records []string) {

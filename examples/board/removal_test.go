@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"sync"
 	"testing"
@@ -109,6 +110,36 @@ func TestPostCompletesARemovalThatOnlyTheBrowserHasRecorded(t *testing.T) {
 	require.Len(t, ana.cookies, 2, "only the user and the token remain")
 }
 
+// A browser that restarts keeps only the cookies that have a lifetime.
+func TestPendingRemovalOutlivesARestartOfTheBrowser(t *testing.T) {
+	cluster, ana, carl, path := startBoard(t)
+	request := newFormRequest(path+"/members/remove", ana.loadForm("member", "carl"))
+	endOutage := startOutage(cluster, ana)
+	reply := ana.sendRequest(http.StatusServiceUnavailable, request)
+	require.Contains(t, reply.Body.String(), "will be completed before your next post")
+	endOutage()
+
+	ana.cookies = map[string]string{userCookie: "ana"}
+	for _, cookie := range reply.Result().Cookies() {
+		if cookie.MaxAge > 0 {
+			ana.cookies[cookie.Name] = cookie.Value
+		}
+	}
+	requirePostAfterRemoval(ana, carl, path)
+}
+
+func TestRemovalWithAnInvalidTokenIsNotForgotten(t *testing.T) {
+	_, ana, carl, path := startBoard(t)
+	request := newFormRequest(path+"/members/remove", ana.loadForm("member", "carl"))
+	ana.cookies[tokenCookiePrefix+"other"] = "invalid"
+	for name, value := range ana.cookies {
+		request.AddCookie(&http.Cookie{Name: name, Value: value})
+	}
+	ana.handler.ServeHTTP(httptest.NewRecorder(), request) // The reply is lost.
+	ana.getPage(http.StatusBadRequest, path)
+	requirePostAfterRemoval(ana, carl, path)
+}
+
 func TestPostFromAnotherBrowserCommitsOnlyAfterAFailedRemoval(t *testing.T) {
 	cluster, ana, carl, path := startBoard(t)
 	otherBrowser, _ := ana.openTab()
@@ -123,6 +154,17 @@ func TestPostFromAnotherBrowserCommitsOnlyAfterAFailedRemoval(t *testing.T) {
 		require.NotContains(t, carl.getPage(http.StatusOK, path), "confidential")
 	}
 	requirePostAfterRemoval(otherBrowser, carl, path)
+}
+
+func TestPostCommitsAfterARemovalThatCommittedWithAnUnknownOutcome(t *testing.T) {
+	cluster, ana, carl, path := startBoard(t)
+	cluster.InjectUnknownOutcome(true) // It applies to the record.
+	ana.postForm(http.StatusServiceUnavailable, path+"/members/remove", "member", "carl")
+	cluster.InjectUnknownOutcome(true) // It applies to the removal.
+	ana.postForm(http.StatusServiceUnavailable, path+"/cards", "text", "confidential")
+	require.NotRegexp(t, "carl|confidential", ana.getPage(http.StatusOK, path))
+	requirePostAfterRemoval(ana, carl, path)
+	require.Len(t, ana.cookies, 2, "only the user and the token remain")
 }
 
 func TestPostFailsWhileAnyShardOfARemovalIsUnreachable(t *testing.T) {

@@ -60,6 +60,8 @@ func (scope *requestScope) setCookie(name, value string) {
 	cookie := &http.Cookie{Name: name, Value: value, Path: "/", HttpOnly: true, Secure: true, SameSite: http.SameSiteLaxMode}
 	if value == "" {
 		cookie.MaxAge = -1
+	} else if strings.HasPrefix(name, removalCookiePrefix) {
+		cookie.MaxAge = removalCookieSeconds
 	}
 	http.SetCookie(scope.writer, cookie)
 }

@@ -89,6 +89,9 @@ func serveAction(scope *requestScope, run action) {
 		scope.user = user
 	}
 	result, err := response{}, scope.loadTokens()
+	if scope.isRemoval() { // A refusal would leave it unrecorded, and a removal that precedes its causes reveals nothing.
+		err = nil
+	}
 	if scope.request.ParseForm() != nil {
 		err = fmt.Errorf("%w: the form is malformed or exceeds %d bytes", errInvalidInput, maxFormBytes)
 	}
