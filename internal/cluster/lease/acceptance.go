@@ -53,6 +53,8 @@ func (g *GuardedStore) PrepareAcceptance(ctx context.Context, expectedNumber uin
 	if err := g.raiseStoredNumbers(ctx, max(stored.maxNumber, expectedNumber)+1, true); err != nil {
 		return err
 	}
+	g.acceptanceMutex.Lock()
+	defer g.acceptanceMutex.Unlock()
 	return g.adoptAcceptance(ctx)
 }
 
@@ -119,11 +121,9 @@ func (g *GuardedStore) readAcceptance(ctx context.Context) (storedAcceptance, er
 }
 
 // adoptAcceptance gives a halted node the number that all leases have reached.
-// If none is marked, it resets the StateFile for the node's next GuardedStore.
+// If none is marked, it resets the StateFile for the node's next GuardedStore. It requires acceptanceMutex.
 func (g *GuardedStore) adoptAcceptance(ctx context.Context) error {
 	stored, err := g.readAcceptance(ctx)
-	g.acceptanceMutex.Lock()
-	defer g.acceptanceMutex.Unlock()
 	if err != nil || stored.minNumber <= g.acceptanceNumber.Load() || errors.Is(g.getHaltCause(), errLossAccepted) {
 		return err
 	}

@@ -7,13 +7,17 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
+	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -278,4 +282,48 @@ func TestHaltsInStateFilesOfTheEarlierReleaseAreKept(t *testing.T) {
 			requireNoHalt(t, nodes)
 		})
 	}
+}
+
+// countingStore answers after a millisecond, so that the polls of all shards overlap.
+type countingStore struct {
+	kv.Store
+	batchCount atomic.Int64
+}
+
+func (s *countingStore) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
+	s.batchCount.Add(1)
+	time.AfterFunc(time.Millisecond, func() { s.Store.Submit(shard, batch, done) })
+}
+
+func TestAcceptanceNeedsAConstantNumberOfRequestsPerShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount = 100
+		store, cluster, logger := &countingStore{Store: memory.NewStore(shardCount)}, newCluster(), slog.New(slog.DiscardHandler)
+		cluster.ShardCount = shardCount
+		require.NoError(t, initializeStore(t.Context(), store, t.TempDir(), cluster))
+		executor, guard := NewGuardedStore(store, cluster, logger), NewGuardedStore(store, cluster, logger)
+		executor.haltService(errors.New("a write is missing"))
+		guard.haltService(errors.New("a write is missing"))
+		writeAcceptance(t, executor)
+
+		store.batchCount.Store(0)
+		var polls sync.WaitGroup
+		for shard := range shardCount {
+			candidate := NewCandidate(Config{Guard: guard, Shard: shard, Logger: logger, OnLossAccepted: func() {}})
+			polls.Go(func() { candidate.runHaltedPoll(t.Context()) })
+		}
+		polls.Wait()
+		require.ErrorIs(t, guard.getHaltCause(), errLossAccepted)
+		require.Less(t, store.batchCount.Load(), int64(5*shardCount))
+	})
+}
+
+func TestLossOfAWholeShardCanBeAccepted(t *testing.T) {
+	var err error
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		setStore(nodes, memory.NewStore(1))
+		requireHalt(t, nodes...)
+		err = nodes[0].getGuard().PrepareAcceptance(t.Context(), 0)
+	})
+	knownbug.ExpectFailure(t, "missing-shard-cannot-be-accepted", func(t require.TestingT) { require.NoError(t, err) })
 }

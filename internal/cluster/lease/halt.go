@@ -72,10 +72,13 @@ func (r leaseRecord) newRelease(acceptanceNumber uint64, isHalted bool) leaseRec
 // runHaltedPoll spreads the halt, and looks for its acceptance.
 func (c *Candidate) runHaltedPoll(ctx context.Context) {
 	guard := c.config.Guard
-	if hasLaterAcceptance := guard.markHalt(ctx, c.config.Shard); hasLaterAcceptance {
+	hasLaterAcceptance := guard.markHalt(ctx, c.config.Shard)
+	// An adoption reads every lease, so one Candidate at a time runs it for the node.
+	if hasLaterAcceptance && guard.acceptanceMutex.TryLock() {
 		if err := guard.adoptAcceptance(ctx); err != nil {
 			c.config.Logger.Debug("cannot adopt the acceptance of a loss", "error", err)
 		}
+		guard.acceptanceMutex.Unlock()
 	}
 	if errors.Is(guard.getHaltCause(), errLossAccepted) {
 		c.config.OnLossAccepted()
