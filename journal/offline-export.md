@@ -21,7 +21,8 @@ shard was absent.
   symbolic links to the immutable table files. The lock is only tested.
 - **One shard.** The export replays the whole log that ends at the highest term and index. If the directories include
   an intact voter of every quorum, that log has every committed entry, and Raft could commit the rest. Otherwise the
-  shard is *unconfirmed*. Logs of two histories are refused, since only the operator knows which was given up.
+  shard is *unconfirmed*. That includes the quorums of [a configuration that is only proposed](bug-offline-export-misses-later-quorum.md).
+  Logs of two histories are refused, since only the operator knows which was given up.
   An old copy of a directory is not detected.
 - **One write.** A stored commitTs applies. G6 and G2 drop the same versions as in an agent. Any other version applies
   if its status record is COMMITTED for that attempt. Without such a record it is aborted only if the status shard is

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -147,7 +148,7 @@ func (d *OfflineDirectory) loadReplicas(path string, nodeID NodeID) error {
 			return err
 		}
 		r.configuration = cmp.Or(metadata.Committed, &configuration{})
-		r.isVoter = isVoter(r.configuration, nodeID)
+		r.proposed, r.isVoter = metadata.Proposed, isVoter(r.configuration, nodeID)
 		r.recovery.rebuildFloor = decodePosition(metadata.RebuildFloor)
 		r.recovery.rollbackFloor = decodePosition(metadata.RollbackFloor)
 		if r.log.last.Index > 0 {
@@ -180,13 +181,30 @@ func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica,
 		}
 		latest = selectLatest(latest, r.stored.configuration)
 	}
+	isComplete = intersectsEveryQuorum(replicas, latest)
+	for _, r := range replicas { // A proposed configuration may have committed after r stopped.
+		switch proposed := r.stored.proposed; {
+		//mutation:offline.unknownConfiguration false
+		case proposed.GetGeneration() > latest.Generation+1:
+			isComplete = false
+		//mutation:offline.proposedConfiguration false
+		case proposed.GetGeneration() > latest.Generation:
+			isComplete = isComplete && intersectsEveryQuorum(replicas, proposed)
+		}
+	}
+	return selected, isComplete
+}
+
+// intersectsEveryQuorum reports whether every quorum of c includes the node of an intact replica.
+// A quorum of a joint configuration includes a majority of c.Voters too.
+func intersectsEveryQuorum(replicas []*OfflineReplica, c *configuration) bool {
 	intactVoters := map[NodeID]bool{}
 	for _, r := range replicas { // Generation 0 is not stored. Its three replicas are all voters.
-		if (latest.Generation == 0 || isVoter(latest, r.nodeID)) && !r.stored.hasLostData() {
+		if (c.Generation == 0 || slices.Contains(c.Voters, r.nodeID)) && !r.stored.hasLostData() {
 			intactVoters[r.nodeID] = true
 		}
 	}
-	return selected, 2*len(intactVoters) >= cmp.Or(len(latest.Voters), 3)
+	return 2*len(intactVoters) >= cmp.Or(len(c.Voters), replicaCount)
 }
 
 // ReplayLog applies the whole log, as the replica would after its election, and returns a scan of the resulting keys.

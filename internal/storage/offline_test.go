@@ -3,6 +3,7 @@ package storage
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,5 +33,36 @@ func TestOfflineSelectionIsCompleteOnlyWithAnIntactVoterOfEveryQuorum(t *testing
 			require.Same(t, test.newer, selected, name)
 			require.Equal(t, test.isComplete, isComplete, name)
 		}
+	}
+}
+
+// Each incomplete case has a quorum that excludes nodes, and that can have committed further entries while they were down.
+func TestOfflineSelectionIsIncompleteIfAnotherConfigurationMayHaveCommitted(t *testing.T) {
+	newConfiguration := func(generation uint64, voters []NodeID, outgoingVoters ...NodeID) *configuration {
+		return &configuration{Generation: generation, Voters: voters, OutgoingVoters: outgoingVoters}
+	}
+	demoted, promoted := newConfiguration(1, []NodeID{1, 2}), newConfiguration(2, []NodeID{1, 2, 3})
+	joint, moved := newConfiguration(3, []NodeID{2, 3, 4}, 1, 2, 3), newConfiguration(4, []NodeID{2, 3, 4})
+	for name, test := range map[string]struct {
+		committed, proposed *configuration
+		nodes               []NodeID
+		isComplete          bool
+	}{
+		"promotion":                  {demoted, promoted, []NodeID{1}, false},
+		"promotion with both voters": {demoted, promoted, []NodeID{1, 2}, true},
+		"end of a move":              {joint, moved, []NodeID{1, 2}, false},
+		"outgoing voter":             {joint, joint, []NodeID{1, 4}, false},
+		"joint configuration":        {joint, joint, []NodeID{2, 3}, true},
+		"whole move in one append":   {promoted, moved, []NodeID{1, 2}, false},
+		"unknown configuration":      {promoted, newConfiguration(6, []NodeID{1, 2, 3}), []NodeID{1, 2}, false},
+	} {
+		var replicas []*OfflineReplica
+		for _, nodeID := range test.nodes {
+			log := &replicaLog{last: position{Term: 1, Index: 5}}
+			stored := &replica{log: log, configuration: test.committed, proposed: test.proposed}
+			replicas = append(replicas, &OfflineReplica{nodeID: nodeID, stored: stored})
+		}
+		_, isComplete := SelectOfflineReplica(replicas)
+		assert.Equal(t, test.isComplete, isComplete, name)
 	}
 }

@@ -30,6 +30,8 @@ var dataLossMutations = []mutation{
 	{name: "discard.copiedLearner", detector: "TestOnlyALossyResumptionIsRefused", testPackage: adminPackage},
 	{name: "discard.earlierBootstrap", detector: "TestCommandsOfEarlierReleasesCannotDiscardWrites", testPackage: nodePackage},
 	{name: "discard.earlierAcceptLoss", detector: "TestCommandsOfEarlierReleasesCannotDiscardWrites", testPackage: nodePackage},
+	{name: "offline.unknownConfiguration", detector: "TestOfflineSelectionIsIncompleteIfAnotherConfigurationMayHaveCommitted", testPackage: storagePackage},
+	{name: "offline.proposedConfiguration", detector: "TestOfflineSelectionIsIncompleteIfAnotherConfigurationMayHaveCommitted", testPackage: storagePackage},
 	{name: "discard.bootstrap", detector: "TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites", testPackage: nodePackage},
 	{name: "discard.acceptLoss", detector: "TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites", testPackage: nodePackage},
 }
