@@ -46,6 +46,9 @@ They give one pattern to `-run` and to `-skip`, so that no test can fall between
   only new calls are refused, and in virtual time all arrive at once. With 100 late calls, 50 ms apart, it fails without the clause at 300 ms, and passes with it. Its assertions and timeout are unchanged.
   It no longer produces a backlog of agent tasks, which needs CPU time; `TestPrepareBehindOtherTasksKeepsItsAttempt` covers that.
   Its one refusal in real time was not reproduced. By the code, Q6 permits it once a Prepare has waited 0.6 s and its Begin has not yet been handled.
+- **Five tests of `storage`** have virtual time, with unchanged bodies: `TestKnownFailure24MinorityWriteIsNeitherAcknowledgedNorShown`, `TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends`,
+  `TestPeerLossElectsWhileHeartbeatsArrive`, `TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle` and `TestRebuildRateIsLimitedOnBothSides`. Each passed 15 of 15 runs, with and without the detector.
+  A slow host no longer relaxes the bounds of the second and the last. Known failures 25 and 26 hung in virtual time and keep real time: `pauseNode` blocks goroutines on a mutex, which stops the virtual clock.
 - **Tests that call `StartStandby`** are skipped on PostgreSQL before 17.5, unless `REQUIRE_STORE_SERVERS` is set. With release 15 in `PATH`, eight of them failed, because the adapter now refuses its synchronous standbys.
   `.ci/stores` runs them on release 18, with and without the race detector.
 

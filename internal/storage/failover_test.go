@@ -12,34 +12,36 @@ import (
 // TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends elects a leader while one follower receives
 // no appends, and then delivers that follower's heartbeat responses in a burst.
 func TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends(t *testing.T) {
-	c, lagging, others, _ := startScriptedCluster(t)
-	c.isolateNode(lagging.id)
-	c.writeValue("new", others...)
-	leader := c.waitForLeader(others...)
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c, lagging, others, _ := startScriptedCluster(t)
+		c.isolateNode(lagging.id)
+		c.writeValue("new", others...)
+		leader := c.waitForLeader(others...)
 
-	responses, appendCount := make(chan sentMessage, 1), 0
-	c.network.setFilter(func(sent sentMessage) bool {
-		if sent.link == (link{lagging.id, leader.id}) && sent.hasRaftMessage(raftpb.MsgHeartbeatResp) && len(responses) == 0 {
-			responses <- sent
-		}
-		for _, raftMessage := range sent.frame.RaftMessages {
-			if sent.to == lagging.id && len(raftMessage.Entries) > 0 {
-				appendCount++
+		responses, appendCount := make(chan sentMessage, 1), 0
+		c.network.setFilter(func(sent sentMessage) bool {
+			if sent.link == (link{lagging.id, leader.id}) && sent.hasRaftMessage(raftpb.MsgHeartbeatResp) && len(responses) == 0 {
+				responses <- sent
 			}
+			for _, raftMessage := range sent.frame.RaftMessages {
+				if sent.to == lagging.id && len(raftMessage.Entries) > 0 {
+					appendCount++
+				}
+			}
+			return sent.to != lagging.id || !sent.hasRaftMessage(raftpb.MsgApp)
+		})
+		startTime := time.Now()
+		c.network.unblockLinks()
+		c.waitUntil("the follower answers a heartbeat", func() bool { return len(responses) > 0 })
+		response := <-responses
+		for range 2000 {
+			c.deliverMessage(response)
 		}
-		return sent.to != lagging.id || !sent.hasRaftMessage(raftpb.MsgApp)
+		c.requireValue("new", others...)
+		c.network.setFilter(nil)
+		require.Positive(t, appendCount)
+		require.LessOrEqual(t, appendCount, 10+int(time.Since(startTime)/testTick), "one append per tick")
 	})
-	startTime := time.Now()
-	c.network.unblockLinks()
-	c.waitUntil("the follower answers a heartbeat", func() bool { return len(responses) > 0 })
-	response := <-responses
-	for range 2000 {
-		c.deliverMessage(response)
-	}
-	c.requireValue("new", others...)
-	c.network.setFilter(nil)
-	require.Positive(t, appendCount)
-	require.LessOrEqual(t, appendCount, 10+int(time.Since(startTime)/testTick), "one append per tick")
 }
 
 // TestSpuriousPeerLossesPreserveLinearizability reports losses of live leaders, at one follower or both.
@@ -61,19 +63,21 @@ func TestSpuriousPeerLossesPreserveLinearizability(t *testing.T) {
 // TestPeerLossElectsWhileHeartbeatsArrive lets no election timeout expire: the followers keep
 // receiving heartbeats, so only the reports can cause the election.
 func TestPeerLossElectsWhileHeartbeatsArrive(t *testing.T) {
-	c, leader, followers, _ := startScriptedCluster(t)
-	var hasVoteRequest atomic.Bool
-	c.network.setFilter(func(sent sentMessage) bool {
-		hasVoteRequest.CompareAndSwap(false, sent.hasRaftMessage(raftpb.MsgVote))
-		return true
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c, leader, followers, _ := startScriptedCluster(t)
+		var hasVoteRequest atomic.Bool
+		c.network.setFilter(func(sent sentMessage) bool {
+			hasVoteRequest.CompareAndSwap(false, sent.hasRaftMessage(raftpb.MsgVote))
+			return true
+		})
+		c.waitUntil("a follower requests votes", func() bool {
+			for _, id := range followers {
+				c.getNode(id).HandlePeerLoss(leader.id)
+			}
+			return hasVoteRequest.Load()
+		})
+		c.requireValue("old", c.ids...)
 	})
-	c.waitUntil("a follower requests votes", func() bool {
-		for _, id := range followers {
-			c.getNode(id).HandlePeerLoss(leader.id)
-		}
-		return hasVoteRequest.Load()
-	})
-	c.requireValue("old", c.ids...)
 }
 
 // Raft's random timeout alone takes up to twice as long.

@@ -18,7 +18,7 @@ import (
 // startScriptedCluster starts a parallel test with one shard, in which the scripted key is "old". It
 // returns the leader, the followers, and the version of the key.
 func startScriptedCluster(t *testing.T) (c *cluster, leader *machine, followers []NodeID, version kv.Version) {
-	t.Parallel()
+	markParallel(t)
 	c = startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) {
 		// A request must outlive the election that a scenario runs while the request is pending.
 		config.TickInterval, config.RequestTimeout = 2*testTick, 20*electionTimeout
@@ -30,20 +30,22 @@ func startScriptedCluster(t *testing.T) (c *cluster, leader *machine, followers 
 
 // MongoDB showed a session writes that only a minority held, and later rolled them back.
 func TestKnownFailure24MinorityWriteIsNeitherAcknowledgedNorShown(t *testing.T) {
-	c, leader, followers, version := startScriptedCluster(t)
-	c.isolateNode(leader.id)
-	write := leader.startOperation(newScriptedSwap(version, "minority"))
-	read := leader.startOperation(scriptedGet)
-	for len(write) == 0 {
-		require.NotEqual(t, "minority", string((<-leader.startOperation(scriptedGetRelaxed)).Value))
-		time.Sleep(time.Millisecond)
-	}
-	require.ErrorIs(t, (<-write).err, kv.ErrUnavailable)
-	require.NotEqual(t, "minority", string((<-read).Value))
-	c.writeValue("majority", followers...)
-	c.removeFaults()
-	c.requireValue("majority", c.ids...)
-	c.requireEqualReplicas()
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c, leader, followers, version := startScriptedCluster(t)
+		c.isolateNode(leader.id)
+		write := leader.startOperation(newScriptedSwap(version, "minority"))
+		read := leader.startOperation(scriptedGet)
+		for len(write) == 0 {
+			require.NotEqual(t, "minority", string((<-leader.startOperation(scriptedGetRelaxed)).Value))
+			time.Sleep(time.Millisecond)
+		}
+		require.ErrorIs(t, (<-write).err, kv.ErrUnavailable)
+		require.NotEqual(t, "minority", string((<-read).Value))
+		c.writeValue("majority", followers...)
+		c.removeFaults()
+		c.requireValue("majority", c.ids...)
+		c.requireEqualReplicas()
+	})
 }
 
 // deposeWhilePaused elects a new leader and writes "new" while the old leader is paused and cut off.

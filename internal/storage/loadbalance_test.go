@@ -11,57 +11,57 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
-	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
 func TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle(t *testing.T) {
-	testtier.SkipUnlessIntegration(t)
-	const shardCount = 9
-	var isLoaded atomic.Bool
-	var sampleTimes [shardCount]atomic.Int64
-	c := startCluster(t, shardCount, func(config *Config) {
-		config.MinBalancedRate = 4000
-		config.TakeRequestCount = func(shard int) uint64 {
-			now, rate := time.Now().UnixNano(), 1000.0
-			elapsed := time.Duration(now - sampleTimes[shard].Swap(now))
-			if !isLoaded.Load() {
-				return 0
-			} else if shard == 0 {
-				rate = 30000
+	runWithSimulatedClock(t, func(t *testing.T) {
+		const shardCount = 9
+		var isLoaded atomic.Bool
+		var sampleTimes [shardCount]atomic.Int64
+		c := startCluster(t, shardCount, func(config *Config) {
+			config.MinBalancedRate = 4000
+			config.TakeRequestCount = func(shard int) uint64 {
+				now, rate := time.Now().UnixNano(), 1000.0
+				elapsed := time.Duration(now - sampleTimes[shard].Swap(now))
+				if !isLoaded.Load() {
+					return 0
+				} else if shard == 0 {
+					rate = 30000
+				}
+				return uint64(rate * elapsed.Seconds())
 			}
-			return uint64(rate * elapsed.Seconds())
-		}
-	})
-	c.createKeys(3, "key", 3)
-	c.waitUntil("every shard has been sampled", func() bool {
-		for shard := range sampleTimes {
-			if sampleTimes[shard].Load() == 0 {
-				return false
-			}
-		}
-		return true
-	})
-	isHotShardAlone := func() bool {
-		return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
-			shards := c.getStatus(id).Shards
-			return shards[0].IsReadyLeader && !slices.ContainsFunc(shards[1:], func(s ShardStatus) bool { return s.Role == RoleLeader })
 		})
-	}
-	require.False(t, isHotShardAlone())
-	isLoaded.Store(true)
-	c.waitUntil("the leader of shard 0 leads nothing else", isHotShardAlone)
-	// The preferred replica asks for its shards throughout. Only a spurious election may interrupt the state.
-	aloneSince := time.Now()
-	c.waitUntil("that lasts", func() bool {
-		if !isHotShardAlone() {
-			aloneSince = time.Now()
+		c.createKeys(3, "key", 3)
+		c.waitUntil("every shard has been sampled", func() bool {
+			for shard := range sampleTimes {
+				if sampleTimes[shard].Load() == 0 {
+					return false
+				}
+			}
+			return true
+		})
+		isHotShardAlone := func() bool {
+			return slices.ContainsFunc(testNodeIDs, func(id NodeID) bool {
+				shards := c.getStatus(id).Shards
+				return shards[0].IsReadyLeader && !slices.ContainsFunc(shards[1:], func(s ShardStatus) bool { return s.Role == RoleLeader })
+			})
 		}
-		return time.Since(aloneSince) > 2*quietPeriod
+		require.False(t, isHotShardAlone())
+		isLoaded.Store(true)
+		c.waitUntil("the leader of shard 0 leads nothing else", isHotShardAlone)
+		// The preferred replica asks for its shards throughout. Only a spurious election may interrupt the state.
+		aloneSince := time.Now()
+		c.waitUntil("that lasts", func() bool {
+			if !isHotShardAlone() {
+				aloneSince = time.Now()
+			}
+			return time.Since(aloneSince) > 2*quietPeriod
+		})
+		c.requireKeys(3, "key", 3)
+		isLoaded.Store(false)
+		c.waitUntilBalanced()
 	})
-	c.requireKeys(3, "key", 3)
-	isLoaded.Store(false)
-	c.waitUntilBalanced()
 }
 
 // The clock is simulated, because on a busy machine all three nodes stall.

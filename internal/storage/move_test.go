@@ -281,28 +281,28 @@ func TestLeaderWithAnOldTableDoesNotUndoAMove(t *testing.T) {
 }
 
 func TestRebuildRateIsLimitedOnBothSides(t *testing.T) {
-	testtier.SkipUnlessIntegration(t)
 	const bytesPerSecond, valueBytes, keyCount = 200_000, 10_000, 21
 	for name, limitedNodes := range map[string][]NodeID{"sender": {nodeA, nodeB, nodeC}, "receiver": {nodeD}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startClusterWithOptions(t, clusterOptions{nodeCount: 4, adjustConfig: func(config *Config) {
-				if config.LogRetentionBytes = 16 << 20; slices.Contains(limitedNodes, config.NodeID) {
-					config.RebuildBytesPerSecond = bytesPerSecond
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOptions(t, clusterOptions{nodeCount: 4, adjustConfig: func(config *Config) {
+					if config.LogRetentionBytes = 16 << 20; slices.Contains(limitedNodes, config.NodeID) {
+						config.RebuildBytesPerSecond = bytesPerSecond
+					}
+				}})
+				for index := range keyCount {
+					c.executeOnLeader(kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint(index), Value: make([]byte, valueBytes)}, nodeA, nodeB, nodeC)
 				}
-			}})
-			for index := range keyCount {
-				c.executeOnLeader(kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint(index), Value: make([]byte, valueBytes)}, nodeA, nodeB, nodeC)
-			}
-			startTime := time.Now()
-			c.startMove(nodeA, nodeB, nodeD)
-			c.waitUntil("the leader reports a part of the snapshot", func() bool {
-				return slices.ContainsFunc(c.waitForLeader(c.ids...).getShardStatus(0).Progress, func(progress ReplicaProgress) bool {
-					return progress.Node == nodeD && progress.SnapshotBytes > 0
+				startTime := time.Now()
+				c.startMove(nodeA, nodeB, nodeD)
+				c.waitUntil("the leader reports a part of the snapshot", func() bool {
+					return slices.ContainsFunc(c.waitForLeader(c.ids...).getShardStatus(0).Progress, func(progress ReplicaProgress) bool {
+						return progress.Node == nodeD && progress.SnapshotBytes > 0
+					})
 				})
+				c.waitUntil("node D has the keys", c.machines[nodeD].hasKeys)
+				require.GreaterOrEqual(t, time.Since(startTime), (keyCount-1)*valueBytes*time.Second/bytesPerSecond)
 			})
-			c.waitUntil("node D has the keys", c.machines[nodeD].hasKeys)
-			require.GreaterOrEqual(t, time.Since(startTime), (keyCount-1)*valueBytes*time.Second/bytesPerSecond)
 		})
 	}
 }
