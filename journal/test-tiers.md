@@ -26,7 +26,7 @@ Commit 8b23ec4e, with `GOMAXPROCS=2`, at a load average of about 25. CPU time in
 
 `-run` also enables the slow tests. Otherwise each documented `-run` command, and each mutation whose detector is slow, would print `ok` without running its test.
 
-About 160 tests of 2.5 s or more have the call, as do `startCluster` of `placementtest` and the seeds of `TestRandomFaults` after the first. Some slow tests stay in the quick tier:
+About 180 tests of about 2 s or more have the call, as do `startCluster` of `placementtest` and the seeds of `TestRandomFaults` after the first. Some slow tests stay in the quick tier:
 the demo, two tests that kill real processes, 900 simulation seeds, 12 seeds of the store's simulation, the known failures, and a restore and an export.
 The checker's tests all stay, because that package may import nothing of the project.
 CI does not enforce the duration of the quick tier, since that check would fail on a busy host.

@@ -113,6 +113,7 @@ func (c *cluster) restartNode(ids ...NodeID) {
 }
 
 func TestDeadNodeBlocksNoRestartDuringOrAfterItsReplacement(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startReplacingDeadNode(t)
 	for _, ids := range [][]NodeID{{nodeB}, {nodeA}, {nodeA, nodeB, nodeD}} {
 		c.restartNode(ids...)
@@ -207,6 +208,7 @@ func (c *cluster) interruptMove(step uint64, victims, oldReplica string) {
 
 // TestCrashAtEachOperationOfDeletion also checks that no key of the old replica survives in the next one.
 func TestCrashAtEachOperationOfDeletion(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startMoveCluster(t, 4)
 	c.requireEqualReplicas() // It flushes them.
 	c.crashNodes(faultfs.DropUnsynced, nodeC)

@@ -92,6 +92,7 @@ func TestSecondIsolationBeforeAPromotionLosesNothing(t *testing.T) {
 }
 
 func TestServiceContinuesDuringOneWayPartitions(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c, load := startLoadedCluster(t)
 	for _, direction := range [][2][]NodeID{{{nodeA}, c.ids}, {c.ids, {nodeA}}, {{nodeA}, {nodeB}}} {
 		c.waitUntilBalanced()

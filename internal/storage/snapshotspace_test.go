@@ -16,6 +16,7 @@ import (
 
 // The writes take 100 KiB/s, and the shard has 40 KiB.
 func TestSlowRebuildDoesNotFillTheDiskOfTheLeader(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for name, isLinkStalled := range map[string]bool{"rate limit": false, "stalled link": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -254,6 +255,7 @@ func TestConfigurationSurvivesInTheLogAndInTheEngine(t *testing.T) {
 }
 
 func TestFormerVoterGetsNoAnswerToItsCampaign(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	c := startMoveCluster(t, 4)
 	c.isolateNode(nodeC)
 	c.network.setFilter(dropSnapshots)

@@ -140,6 +140,7 @@ func TestSaturatedClientDoesNotCollapse(t *testing.T) {
 }
 
 func TestSaturatedClusterDoesNotCollapse(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
 		var gapSum time.Duration
 		for _, node := range m.nodes {
@@ -210,6 +211,7 @@ func TestStallingNodeCausesNoFailure(t *testing.T) {
 
 // The node has a third of the capacity that its load needs, until its leaders would have moved.
 func TestBriefSaturationOfANodeDelaysItsCalls(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 2000
 		m := newModel(t, 6, 30)
@@ -262,6 +264,7 @@ func TestStallingClientCausesNoFailure(t *testing.T) {
 
 // The commits take 100 to 300 ms, and twice that on a tenth of the nodes.
 func TestSlowAndVariableNodesCauseNoFailure(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
 		for index, node := range m.nodes {
 			if node.meanJitter.Store(int64(50 * time.Millisecond)); index%10 == 0 {
@@ -274,6 +277,7 @@ func TestSlowAndVariableNodesCauseNoFailure(t *testing.T) {
 }
 
 func TestJitterCausesNoFailure(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	result := runFault(t, 0, func(m *model, _ map[*process]time.Duration) *process {
 		for _, p := range slices.Concat(m.nodes, m.clients) {
 			p.meanJitter.Store(int64(25 * time.Millisecond))

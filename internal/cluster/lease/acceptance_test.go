@@ -65,6 +65,7 @@ func requireNoHalt(t *testing.T, nodes []*testNode) {
 
 // Either the mark or the state files suffice. The complete store contradicts no saved position.
 func TestRestartOfAllAgentsAcceptsNoLoss(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, test := range []struct{ hasMark, hasStateFiles bool }{{true, true}, {true, false}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runWithNodes(t, func(t *testing.T, nodes []*testNode) {
@@ -229,6 +230,7 @@ func TestPreparedAcceptanceAppliesOnlyToItsCopy(t *testing.T) {
 
 // Each halted node keeps rewriting the lease.
 func TestAcceptanceSucceedsOnASlowStore(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, delay := range []time.Duration{50 * time.Millisecond, pollInterval, time.Second, requestTimeout - time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			runWithNodes(t, func(t *testing.T, nodes []*testNode) {

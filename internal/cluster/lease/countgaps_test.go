@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -64,6 +65,7 @@ func TestLossBeforeTheOldestRecordedGapIsNotServed(t *testing.T) {
 }
 
 func TestRestartsLeaveCountersAndPeerCountsBounded(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		restartNodes(nodes, nodes[0].store.Load(), t.TempDir())
 		for process := range 3 * maxCountGaps {

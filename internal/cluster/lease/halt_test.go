@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // haltOnOlderCopy starts all nodes on an older copy, so that they halt at their first read and report no position.
@@ -47,6 +49,7 @@ func TestRollingRestartDuringAnOutageOfTheStoreAcceptsNoLoss(t *testing.T) {
 
 // The delay stands for the reconnection of the halted nodes, and exceeds the expiry of the lease.
 func TestAgentThatStartsBesideHaltedOnesWithoutAStoreNeverServes(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, delay := range []time.Duration{0, 2 * time.Second} {
 		t.Run(fmt.Sprint("delay ", delay), func(t *testing.T) {
 			runWithNodes(t, func(t *testing.T, nodes []*testNode) {
@@ -64,6 +67,7 @@ func TestAgentThatStartsBesideHaltedOnesWithoutAStoreNeverServes(t *testing.T) {
 }
 
 func TestOneAgentAloneResumesAfterAnAcceptance(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		haltOnOlderCopy(t, nodes)
 		nodes[0].stop()
@@ -76,6 +80,7 @@ func TestOneAgentAloneResumesAfterAnAcceptance(t *testing.T) {
 }
 
 func TestAgentThatStartsBesideHaltedOnesNeverServesAnUnmarkedCopy(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		unmarked := copyStore(t, nodes[0])
 		haltOnOlderCopy(t, nodes)
@@ -111,6 +116,7 @@ func restartWithoutDelay(nodes []*testNode, isKilled bool) {
 }
 
 func TestRollingRestartWithoutDelayAcceptsNoLoss(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, hasStateFiles := range []bool{true, false} {
 		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 			haltOnOlderCopy(t, nodes)
@@ -130,6 +136,7 @@ func TestRollingRestartWithoutDelayAcceptsNoLoss(t *testing.T) {
 
 // The processes of the second round have never reached the store or a halted process.
 func TestRollingKillWithoutDelayAcceptsNoLoss(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	for _, test := range []struct {
 		roundCount int
 		isUnmarked bool

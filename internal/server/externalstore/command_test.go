@@ -190,6 +190,7 @@ func TestStorageNodesWithAgentsRefuseRawOperations(t *testing.T) {
 }
 
 func TestBenchRefusesFaultsOfDisksForAgents(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	require.Contains(t, runCommand(t, exitUsage, "bench", "--workload=boards", "--store=etcd://"+transporttest.ReserveAddress(t), "--faults=old-disk"), "no disk")
 }
