@@ -33,6 +33,7 @@ func (r *Report) IsComplete() bool {
 // FindIDHorizon returns a time above that of every committed ID (S10). It is zero unless all shards are complete,
 // since only its status shard bounds an ID.
 func (s *Source) FindIDHorizon(ctx context.Context) (time.Time, error) {
+	//mutation:offline.idHorizon replace r.isComplete => true
 	if slices.ContainsFunc(s.shards, func(r *shardReader) bool { return r == nil || !r.isComplete }) {
 		return time.Time{}, nil
 	}
@@ -128,6 +129,7 @@ func (s *Source) resolveItem(r *shardReader, key string, encoded []byte, report 
 		return nil, err
 	}
 	base := item.NewBase(state, data.BaseTs, 0)
+	//mutation:offline.order skip
 	slices.SortStableFunc(writes, func(a, b item.Write) int { return cmp.Compare(a.CommitTs, b.CommitTs) })
 	for index := range writes {
 		base.Fold(&writes[index], 0)
@@ -137,6 +139,7 @@ func (s *Source) resolveItem(r *shardReader, key string, encoded []byte, report 
 
 // findOutcome returns a commitTs of 0 for a version of key that is aborted or undecided.
 func (s *Source) findOutcome(r *shardReader, key string, version *record.Version) (commitTs hlc.Timestamp, isDecided bool, err error) {
+	//mutation:offline.delayedCAS false 2 of 2
 	if version.CommitTs != 0 || r.shardRecord.ResolvedState.ExcludesVersion(key, version) {
 		return version.CommitTs, true, nil
 	}
@@ -150,10 +153,14 @@ func (s *Source) findOutcome(r *shardReader, key string, version *record.Version
 	switch {
 	case status.State != record.Status_COMMITTED:
 		// A status shard that ran longer than r may have collected the record (G7).
+		//mutation:offline.collected false
 		isCollected := !exists && attempt.ID.GetTimeMs() < statusShard.shardRecord.IdHorizonMs
+		//mutation:offline.unconfirmedStatus replace statusShard.isComplete => true
 		return 0, statusShard.isComplete && !isCollected, err
+	//mutation:offline.attempt false 2 of 2
 	case status.AttemptNumber != attempt.Number || status.AttemptNonce != attempt.Nonce:
 		return 0, true, err
+	//mutation:offline.duplicate false
 	case status.CommitTs < version.PrepareTs: // G2
 		return 0, true, err
 	}

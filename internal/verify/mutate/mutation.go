@@ -14,6 +14,7 @@ const (
 	etcdPackage       = "./kv/etcd"
 	leasePackage      = "./internal/cluster/lease"
 	nodePackage       = "./internal/server/node"
+	offlinePackage    = "./internal/tools/offline"
 	simulationPackage = "./internal/verify/simulation"
 	storagePackage    = "./internal/storage"
 )
@@ -43,6 +44,7 @@ func listMutations() []mutation {
 		snapshotMutations,
 		realTimeMutations,
 		recoveryMutations,
+		offlineMutations,
 		dataLossMutations,
 		leaseMutations,
 		placementMutations,

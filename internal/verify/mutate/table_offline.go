@@ -1,0 +1,12 @@
+package main
+
+// offlineMutations break the rules of "Exporting given-up data" in docs/recovery.md.
+var offlineMutations = []mutation{
+	{name: "offline.attempt", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},
+	{name: "offline.duplicate", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},
+	{name: "offline.unconfirmedStatus", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},
+	{name: "offline.collected", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},
+	{name: "offline.delayedCAS", detector: "TestVersionBelowResolvedTsAppliesOnlyIfItIsListed", testPackage: offlinePackage},
+	{name: "offline.order", detector: "TestVersionsApplyInCommitOrder", testPackage: offlinePackage},
+	{name: "offline.idHorizon", detector: "TestIDHorizonRequiresAllShardsToBeComplete", testPackage: offlinePackage},
+}
