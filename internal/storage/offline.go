@@ -200,6 +200,8 @@ func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica,
 func intersectsEveryQuorum(replicas []*OfflineReplica, c *configuration) bool {
 	intactVoters := map[NodeID]bool{}
 	for _, r := range replicas { // Generation 0 is not stored. Its three replicas are all voters.
+		//mutation:offline.lostData replace r.stored.hasLostData() => false
+		//mutation:offline.formerVoter replace slices.Contains(c.Voters, r.nodeID) => true
 		if (c.Generation == 0 || slices.Contains(c.Voters, r.nodeID)) && !r.stored.hasLostData() {
 			intactVoters[r.nodeID] = true
 		}
