@@ -37,7 +37,7 @@ func (a *Agent) startCollector() {
 
 func (a *Agent) scheduleIntentRotation() {
 	period := intentRotationPeriod * a.config.CollectInterval
-	a.scheduleAfter(period-a.scaleByShard(period/2), func() {
+	a.scheduleAfter(period-a.config.scaleByShard(period/2), func() {
 		a.rotateIntents()
 		a.scheduleIntentRotation()
 	})

@@ -1,6 +1,9 @@
 package agent
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const maxIDFutureTolerance = 10 * time.Minute
 
@@ -136,3 +139,12 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		MinLargeRecordBytes:      256 << 10,
 	}
 }
+
+// scaleByShard returns a fraction of duration that differs widely between any few shards.
+func (c *Config) scaleByShard(duration time.Duration) time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15 // Times 2^-64.
+	scaled, _ := bits.Mul64(uint64(c.Shard)*goldenRatio, uint64(duration))
+	return time.Duration(scaled)
+}
+
+func (c *Config) getSmallPageSize() int { return (c.ScanPageSize + 3) / 4 }

@@ -186,4 +186,4 @@ var pathNames = [pathCount]string{
 	pathKeyEvicted:                "progress: key evicted",
 }
 
-func (a *Agent) countPath(p path) { a.pathCounts[p]++ }
+func (c *executionContext) countPath(p path) { c.pathCounts[p]++ }

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"math/bits"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -23,18 +22,9 @@ type periodicScans struct {
 	cursorGeneration uint64
 }
 
-// scaleByShard returns a fraction of duration that differs widely between any few shards.
-func (a *Agent) scaleByShard(duration time.Duration) time.Duration {
-	const goldenRatio = 0x9e3779b97f4a7c15 // Times 2^-64.
-	scaled, _ := bits.Mul64(uint64(a.config.Shard)*goldenRatio, uint64(duration))
-	return time.Duration(scaled)
-}
-
-func (a *Agent) getSmallPageSize() int { return (a.config.ScanPageSize + 3) / 4 }
-
 // getNextDueTs returns a timestamp that is half of interval to interval ahead.
 func (a *Agent) getNextDueTs(interval time.Duration) hlc.Timestamp {
-	return a.getWatermark() + hlc.ConvertDuration(interval-a.scaleByShard(interval/2))
+	return a.getWatermark() + hlc.ConvertDuration(interval-a.config.scaleByShard(interval/2))
 }
 
 func (a *Agent) startPeriodicScans() {
@@ -64,7 +54,7 @@ func (a *Agent) startPeriodicScans() {
 
 // resumeScan runs s from the cursor of progress, which is a field of proposedShard, and updates that after each page.
 func (a *Agent) resumeScan(progress **record.ScanProgress, s *scan) {
-	s.request.Start, s.request.Limit = max(s.request.Start, string((*progress).GetCursor())), a.getSmallPageSize()
+	s.request.Start, s.request.Limit = max(s.request.Start, string((*progress).GetCursor())), a.config.getSmallPageSize()
 	pageGeneration := a.cursorGeneration
 	s.finishPage = func(entries []kv.Entry) {
 		if !s.hasMore {
@@ -74,7 +64,7 @@ func (a *Agent) resumeScan(progress **record.ScanProgress, s *scan) {
 		}
 		s.pageInterval, pageGeneration = a.getPagePause(entries), a.cursorGeneration
 	}
-	a.scheduleAfter(a.scaleByShard(a.config.CollectInterval/4), s.readPage)
+	a.scheduleAfter(a.config.scaleByShard(a.config.CollectInterval/4), s.readPage)
 }
 
 // clearScanCursors removes the key names from the progress in proposedShard. A running scan continues, and stores a cursor again

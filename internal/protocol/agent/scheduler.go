@@ -50,27 +50,27 @@ type scheduler struct {
 	timers        timerHeap
 }
 
-func (a *Agent) wakeTask(t *task) {
+func (c *executionContext) wakeTask(t *task) {
 	if !t.isRunnable && !t.isEnded {
 		t.isRunnable = true
 		t.runner.prefetchState()
-		a.runnableTasks = append(a.runnableTasks, t)
+		c.runnableTasks = append(c.runnableTasks, t)
 	}
 }
 
 // wakeTasks wakes the tasks of a wait list, and empties it.
-func (a *Agent) wakeTasks(tasks *[]*task) {
+func (c *executionContext) wakeTasks(tasks *[]*task) {
 	for _, t := range *tasks {
-		a.wakeTask(t)
+		c.wakeTask(t)
 	}
 	*tasks = resetSlice(*tasks)
 }
 
 // wakeTaskAt wakes t at dueAt or earlier.
-func (a *Agent) wakeTaskAt(t *task, dueAt time.Duration) {
-	if t.timerAt <= a.now || dueAt < t.timerAt {
+func (c *executionContext) wakeTaskAt(t *task, dueAt time.Duration) {
+	if t.timerAt <= c.now || dueAt < t.timerAt {
 		t.timerAt = dueAt
-		a.scheduleAfter(dueAt-a.now, func() { a.wakeTask(t) })
+		c.scheduleAfter(dueAt-c.now, func() { c.wakeTask(t) })
 	}
 }
 
@@ -89,21 +89,21 @@ func (a *Agent) runTasks() {
 	}
 }
 
-func (a *Agent) scheduleAfter(delay time.Duration, callback func()) {
-	heap.Push(&a.timers, timer{a.now + delay, callback})
+func (c *executionContext) scheduleAfter(delay time.Duration, callback func()) {
+	heap.Push(&c.timers, timer{c.now + delay, callback})
 }
 
-func (a *Agent) runTimers() {
-	for a.getTimerDeadline() <= a.now {
-		heap.Pop(&a.timers).(timer).callback()
+func (c *executionContext) runTimers() {
+	for c.getTimerDeadline() <= c.now {
+		heap.Pop(&c.timers).(timer).callback()
 	}
 }
 
-func (a *Agent) getTimerDeadline() time.Duration {
-	if len(a.timers) == 0 {
+func (c *executionContext) getTimerDeadline() time.Duration {
+	if len(c.timers) == 0 {
 		return never
 	}
-	return a.timers[0].dueAt
+	return c.timers[0].dueAt
 }
 
 // delayQueue holds values for one constant delay, at less cost than a timer for each.

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyFrequentFieldWritesInALargeClusterOffloadStatusKeys(t *testing.T) {
 	hasHighFieldWriteRate := func(shardCount, writeCount int, kinds ...record.Operation_Kind) bool {
-		a, key := &Agent{config: Config{ShardCount: shardCount}}, &keyState{}
+		a, key := &Agent{executionContext: executionContext{config: Config{ShardCount: shardCount}}}, &keyState{}
 		for range writeCount {
 			key.writeRate.countEvent(a.now)
 		}

@@ -53,7 +53,7 @@ func (a *Agent) collectStatusRecords() {
 		return
 	}
 	s := a.newScan(start, end, a.visitStatusRecord, func() { a.isStatusScanRunning = false })
-	s.request.Limit, a.isStatusScanRunning = a.getSmallPageSize(), true
+	s.request.Limit, a.isStatusScanRunning = a.config.getSmallPageSize(), true
 	s.request.IsRelaxed = true // Every idle shard repeats this scan. A later one visits a record that it omits (G8).
 	s.finishPage = func(entries []kv.Entry) {
 		if a.statusCursor = end; s.hasMore {
@@ -64,7 +64,7 @@ func (a *Agent) collectStatusRecords() {
 		a.proposedShard.StatusScan = &record.ScanProgress{Cursor: []byte(cmp.Or(a.keptCursor, a.statusCursor)), DueTs: dueTs}
 	}
 	if a.hasFoundStatus {
-		a.scheduleAfter(a.scaleByShard(a.config.CollectInterval/4), s.readPage)
+		a.scheduleAfter(a.config.scaleByShard(a.config.CollectInterval/4), s.readPage)
 	} else { // Idle shards share their wake-ups.
 		s.readPage()
 	}
