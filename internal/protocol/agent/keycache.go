@@ -116,8 +116,10 @@ type idleList struct {
 }
 
 // keyCache holds the keys in memory. A key is active while it has work that must not be forgotten,
-// and otherwise idle. Only idle keys are evicted.
+// and otherwise idle. Each key is in exactly one of activeKeys and the idle lists. Only idle keys without pins are evicted.
 type keyCache struct {
+	*executionContext
+
 	keys       hashTable[keyState]
 	activeKeys ringList[keyState]
 	// An idle plain key is cheap to load again, and the store has its own cache. Keeping few
@@ -133,8 +135,8 @@ type keyCache struct {
 	evictedValidUntilTs hlc.Timestamp
 }
 
-func (a *Agent) findKey(key string) *keyState {
-	return a.keys.findValue(hashString(key), func(k *keyState) bool { return k.key == key })
+func (c *keyCache) findKey(key string) *keyState {
+	return c.keys.findValue(hashString(key), func(k *keyState) bool { return k.key == key })
 }
 
 // pinKey returns the state of key, which stays in the cache until pinCount is decremented.
@@ -145,15 +147,15 @@ func (a *Agent) pinKey(key string) *keyState {
 }
 
 // pinKeyWithoutLoad is pinKey for a request that calls waitForLoads.
-func (a *Agent) pinKeyWithoutLoad(key string) *keyState {
-	k := a.findKey(key)
+func (c *keyCache) pinKeyWithoutLoad(key string) *keyState {
+	k := c.findKey(key)
 	if k == nil {
 		storeKey := record.GetDataKey(key)
 		k = &keyState{key: storeKey[len(record.DataKeyPrefix):], storeKey: storeKey}
-		k.hash, k.validUntilTs = hashString(key), a.evictedValidUntilTs
+		k.hash, k.validUntilTs = hashString(key), c.evictedValidUntilTs
 		k.resetSlices()
-		a.activeKeys.pushBack(&k.position, k)
-		a.keys.addValue(k.hash, k)
+		c.activeKeys.pushBack(&k.position, k)
+		c.keys.addValue(k.hash, k)
 	} else {
 		k.wasReused = true
 	}
@@ -173,10 +175,10 @@ func (k *keyState) resetSlices() {
 func (k *keyState) watchKey(t *task) { k.watchers = append(k.watchers, t) }
 
 // markChanged schedules folding, and the wake-up of the key's watchers.
-func (a *Agent) markChanged(k *keyState) {
+func (c *keyCache) markChanged(k *keyState) {
 	if !k.isChanged {
 		k.isChanged = true
-		a.changedKeys = append(a.changedKeys, k)
+		c.changedKeys = append(c.changedKeys, k)
 	}
 }
 
@@ -218,10 +220,10 @@ func (a *Agent) updateResidency(k *keyState) {
 	}
 }
 
-func (a *Agent) addIdleKey(k *keyState) {
+func (c *keyCache) addIdleKey(k *keyState) {
 	state := k.base.GetItem()
-	if k.idleList = &a.idlePlainKeys; state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0 {
-		k.idleList = &a.idleMapKeys
+	if k.idleList = &c.idlePlainKeys; state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0 {
+		k.idleList = &c.idleMapKeys
 	}
 	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
 	k.idleList.sizeBytes += k.idleBytes
@@ -241,50 +243,61 @@ func (k *keyState) leaveIdleList() {
 	k.idleList = nil
 }
 
-func (a *Agent) evictKeys() {
-	a.evictFromList(&a.idlePlainKeys, a.config.CacheBytes/plainKeyCacheDivisor)
-	a.evictFromList(&a.idleMapKeys, a.config.CacheBytes)
+func (c *keyCache) evictKeys() {
+	c.evictFromList(&c.idlePlainKeys, c.config.CacheBytes/plainKeyCacheDivisor)
+	c.evictFromList(&c.idleMapKeys, c.config.CacheBytes)
 }
 
 // evictFromList shrinks keys to maxBytes. It keeps a last key that is larger, unless maxBytes is 0,
 // so that a cache smaller than one list does not load that list for each read.
-func (a *Agent) evictFromList(keys *idleList, maxBytes int) {
+func (c *keyCache) evictFromList(keys *idleList, maxBytes int) {
 	for remaining := keys.length; remaining > 0; remaining-- {
 		k := keys.getFirst()
 		if fits := keys.sizeBytes <= maxBytes || keys.length == 1 && maxBytes > 0; fits && !k.isCollected {
 			return
 		}
-		a.prefetchEvictions(keys)
+		c.prefetchEvictions(keys)
 		if k.pinCount > 0 || k.isChanged || k.wasReused && !k.isCollected {
 			k.wasReused = false
 			keys.removeValue(k.position)
 			keys.pushBack(&k.position, k)
 			continue
 		}
-		a.countPath(pathKeyEvicted)
+		c.countPath(pathKeyEvicted)
 		k.leaveIdleList()
-		a.keys.removeValue(k.hash, k)
+		c.keys.removeValue(k.hash, k)
 		//mutation:R3.leadEvicted skip
-		a.evictedValidUntilTs = max(a.evictedValidUntilTs, k.validUntilTs)
+		c.evictedValidUntilTs = max(c.evictedValidUntilTs, k.validUntilTs)
 		if k.base = (item.Base{}); k.isTrimQueued { // rewriteQueue may still refer to k.
-			a.trimQueue.removeValue(k.trimNumber)
+			c.trimQueue.removeValue(k.trimNumber)
 		}
 	}
 }
 
 // queueTrim schedules the removal of the key's old states.
-func (a *Agent) queueTrim(k *keyState) {
+func (c *keyCache) queueTrim(k *keyState) {
 	if !k.isTrimQueued {
 		k.isTrimQueued = true
-		k.trimNumber = a.trimQueue.pushValue(k, a.now)
+		k.trimNumber = c.trimQueue.pushValue(k, c.now)
 	}
 }
 
 // trimHistories forgets the states older than HistoryRetention, and returns its next deadline.
-func (a *Agent) trimHistories() time.Duration {
-	return a.trimQueue.popDue(a.now, a.config.HistoryRetention, func(k *keyState) {
-		if k.isTrimQueued = false; k.base.TrimHistory(a.now - a.config.HistoryRetention) {
-			a.queueTrim(k)
+func (c *keyCache) trimHistories() time.Duration {
+	return c.trimQueue.popDue(c.now, c.config.HistoryRetention, func(k *keyState) {
+		if k.isTrimQueued = false; k.base.TrimHistory(c.now - c.config.HistoryRetention) {
+			c.queueTrim(k)
 		}
 	})
+}
+
+// abandonLoad forgets k, which may be nil, if it has never been loaded and nothing waits for it. Its Get must not be in flight.
+func (c *keyCache) abandonLoad(k *keyState) bool {
+	if k == nil || k.pinCount > 0 || k.generation > 0 || k.isChanged {
+		return false
+	}
+	c.activeKeys.removeValue(k.position)
+	c.keys.removeValue(k.hash, k)
+	c.evictedValidUntilTs = max(c.evictedValidUntilTs, k.validUntilTs)
+	return true
 }

@@ -13,7 +13,7 @@ import (
 func TestOnlyKeysThatAreCostlyToLoadUseTheWholeCache(t *testing.T) {
 	const keyCount = 20
 	countRetainedKeys := func(entryCount int, runs ...*record.ChunkRun) int {
-		a := &Agent{executionContext: executionContext{config: Config{CacheBytes: 200 << 10}}}
+		a := &keyCache{executionContext: &executionContext{config: Config{CacheBytes: 200 << 10}}}
 		for index := range keyCount {
 			state := item.New(nil)
 			for name := range entryCount {

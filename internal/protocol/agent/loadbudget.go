@@ -38,9 +38,9 @@ type loadCharge struct {
 }
 
 // chargeLoad raises the charge of k to sizeBytes, and reports whether the budget allows that. A reload replaces what was in memory.
-func (a *Agent) chargeLoad(k *keyState, sizeBytes int) bool {
-	budget, addedBytes := a.config.LoadBudget, int64(sizeBytes-k.chargedBytes)
-	if budget == nil || a.err != nil || k.generation > 0 || addedBytes <= 0 || sizeBytes < budget.limitBytes/maxChargedKeys {
+func (c *keyCache) chargeLoad(k *keyState, sizeBytes int) bool {
+	budget, addedBytes := c.config.LoadBudget, int64(sizeBytes-k.chargedBytes)
+	if budget == nil || c.err != nil || k.generation > 0 || addedBytes <= 0 || sizeBytes < budget.limitBytes/maxChargedKeys {
 		return true
 	}
 	limitBytes := max(budget.limitBytes, sizeBytes)
@@ -52,17 +52,17 @@ func (a *Agent) chargeLoad(k *keyState, sizeBytes int) bool {
 		return false
 	}
 	if k.chargedBytes == 0 {
-		a.chargedKeys = append(a.chargedKeys, k)
+		c.chargedKeys = append(c.chargedKeys, k)
 	}
-	k.chargedBytes, k.chargedAt = sizeBytes, a.now
+	k.chargedBytes, k.chargedAt = sizeBytes, c.now
 	return true
 }
 
 // releaseCharges returns the charges of the keys that isReleased selects to the budget.
-func (a *Agent) releaseCharges(isReleased func(*keyState) bool) {
-	a.chargedKeys = slices.DeleteFunc(a.chargedKeys, func(k *keyState) bool {
+func (c *keyCache) releaseCharges(isReleased func(*keyState) bool) {
+	c.chargedKeys = slices.DeleteFunc(c.chargedKeys, func(k *keyState) bool {
 		if isReleased(k) {
-			a.config.LoadBudget.usedBytes.Add(-int64(k.chargedBytes))
+			c.config.LoadBudget.usedBytes.Add(-int64(k.chargedBytes))
 			k.chargedBytes = 0
 		}
 		return k.chargedBytes == 0
@@ -70,8 +70,8 @@ func (a *Agent) releaseCharges(isReleased func(*keyState) bool) {
 }
 
 // isChargeEnded reports whether k can be evicted, or has outlasted its request. A key in constant use must not stop all other loads.
-func (a *Agent) isChargeEnded(k *keyState) bool {
-	return k.pinCount == 0 && !k.hasWork() || a.now-k.chargedAt > a.config.RequestTimeout
+func (c *keyCache) isChargeEnded(k *keyState) bool {
+	return k.pinCount == 0 && !k.hasWork() || c.now-k.chargedAt > c.config.RequestTimeout
 }
 
 // chargeRecord adds a decoded data record or chunk to the memory of the load. If that exceeds the budget, it

@@ -27,6 +27,8 @@ const writesPerAttempt = 4
 
 // ownership is the agent's view of the shard record (O1 to O3).
 type ownership struct {
+	*executionContext
+
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
 	// is the value to store next; none of its bounds is below that of any value written before.
 	storedShard, proposedShard *record.Shard
@@ -49,20 +51,20 @@ func (a *Agent) ExpectHandover() {
 	a.handoverEndsAt = a.now + a.config.CeilingLookahead*3/2
 }
 
-func (a *Agent) scaleLookahead(lookahead time.Duration) time.Duration {
-	if a.now < a.handoverEndsAt {
+func (o *ownership) scaleLookahead(lookahead time.Duration) time.Duration {
+	if o.now < o.handoverEndsAt {
 		return lookahead / handoverLookaheadDivisor
 	}
 	return lookahead
 }
 
 // getGuardEndTs returns the maxCommitTs of a new guard. Before a handover, it stays within the ceiling if that leaves a short window.
-func (a *Agent) getGuardEndTs(attemptNumber uint32) hlc.Timestamp {
-	endTs := a.clock.Read() + hlc.ConvertDuration(scaleTimeout(a.config.GuardWindow, attemptNumber)+a.getTimeoutExtension())
-	if a.now >= a.handoverEndsAt {
+func (o *ownership) getGuardEndTs(attemptNumber uint32) hlc.Timestamp {
+	endTs := o.clock.Read() + hlc.ConvertDuration(scaleTimeout(o.config.GuardWindow, attemptNumber)+o.getTimeoutExtension())
+	if o.now >= o.handoverEndsAt {
 		return endTs
 	}
-	return min(endTs, max(a.proposedShard.CeilingTs, a.clock.Read()+hlc.ConvertDuration(a.scaleLookahead(a.config.GuardWindow))))
+	return min(endTs, max(o.proposedShard.CeilingTs, o.clock.Read()+hlc.ConvertDuration(o.scaleLookahead(o.config.GuardWindow))))
 }
 
 // readShardForTakeover implements O1.
@@ -112,22 +114,22 @@ func copyShard(shard *record.Shard) *record.Shard {
 	}
 }
 
-func (a *Agent) getEpoch() uint64 { return a.storedShard.GetEpoch() }
+func (o *ownership) getEpoch() uint64 { return o.storedShard.GetEpoch() }
 
 // verifyOwnership evaluates an ownership check (O3). It stops the agent if the check fails.
-func (a *Agent) verifyOwnership(result kv.Result) bool {
-	if result.Version == a.shardVersion {
+func (o *ownership) verifyOwnership(result kv.Result) bool {
+	if result.Version == o.shardVersion {
 		return true
 	}
 	shard := &record.Shard{}
-	if a.decodeRecord(record.ShardKey, result.Value, shard) && a.verifyEpoch(shard.Epoch) && shard.Epoch < a.getEpoch() {
-		a.stopAfterLostWrite(record.ShardKey)
+	if o.decodeRecord(record.ShardKey, result.Value, shard) && o.verifyEpoch(shard.Epoch) && shard.Epoch < o.getEpoch() {
+		o.stopAfterLostWrite(record.ShardKey)
 	}
-	return a.err == nil
+	return o.err == nil
 }
 
-func (a *Agent) stopAfterLostWrite(storeKey string) {
-	a.stopWithError(fmt.Errorf("the store has lost an acknowledged write of store key %q of shard %d", storeKey, a.config.Shard))
+func (o *ownership) stopAfterLostWrite(storeKey string) {
+	o.stopWithError(fmt.Errorf("the store has lost an acknowledged write of store key %q of shard %d", storeKey, o.config.Shard))
 }
 
 // writeOwnRecord writes a record that only this agent writes while it owns the shard. After a mismatch,
@@ -155,54 +157,54 @@ func (a *Agent) verifyOwnRecord(storeKey string, expected []byte, done func(kv.V
 }
 
 // verifyEpoch stops the agent if a record was written in a higher epoch (O5).
-func (a *Agent) verifyEpoch(epoch uint64) bool {
-	//mutation:O5.stepDown replace a.getEpoch() => a.getEpoch()+1
-	if epoch > a.getEpoch() {
-		a.countPath(pathDeposed)
-		a.stopWithError(ErrDeposed)
+func (o *ownership) verifyEpoch(epoch uint64) bool {
+	//mutation:O5.stepDown replace o.getEpoch() => o.getEpoch()+1
+	if epoch > o.getEpoch() {
+		o.countPath(pathDeposed)
+		o.stopWithError(ErrDeposed)
 	}
-	return a.err == nil
+	return o.err == nil
 }
 
 // waitForCeiling reports whether the stored ceilingTs covers a guarantee about timestamp (O2). If not,
 // t is woken when it may.
-func (a *Agent) waitForCeiling(t *task, timestamp hlc.Timestamp) bool {
+func (o *ownership) waitForCeiling(t *task, timestamp hlc.Timestamp) bool {
 	//mutation:O2.stored replace storedShard => proposedShard
-	if timestamp <= a.storedShard.CeilingTs {
+	if timestamp <= o.storedShard.CeilingTs {
 		return true
 	}
-	a.countPath(pathCeilingWait)
-	a.proposeCeiling(timestamp)
-	a.shardWatchers = append(a.shardWatchers, t)
+	o.countPath(pathCeilingWait)
+	o.proposeCeiling(timestamp)
+	o.shardWatchers = append(o.shardWatchers, t)
 	return false
 }
 
 // proposeCeiling raises the proposed ceilingTs if it is below timestamp.
-func (a *Agent) proposeCeiling(timestamp hlc.Timestamp) {
-	if timestamp > a.proposedShard.CeilingTs {
-		a.proposedShard.CeilingTs = max(timestamp, a.clock.Read()+hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead)+a.getCeilingExtension()))
-		a.isShardDirty = true
+func (o *ownership) proposeCeiling(timestamp hlc.Timestamp) {
+	if timestamp > o.proposedShard.CeilingTs {
+		o.proposedShard.CeilingTs = max(timestamp, o.clock.Read()+hlc.ConvertDuration(o.scaleLookahead(o.config.CeilingLookahead)+o.getCeilingExtension()))
+		o.isShardDirty = true
 	}
 }
 
 // getShardWriteDuration takes the shorter of two writes, because one long write is an outage.
-func (a *Agent) getShardWriteDuration() time.Duration {
-	return min(a.shardWriteDurations[0], a.shardWriteDurations[1])
+func (o *ownership) getShardWriteDuration() time.Duration {
+	return min(o.shardWriteDurations[0], o.shardWriteDurations[1])
 }
 
 // getTimeoutExtension returns what a slow store adds to each timeout within which writes must complete.
-func (a *Agent) getTimeoutExtension() time.Duration {
-	return min(max(writesPerAttempt*a.getShardWriteDuration()-a.config.GuardWindow, 0), maxCeilingExtension*a.config.CeilingLookahead)
+func (o *ownership) getTimeoutExtension() time.Duration {
+	return min(max(writesPerAttempt*o.getShardWriteDuration()-o.config.GuardWindow, 0), maxCeilingExtension*o.config.CeilingLookahead)
 }
 
 // getCeilingExtension covers the extension of the guards. It is more if the store is so slow that the clock would pass a ceiling
 // before the next is stored. A proposal waits for the write in flight, is written, and must last until the next is stored.
-func (a *Agent) getCeilingExtension() time.Duration {
-	writeDuration := a.getShardWriteDuration()
-	if writeDuration < a.config.CeilingLookahead/3 {
-		return a.getTimeoutExtension()
+func (o *ownership) getCeilingExtension() time.Duration {
+	writeDuration := o.getShardWriteDuration()
+	if writeDuration < o.config.CeilingLookahead/3 {
+		return o.getTimeoutExtension()
 	}
-	return a.getTimeoutExtension() + min(3*writeDuration, maxCeilingExtension*a.config.CeilingLookahead)
+	return o.getTimeoutExtension() + min(3*writeDuration, maxCeilingExtension*o.config.CeilingLookahead)
 }
 
 // proposeHorizon moves the proposed idHorizon up to the start of the retention period.

@@ -105,11 +105,11 @@ func prefetchCompletions(completions []completion) {
 }
 
 // prefetchWrites prepares the encoding of several records. It must precede the write of keysToWrite[index].
-func (a *Agent) prefetchWrites(index int) {
+func (c *keyCache) prefetchWrites(index int) {
 	if index%maxPrefetchCount != 0 {
 		return
 	}
-	keys := a.keysToWrite[index:min(index+maxPrefetchCount, len(a.keysToWrite))]
+	keys := c.keysToWrite[index:min(index+maxPrefetchCount, len(c.keysToWrite))]
 	for _, k := range keys {
 		for _, v := range k.undecided[:min(len(k.undecided), maxPrefetchCount)] {
 			prefetch.LoadRange(v, unsafe.Sizeof(addedVersion{}))
@@ -125,12 +125,12 @@ func (a *Agent) prefetchWrites(index int) {
 }
 
 // prefetchEvictions prepares the evictions that follow the next one.
-func (a *Agent) prefetchEvictions(keys *idleList) {
+func (c *keyCache) prefetchEvictions(keys *idleList) {
 	if k := keys.getValue(2 * prefetchDistance); k != nil {
 		prefetch.LoadObject(&k.residency)
 	}
 	if k := keys.getValue(prefetchDistance); k != nil {
-		a.keys.prefetchSlot(k.hash)
+		c.keys.prefetchSlot(k.hash)
 		prefetch.LoadObject(&k.base)
 	}
 }

@@ -13,9 +13,9 @@ import (
 // This file holds the agent's side of real-time order (V1 to V6). journal/real-time-order.md has the safety argument.
 
 // getWatermark returns a timestamp below every later reading of the shard's clock, also by a later owner (V1).
-func (a *Agent) getWatermark() hlc.Timestamp {
+func (o *ownership) getWatermark() hlc.Timestamp {
 	//mutation:V1.ceiling drop 2 of 2
-	return min(a.clock.Read(), a.storedShard.GetCeilingTs())
+	return min(o.clock.Read(), o.storedShard.GetCeilingTs())
 }
 
 // findOriginTs is item.Base.FindOriginTs, including the committed versions that are not folded.
