@@ -26,18 +26,18 @@ type lowSpaceState struct {
 }
 
 // retryWrite queues a CAS from queue that has failed.
-func (a *Agent) retryWrite(queue *operationList, write kv.Operation, done completion) {
+func (q *storeQueue) retryWrite(queue *operationList, write kv.Operation, done completion) {
 	// In an outage, the shard record is not stored either.
-	if write.Key == record.ShardKey || a.now-a.shardStoredAt < 2*a.config.CollectInterval {
+	if write.Key == record.ShardKey || q.now-q.shardStoredAt < 2*q.config.CollectInterval {
 		done.failureCount++
 	}
-	switch duration := time.Duration(done.failureCount) * a.config.RetryInterval; {
+	switch duration := time.Duration(done.failureCount) * q.config.RetryInterval; {
 	case write.Kind == kv.CompareAndDelete:
-		queue = &a.retriedDeletions
+		queue = &q.retriedDeletions
 	case write.Key != record.ShardKey:
-		a.refusalDuration = max(a.refusalDuration, duration)
+		q.refusalDuration = max(q.refusalDuration, duration)
 	case duration >= minRefusalDuration:
-		queue = &a.retriedShardWrite
+		queue = &q.retriedShardWrite
 	}
 	queue.addOperation(write, done)
 }

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -130,30 +129,6 @@ func (o *ownership) verifyOwnership(result kv.Result) bool {
 
 func (o *ownership) stopAfterLostWrite(storeKey string) {
 	o.stopWithError(fmt.Errorf("the store has lost an acknowledged write of store key %q of shard %d", storeKey, o.config.Shard))
-}
-
-// writeOwnRecord writes a record that only this agent writes while it owns the shard. After a mismatch,
-// a duplicate of the CAS must have applied. Otherwise the agent stops, since its caches are not those of this store.
-func (a *Agent) writeOwnRecord(storeKey string, expected kv.Version, next record.Record, done func(kv.Version)) {
-	write := encodeCAS(storeKey, expected, next)
-	a.queuedWrites.addOperation(write, completion{done: func(result kv.Result) {
-		//mutation:G10.mismatch or storeKey != record.ShardKey
-		if !result.Mismatch {
-			done(result.Version)
-		} else {
-			a.verifyOwnRecord(storeKey, write.Value, done)
-		}
-	}})
-}
-
-func (a *Agent) verifyOwnRecord(storeKey string, expected []byte, done func(kv.Version)) {
-	a.submitBatch([]kv.Operation{{Kind: kv.Get, Key: storeKey}}, true, func(results []kv.Result) {
-		if bytes.Equal(results[0].Value, expected) {
-			done(results[0].Version)
-		} else {
-			a.stopAfterLostWrite(storeKey)
-		}
-	}, func() { a.verifyOwnRecord(storeKey, expected, done) }, nil)
 }
 
 // verifyEpoch stops the agent if a record was written in a higher epoch (O5).
