@@ -62,11 +62,6 @@ type attemptState struct {
 type attemptTable struct {
 	attempts    hashTable[attemptState]
 	reviewQueue delayQueue[attemptState]
-	// lastSequence numbers the Prepares in the order in which they request locks (Q1), and the delegated Commits.
-	lastSequence uint64
-	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.
-	commitLatency    time.Duration
-	committedHolders committedHolders
 }
 
 func hashAttempt(attempt record.Attempt) uint64 { return hashPair(hashID(attempt.ID), attempt.Nonce) }
@@ -98,10 +93,10 @@ func (s *attemptState) markReplied(now time.Duration) {
 func (a *Agent) handleResolve(resolve *message.Resolve) {
 	attempt := resolve.GetAttempt().Decode()
 	if a.learnOutcome(attempt, resolve.GetCommitTs()); !resolve.GetKeepsReservations() {
-		for _, ended := range a.reservations[attempt.ID] {
+		for _, ended := range a.locks.reservations[attempt.ID] {
 			ended.isInterrupted = resolve.GetIsInterrupted()
 		}
-		a.releaseReservations(attempt.ID)
+		a.locks.releaseReservations(attempt.ID)
 	}
 }
 
@@ -110,8 +105,8 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	//mutation:T1.outcome skip
 	a.clock.Observe(commitTs) // T1
 	if commitTs != 0 {
-		a.recordCommittedHolder(target)
-		a.releaseReservations(target.ID)
+		a.locks.recordCommittedHolder(target)
+		a.locks.releaseReservations(target.ID)
 	}
 	attempt := a.findAttempt(target)
 	if attempt == nil {
@@ -119,7 +114,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	}
 	a.retainOutcome(attempt, commitTs)
 	if commitTs != 0 && attempt.hasReplied {
-		addLatencySample(&a.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout+attempt.timeoutExtension)
+		addLatencySample(&a.locks.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout+attempt.timeoutExtension)
 	}
 	for _, v := range attempt.versions {
 		prefetch.LoadObject(v.key)
@@ -182,7 +177,7 @@ func (a *Agent) reviewAttempts() time.Duration {
 func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
 	timeout := attempt.scaleOrphanTimeout(a.config.OrphanTimeout)
 	if attempt.Number == 1 && slices.ContainsFunc(attempt.versions, func(v *version) bool { return v.key.writeRate.isHot(a.now) }) {
-		return min(timeout, max(timeout/(2*reviewsPerTimeout), a.getStallTimeout()))
+		return min(timeout, max(timeout/(2*reviewsPerTimeout), a.locks.getStallTimeout()))
 	}
 	return timeout
 }

@@ -1,13 +1,6 @@
 package agent
 
-import (
-	"time"
-
-	"jubilee.example/jubilee/internal/protocol/message"
-)
-
-// blockerTimeoutsPerStall is the ratio of getStallTimeout to getBlockerTimeout.
-const blockerTimeoutsPerStall = 4
+import "jubilee.example/jubilee/internal/protocol/message"
 
 // lockWait sums up the blockers of the locks of one request.
 type lockWait struct {
@@ -71,10 +64,10 @@ func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bo
 		//mutation:Q8.yield false
 		wait.blocksOlder = wait.blocksOlder || l.prepare != nil && l.prepare.request.attempt.hasPriorityOver(held)
 	case passesPriority:
-		r.agent.passPriority(l, holder)
+		r.agent.locks.passPriority(l, holder)
 	default:
 		//mutation:Q2.wound skip
-		r.agent.woundHolder(holder)
+		r.agent.locks.woundHolder(holder)
 	}
 	r.superviseBlocker(holder)
 }
@@ -99,11 +92,11 @@ func (p *prepareKey) notifyWaiters() {
 }
 
 // woundHolder implements Q2. Only the writer knows whether holder waits on another shard.
-func (a *Agent) woundHolder(holder *attemptState) {
+func (t *lockTable) woundHolder(holder *attemptState) {
 	if !holder.isWounded && holder.writer != (requestKey{}) {
-		a.countPath(pathHolderWounded)
+		t.countPath(pathHolderWounded)
 		holder.isWounded = true
-		a.sendFailure(holder.writer, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlocksOlder: true})
+		t.sendFailure(holder.writer, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlocksOlder: true})
 	}
 }
 
@@ -125,8 +118,8 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 	if blocker == nil || !blocker.hasReplied {
 		return
 	}
-	queryAt := blocker.repliedAt + a.getBlockerTimeout()
-	abortAt := blocker.repliedAt + scaleTimeout(a.getStallTimeout(), blocker.Number)
+	queryAt := blocker.repliedAt + a.locks.getBlockerTimeout()
+	abortAt := blocker.repliedAt + scaleTimeout(a.locks.getStallTimeout(), blocker.Number)
 	switch {
 	case a.isStatusUnreachable(blocker):
 		a.countPath(pathStatusUnreachable)
@@ -150,14 +143,4 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 		a.requestAbort(blocker)
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval) // A guard can end by the clock.
 	}
-}
-
-// getBlockerTimeout returns a few typical commit latencies.
-func (a *Agent) getBlockerTimeout() time.Duration {
-	return max(a.config.MinBlockerTimeout, 4*a.commitLatency)
-}
-
-// getStallTimeout returns how long a transaction may block others before it counts as dead or stalled.
-func (a *Agent) getStallTimeout() time.Duration {
-	return blockerTimeoutsPerStall * a.getBlockerTimeout()
 }

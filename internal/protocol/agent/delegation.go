@@ -72,8 +72,8 @@ func (a *Agent) handleVote(vote *message.Vote) {
 	//mutation:C11.allShards replace int(vote.ShardCount) => 1
 	if len(b.shards) == int(vote.ShardCount) {
 		a.countPath(pathCommitDelegated)
-		a.lastSequence++
-		a.acceptRequest(requestKey{id: a.lastSequence, isDelegated: true}, &message.Message{Body: &message.Message_Commit{Commit: &b.commit}})
+		a.locks.lastSequence++
+		a.acceptRequest(requestKey{id: a.locks.lastSequence, isDelegated: true}, &message.Message{Body: &message.Message_Commit{Commit: &b.commit}})
 	}
 }
 

@@ -75,7 +75,7 @@ func TestStatusAgentCommitsOnVotesOfAllShards(t *testing.T) {
 func TestDelegationIsSuggestedOnlyForWaitersAndRecentIDs(t *testing.T) {
 	h := newHarness(func(config *Config) { config.IDRetention = 20 * time.Millisecond })
 	isSuggested := func() bool {
-		return h.agent.shouldSuggestDelegation(h.agent.reservations[t1.getAttempt(1).Decode().ID][0])
+		return h.agent.shouldSuggestDelegation(h.agent.locks.reservations[t1.getAttempt(1).Decode().ID][0])
 	}
 	t1.sendRead(exclusive).run(h)
 	require.False(t, isSuggested())

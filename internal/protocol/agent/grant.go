@@ -24,7 +24,7 @@ func (r *readRequest) scheduleRepetition(delay time.Duration, remainingCount int
 	}
 	a, own := r.agent, r.reservation
 	a.scheduleAfter(delay, func() {
-		if all := a.reservations[own.id]; len(own.locks) > 0 && !own.hasPrepare && all[len(all)-1] == own {
+		if all := a.locks.reservations[own.id]; len(own.locks) > 0 && !own.hasPrepare && all[len(all)-1] == own {
 			if own.hasWaiters() {
 				a.sendReply(r.requestKey, &message.Message{Body: r.reply.Body, HasWaited: true, TimeoutMs: r.reply.TimeoutMs})
 			}

@@ -205,7 +205,7 @@ func (h *harness) requireCleanup(t *testing.T) {
 	require.NoError(t, h.agent.Err())
 	require.Zero(t, h.agent.requests.length)
 	require.Zero(t, h.agent.attempts.length)
-	require.Empty(t, h.agent.reservations)
+	require.Empty(t, h.agent.locks.reservations)
 }
 
 func advanceTime(duration time.Duration) step {

@@ -11,10 +11,10 @@ func (s *attemptState) hasPriorityOver(other priority) bool {
 }
 
 // passPriority tells the writer of holder that the older lock l waits for one of its versions.
-func (a *Agent) passPriority(l *lock, holder *attemptState) {
+func (t *lockTable) passPriority(l *lock, holder *attemptState) {
 	if !holder.hasPriorityOver(l.priority) && holder.writer != (requestKey{}) {
 		holder.inheritedStartTimeUs = max(l.startTimeUs, 1)
-		a.sendFailure(holder.writer, &message.Failure{Reason: message.Failure_IN_PROGRESS, InheritedStartTimeUs: holder.inheritedStartTimeUs})
+		t.sendFailure(holder.writer, &message.Failure{Reason: message.Failure_IN_PROGRESS, InheritedStartTimeUs: holder.inheritedStartTimeUs})
 	}
 }
 

@@ -26,7 +26,7 @@ func (a *Agent) assertInvariants() {
 			a.assertTrue(slices.Contains(g.key.guards, g) && a.findKey(g.key.key) == g.key, "an attempt's guard is on a cached key", attempt)
 		}
 	}
-	for id, reservations := range a.reservations {
+	for id, reservations := range a.locks.reservations {
 		for _, r := range reservations {
 			isWaiting := r.reader != nil && !r.reader.isEnded
 			a.assertTrue(isWaiting || r.reader == nil && len(r.locks) > 0, "a reservation has a running reader or granted locks", id)

@@ -186,7 +186,7 @@ func (a *Agent) processChangedKeys() {
 	for _, k := range a.changedKeys {
 		a.foldVersions(k)
 		a.advanceRefreshes(k)
-		a.reviewLocks(k)
+		a.locks.reviewLocks(k)
 		//mutation:C4.capacity skip
 		a.offerCapacity(k)
 		a.wakeTasks(&k.watchers)

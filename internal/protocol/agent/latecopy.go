@@ -19,9 +19,9 @@ func (h *committedHolders) findAttempt(id record.ID) (attempt record.Attempt, is
 }
 
 // recordCommittedHolder must precede the release of the reservations of committed.
-func (a *Agent) recordCommittedHolder(committed record.Attempt) {
-	h := &a.committedHolders
-	if len(a.reservations[committed.ID]) == 0 {
+func (t *lockTable) recordCommittedHolder(committed record.Attempt) {
+	h := &t.committedHolders
+	if len(t.reservations[committed.ID]) == 0 {
 		return
 	}
 	if h.current == nil || len(h.current) == holdersPerGeneration {
@@ -31,6 +31,6 @@ func (a *Agent) recordCommittedHolder(committed record.Attempt) {
 }
 
 func (r *prepareRequest) isLateCopy() bool {
-	committed, _ := r.agent.committedHolders.findAttempt(r.attempt.ID)
+	committed, _ := r.agent.locks.committedHolders.findAttempt(r.attempt.ID)
 	return committed == r.attempt.Attempt
 }

@@ -8,26 +8,26 @@ import (
 )
 
 // getLease returns how long a grant to reserver lasts (Q4). Orphans and outages raise the stall timeout without bound.
-func (a *Agent) getLease(reserver *message.Reserver) time.Duration {
-	stallTimeout := min(scaleTimeout(a.getStallTimeout(), reserver.Attempt.Number), a.config.OrphanTimeout+a.getTimeoutExtension())
-	return max(stallTimeout, min(stallTimeout+time.Duration(reserver.HoldMs)*time.Millisecond, a.config.MaxHoldTime))
+func (t *lockTable) getLease(reserver *message.Reserver) time.Duration {
+	stallTimeout := min(scaleTimeout(t.getStallTimeout(), reserver.Attempt.Number), t.config.OrphanTimeout+t.shard.getTimeoutExtension())
+	return max(stallTimeout, min(stallTimeout+time.Duration(reserver.HoldMs)*time.Millisecond, t.config.MaxHoldTime))
 }
 
 // expireLease releases expired. If its writer has sent nothing since another of its leases expired, that also fails the writer's
 // waiting reads (Q7). A live writer repeats them and keeps their priority. Each read of a dead one would block the key for a lease.
-func (a *Agent) expireLease(expired *reservation) {
+func (t *lockTable) expireLease(expired *reservation) {
 	const maxSuspectedWriters = 16
-	a.countPath(pathLeaseExpired)
+	t.countPath(pathLeaseExpired)
 	k := expired.locks[0].key
-	isSuspected := slices.Contains(a.suspectedWriters, expired.writer)
+	isSuspected := slices.Contains(t.suspectedWriters, expired.writer)
 	previousExpiry := k.load.leaseExpiredAt
 	expired.isInterrupted = true
-	if a.releaseReservation(expired); expired.isOneShot() {
-		k.load.leaseExpiredAt = a.now
-		a.releaseOneShotReads(k, previousExpiry)
+	if t.releaseReservation(expired); expired.isOneShot() {
+		k.load.leaseExpiredAt = t.now
+		t.releaseOneShotReads(k, previousExpiry)
 	}
 	if !isSuspected {
-		a.suspectedWriters = append(a.suspectedWriters[len(a.suspectedWriters)/maxSuspectedWriters:], expired.writer)
+		t.suspectedWriters = append(t.suspectedWriters[len(t.suspectedWriters)/maxSuspectedWriters:], expired.writer)
 		return
 	}
 	for _, l := range slices.Clone(k.locks) {
@@ -41,10 +41,10 @@ func (r *reservation) isOneShot() bool { return !r.reserver.LocksContendedKeys }
 
 // releaseOneShotReads answers the one-shot reads that have waited for k since before deadline, without their locks (Q7). Their writer
 // may be a live coordinator of a paused caller. A live caller at worst repeats its read after a failed condition.
-func (a *Agent) releaseOneShotReads(k *keyState, deadline time.Duration) {
+func (t *lockTable) releaseOneShotReads(k *keyState, deadline time.Duration) {
 	for _, l := range slices.Clone(k.locks) {
 		if waiting := l.reservation; l.isQueued && waiting != nil && !l.isGranted() && waiting.isOneShot() && waiting.requestedAt < deadline {
-			a.releaseReservation(waiting)
+			t.releaseReservation(waiting)
 			k.load.shedCount-- // It is no sign of overload.
 		}
 	}

@@ -162,7 +162,7 @@ func (k *keyState) markSelectedWaiters(readPart, writtenPart *item.Footprint, is
 	}
 }
 
-func (a *Agent) dequeueLock(l *lock) {
+func (t *lockTable) dequeueLock(l *lock) {
 	if !l.isQueued {
 		return
 	}
@@ -172,7 +172,7 @@ func (a *Agent) dequeueLock(l *lock) {
 	l.isQueued = false
 	l.resetPredecessor()
 	l.resetSuccessors()
-	a.markChanged(k)
+	t.cache.markChanged(k)
 }
 
 // findPredecessor returns an older lock that l must wait for, or nil. For a reservation it prefers the youngest
@@ -226,7 +226,7 @@ func (l *lock) mayOvertake(older *lock) bool {
 
 // markOvertakenLocks must be called when the Prepare of l executes. It skips the locks that are not next in any
 // case, so a Prepare waits for one reservation, and not for a queue of them.
-func (a *Agent) markOvertakenLocks(l *lock) {
+func (t *lockTable) markOvertakenLocks(l *lock) {
 	var overtaken []*lock
 	for locks := range l.key.indexes[headLocks].iterateLists(l.readPart, l.writtenPart) {
 		for _, older := range locks[:locks.countOlderLocks(l)] {
@@ -237,9 +237,9 @@ func (a *Agent) markOvertakenLocks(l *lock) {
 	}
 	for _, older := range overtaken {
 		if !older.isIndexed[protectedLocks] && older.findPredecessor() == nil {
-			a.countPath(pathWaiterOvertaken)
+			t.countPath(pathWaiterOvertaken)
 			//mutation:Q1.boundedOvertaking skip
-			older.getRequest().lastOvertakerSequence = a.lastSequence
+			older.getRequest().lastOvertakerSequence = t.lastSequence
 			older.updateRequestIndexes()
 		}
 	}
@@ -247,19 +247,19 @@ func (a *Agent) markOvertakenLocks(l *lock) {
 
 // extendOvertakingBatches must be called when the Prepare of l executes. A younger waiter must then wait for l in any case, so a long queue
 // behind it may pass too. The older calls of a backlog would otherwise keep that waiter blocked, and the key nearly idle.
-func (a *Agent) extendOvertakingBatches(l *lock) {
+func (t *lockTable) extendOvertakingBatches(l *lock) {
 	var passed []*lock
 	for locks := range l.key.indexes[protectedLocks].iterateLists(l.readPart, l.writtenPart) {
 		for _, younger := range locks[locks.countOlderLocks(l):] {
-			if len(younger.successors) >= a.config.MaxOvertakingDistance && younger.prepare != nil && l.conflictsWith(younger) {
+			if len(younger.successors) >= t.config.MaxOvertakingDistance && younger.prepare != nil && l.conflictsWith(younger) {
 				passed = append(passed, younger)
 			}
 		}
 	}
 	for _, younger := range passed {
-		younger.getRequest().lastOvertakerSequence = a.lastSequence
+		younger.getRequest().lastOvertakerSequence = t.lastSequence
 		younger.resetSuccessors()
-		a.markChanged(l.key)
+		t.cache.markChanged(l.key)
 	}
 }
 
@@ -277,12 +277,12 @@ func (l *lock) updateRequestIndexes() {
 }
 
 // reviewLocks wakes the Prepares, and then the reads, whose locks on k are candidates and have no predecessor.
-func (a *Agent) reviewLocks(k *keyState) {
+func (t *lockTable) reviewLocks(k *keyState) {
 	if k.load != nil {
-		a.refuseExcessLocks(k)
+		t.admission.refuseExcessLocks(k)
 	}
 	if k.prepareLoad != nil {
-		a.refuseExcessPrepares(k)
+		t.admission.refuseExcessPrepares(k)
 	}
 	k.candidates = slices.DeleteFunc(k.candidates, func(l *lock) bool {
 		l.isCandidate = false
@@ -292,7 +292,7 @@ func (a *Agent) reviewLocks(k *keyState) {
 	for _, isPrepare := range [...]bool{true, false} {
 		for _, l := range k.candidates {
 			if isPrepare == (l.prepare != nil) {
-				a.wakeTask(&l.getRequest().task)
+				t.wakeTask(&l.getRequest().task)
 			}
 		}
 	}

@@ -29,7 +29,7 @@ func (r *prepareRequest) refuseStalePrepare() bool {
 		yieldsCapacity := p.capacityState == capacityOffered && len(k.capacityWaiters) > 0
 		if p.isQueued && (yieldsCapacity || p.isUpdate() && k.indexes[prepareLocks].hasConflictingUpdate(&p.lock)) {
 			a.countPath(pathRequestTimeout)
-			k.backlogEndsAt = a.getRecoveryTime()
+			k.backlogEndsAt = a.locks.admission.getRecoveryTime()
 			r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
 			return true
 		}
@@ -54,17 +54,17 @@ func (a *Agent) recordSingleShard(attempt *attemptState) {
 // with a reservation, since it probably waits for that.
 func (p *prepareKey) shouldRefuseWait() bool {
 	a, k := p.request.agent, p.key
-	if len(a.reservations[p.id]) > 0 {
+	if len(a.locks.reservations[p.id]) > 0 {
 		return false
 	}
 	if attempt := p.request.attempt; a.now < k.backlogEndsAt && attempt.Number == 1 && len(k.locks) > p.getMinQueueLength() {
 		expectedWait := time.Duration(len(k.locks)) * time.Second / time.Duration(max(k.writeRate.getRate(a.now), 1))
 		if expectedWait > a.getMaxPrepareWait(attempt)/3 {
-			k.backlogEndsAt = a.getRecoveryTime()
+			k.backlogEndsAt = a.locks.admission.getRecoveryTime()
 			return true
 		}
 	}
-	return a.exceedsQueueLimit(k, len(k.locks))
+	return a.locks.admission.exceedsQueueLimit(k, len(k.locks))
 }
 
 // getMinQueueLength returns the number of waiters that keep the key busy with Prepares like p. Bounded
@@ -89,7 +89,7 @@ func (r *prepareRequest) countShedLocks() {
 
 // refuseExcessPrepares refuses the Prepares that are too far behind in the queue of an overloaded key.
 // It counts only those of updates, which execute in turn.
-func (a *Agent) refuseExcessPrepares(k *keyState) {
+func (a *lockAdmission) refuseExcessPrepares(k *keyState) {
 	q, previous := k.prepareLoad, *k.prepareLoad
 	q.observeLength(k.locks, (*lock).isUpdatePrepare, a.now, a.config.QueueSampleInterval)
 	if grantCount := q.sampledGrantCount - previous.sampledGrantCount; grantCount > 0 && previous.sampledLength > 0 {

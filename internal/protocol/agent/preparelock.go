@@ -9,12 +9,12 @@ import (
 // initializeLocks gives the Prepare the priority of its reservations, if those are from an earlier call (Q4).
 func (r *prepareRequest) initializeLocks() {
 	a, own := r.agent, priority{r.body.StartTimeUs, r.attempt.ID}
-	for _, earlier := range a.reservations[own.id] {
+	for _, earlier := range a.locks.reservations[own.id] {
 		own.startTimeUs = min(own.startTimeUs, earlier.reserver.StartTimeUs)
 		earlier.hasPrepare, earlier.waitedForBacklog = true, r.body.WaitedForBacklog
 	}
-	a.lastSequence++
-	r.sequence = a.lastSequence
+	a.locks.lastSequence++
+	r.sequence = a.locks.lastSequence
 	for index := range r.keys {
 		p := &r.keys[index]
 		p.priority, p.key, p.prepare = own, r.pins[index].key, p
@@ -25,7 +25,7 @@ func (r *prepareRequest) initializeLocks() {
 func (r *prepareRequest) dequeueLocks() {
 	for index := range r.keys {
 		r.keys[index].setCapacityState(capacityUnclaimed)
-		r.agent.dequeueLock(&r.keys[index].lock)
+		r.agent.locks.dequeueLock(&r.keys[index].lock)
 	}
 }
 
@@ -66,8 +66,8 @@ func (r *prepareRequest) waitForLocks() bool {
 	}
 	for index := range r.keys {
 		p := &r.keys[index]
-		r.agent.extendOvertakingBatches(&p.lock)
-		if r.agent.markOvertakenLocks(&p.lock); p.isQueued && p.isUpdatePrepare() {
+		r.agent.locks.extendOvertakingBatches(&p.lock)
+		if r.agent.locks.markOvertakenLocks(&p.lock); p.isQueued && p.isUpdatePrepare() {
 			p.key.prepareLoad.grantCount++
 		}
 	}

@@ -194,16 +194,24 @@ func (q *queueLoad) isExaminationDue(lockCount int) bool {
 	return true
 }
 
+// lockAdmission refuses the waiters that a lock queue cannot serve in time (Q6). It never refuses a granted lock.
+// Its measurements are in the queueLoad of each key.
+type lockAdmission struct {
+	*executionContext
+	requests *hashTable[request] // Only its length is read.
+
+}
+
 // exceedsQueueLimit reports whether index is beyond the end of a lock queue. One key leaves as many of
 // MaxPendingRequests free as it has taken, since the holder's Prepare and other keys need requests too.
-func (a *Agent) exceedsQueueLimit(k *keyState, index int) bool {
+func (a *lockAdmission) exceedsQueueLimit(k *keyState, index int) bool {
 	otherRequestCount := max(a.requests.length-len(k.locks)-1, 0)
 	//mutation:Q6.queueLimit replace a.config.MaxPendingRequests/2 => a.config.MaxPendingRequests
 	return index+otherRequestCount/2 >= a.config.MaxPendingRequests/2
 }
 
 // exceedsOverloadedWait reports whether q is overloaded, and depth grants take longer than maxWait. That prolongs the overload.
-func (a *Agent) exceedsOverloadedWait(q *queueLoad, depth int, maxWait time.Duration) bool {
+func (a *lockAdmission) exceedsOverloadedWait(q *queueLoad, depth int, maxWait time.Duration) bool {
 	//mutation:Q6.overload false
 	isExcess := a.now < q.overloadEndsAt && depth > minOverloadedDepth && time.Duration(depth)*q.holdTime > maxWait
 	if isExcess {
@@ -213,7 +221,7 @@ func (a *Agent) exceedsOverloadedWait(q *queueLoad, depth int, maxWait time.Dura
 }
 
 // getRecoveryTime returns when an overload ends, unless another refusal follows.
-func (a *Agent) getRecoveryTime() time.Duration {
+func (a *lockAdmission) getRecoveryTime() time.Duration {
 	return a.now + recoveryIntervals*a.config.QueueSampleInterval
 }
 
@@ -225,7 +233,7 @@ func (r *keyRequest) refuseLock(k *keyState) {
 }
 
 // refuseExcessLocks refuses the reservations that are too far behind in the queue of k (Q6).
-func (a *Agent) refuseExcessLocks(k *keyState) {
+func (a *lockAdmission) refuseExcessLocks(k *keyState) {
 	q := k.load
 	q.observeLength(k.locks, (*lock).needsExclusiveGrant, a.now, a.config.QueueSampleInterval)
 	if !q.isExaminationDue(len(k.locks)) {
@@ -246,7 +254,7 @@ func (a *Agent) refuseExcessLocks(k *keyState) {
 }
 
 // shouldRefuseLock implements Q6 for the lock of a waiting reservation, which is at index in its queue.
-func (a *Agent) shouldRefuseLock(l *lock, index int) bool {
+func (a *lockAdmission) shouldRefuseLock(l *lock, index int) bool {
 	q := l.key.load
 	expectedWait := time.Duration(l.depth) * q.holdTime
 	if a.exceedsQueueLimit(l.key, index) || a.exceedsOverloadedWait(q, int(l.depth), a.config.OverloadedLockWait) {

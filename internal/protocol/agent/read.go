@@ -63,7 +63,7 @@ func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
 	r := &readRequest{body: body, snapshotTs: body.SnapshotTs, arrivalCheckCount: a.startedCheckCount}
 	r.handler = r
 	if body.Reserver != nil {
-		r.reservation = a.addReservation(r)
+		r.reservation = a.locks.addReservation(r)
 	}
 	if body.SyncMember != nil {
 		r.syncMember = a.newSyncMember(r)
@@ -73,7 +73,7 @@ func (a *Agent) newReadRequest(body *message.ReadRequest) *request {
 
 func (r *readRequest) releaseResources() {
 	if r.reservation != nil && r.reservation.reader != nil {
-		r.agent.releaseReservation(r.reservation)
+		r.agent.locks.releaseReservation(r.reservation)
 	}
 	if r.syncMember != nil {
 		r.syncMember.releaseResources()

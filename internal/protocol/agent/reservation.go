@@ -48,11 +48,11 @@ func (r *reservation) hasWaiters() bool {
 	return slices.ContainsFunc(r.locks, func(l *readLock) bool { return len(l.successors) > 0 })
 }
 
-func (a *Agent) addReservation(r *readRequest) *reservation {
+func (t *lockTable) addReservation(r *readRequest) *reservation {
 	reserver := r.body.Reserver
-	added := &reservation{id: reserver.Attempt.Decode().ID, reserver: reserver, reader: r, requestedAt: a.now}
-	r.lockDeadline = a.now + time.Duration(reserver.TimeoutMs)*time.Millisecond
-	a.reservations[added.id] = append(a.reservations[added.id], added)
+	added := &reservation{id: reserver.Attempt.Decode().ID, reserver: reserver, reader: r, requestedAt: t.now}
+	r.lockDeadline = t.now + time.Duration(reserver.TimeoutMs)*time.Millisecond
+	t.reservations[added.id] = append(t.reservations[added.id], added)
 	return added
 }
 
@@ -70,10 +70,10 @@ func (r *readRequest) waitForReservation() bool {
 		return false
 	}
 	var wait lockWait
-	own.locks = slices.DeleteFunc(own.locks, a.dequeueIfUncontended)
+	own.locks = slices.DeleteFunc(own.locks, a.locks.dequeueIfUncontended)
 	for _, l := range own.locks {
 		if l.findPredecessor() == nil {
-			a.updateRange(l)
+			a.locks.updateRange(l)
 		}
 		if r.waitForPredecessor(&l.lock, &wait) {
 			r.waitForHolders(&l.lock, &wait)
@@ -86,7 +86,7 @@ func (r *readRequest) waitForReservation() bool {
 		a.countPath(pathReservationWait)
 	}
 	if r.reportWait(wait); !wait.isBlocked {
-		a.grantReservation(own)
+		a.locks.grantReservation(own)
 	}
 	return !wait.isBlocked
 }
@@ -94,7 +94,7 @@ func (r *readRequest) waitForReservation() bool {
 // enqueueLocks reports whether the read needs a lock.
 func (r *readRequest) enqueueLocks() bool {
 	a, own := r.agent, r.reservation
-	if _, isCommitted := a.committedHolders.findAttempt(own.id); isCommitted {
+	if _, isCommitted := a.locks.committedHolders.findAttempt(own.id); isCommitted {
 		return false
 	}
 	locksAll := own.reserver.LocksContendedKeys && r.isWideAndContended()
@@ -108,7 +108,7 @@ func (r *readRequest) enqueueLocks() bool {
 		l.lock = lock{priority: priority{own.reserver.StartTimeUs, own.id}, key: k, readPart: &l.footprint, writtenPart: &l.footprint, reservation: own, isOptional: isOptional}
 		if selection.Selection != message.KeyRead_NAMES {
 			l.footprint = item.NewWholeFootprint()
-			a.updateRange(l)
+			a.locks.updateRange(l)
 		}
 		switch {
 		case selection.LockMode == message.KeyRead_SHARED:
@@ -149,7 +149,7 @@ func (k *keyState) isBeingWritten(footprint *item.Footprint) bool {
 }
 
 // updateRange makes the lock of a page cover the entries that the page has now, and the next one.
-func (a *Agent) updateRange(l *readLock) {
+func (t *lockTable) updateRange(l *readLock) {
 	page := l.selection
 	if page.Selection != message.KeyRead_RANGE {
 		return
@@ -159,7 +159,7 @@ func (a *Agent) updateRange(l *readLock) {
 	if l.isQueued && end != l.rangeEnd {
 		l.resetPredecessor()
 		l.resetSuccessors()
-		a.markChanged(l.key)
+		t.cache.markChanged(l.key)
 	}
 	l.footprint, l.rangeEnd = item.NewRangeFootprint(page.StartAfter, end), end
 }
@@ -188,7 +188,7 @@ func (x lockIndex) hasConflictingUpdate(l *lock) bool {
 // markUsedLocks sets isUsed in the reservations of the transaction of p, which executes.
 func (p *prepareKey) markUsedLocks() {
 	readsWrittenPart := func(l *lock) bool { return l.readPart.Overlaps(p.writtenPart) }
-	for _, own := range p.request.agent.reservations[p.id] {
+	for _, own := range p.request.agent.locks.reservations[p.id] {
 		for _, l := range own.locks {
 			if l.key == p.key && readsWrittenPart(&l.lock) {
 				l.isUsed = len(l.successors) == 0 || slices.ContainsFunc(l.successors, readsWrittenPart)
@@ -198,49 +198,49 @@ func (p *prepareKey) markUsedLocks() {
 }
 
 // dequeueIfUncontended keeps the transactions that only read a key from holding each other in its queue (Q5).
-func (a *Agent) dequeueIfUncontended(l *readLock) (isDequeued bool) {
+func (t *lockTable) dequeueIfUncontended(l *readLock) (isDequeued bool) {
 	if l.isOptional && l.key.load.isReadMostly() {
-		a.dequeueLock(&l.lock)
+		t.dequeueLock(&l.lock)
 	}
 	return !l.isQueued
 }
 
-func (a *Agent) grantReservation(own *reservation) {
+func (t *lockTable) grantReservation(own *reservation) {
 	if len(own.locks) == 0 {
-		a.releaseReservation(own)
+		t.releaseReservation(own)
 		return
 	}
-	own.writer, own.reader, own.grantedAt = own.reader.from, nil, a.now
+	own.writer, own.reader, own.grantedAt = own.reader.from, nil, t.now
 	own.locks[0].updateRequestIndexes()
-	a.scheduleAfter(a.getLease(own.reserver), func() {
+	t.scheduleAfter(t.getLease(own.reserver), func() {
 		//mutation:Q4.lease false
 		if len(own.locks) > 0 {
-			a.expireLease(own)
+			t.expireLease(own)
 		}
 	})
 }
 
 // releaseReservation lets the reader, if it still waits, continue without locks.
-func (a *Agent) releaseReservation(released *reservation) {
+func (t *lockTable) releaseReservation(released *reservation) {
 	for _, l := range released.locks {
 		if !l.isGranted() {
 			l.key.load.shedCount++
 		} else if l.isUpdate() && !l.isPreempted {
-			l.key.load.observeRelease(&l.lock, a.now)
+			l.key.load.observeRelease(&l.lock, t.now)
 		}
-		a.dequeueLock(&l.lock)
+		t.dequeueLock(&l.lock)
 	}
 	if released.reader != nil && released.locks != nil {
-		a.wakeTask(&released.reader.task)
+		t.wakeTask(&released.reader.task)
 	}
 	released.reader, released.locks = nil, nil
-	if a.reservations[released.id] = removeElement(a.reservations[released.id], released); len(a.reservations[released.id]) == 0 {
-		delete(a.reservations, released.id)
+	if t.reservations[released.id] = removeElement(t.reservations[released.id], released); len(t.reservations[released.id]) == 0 {
+		delete(t.reservations, released.id)
 	}
 }
 
-func (a *Agent) releaseReservations(id record.ID) {
-	for len(a.reservations[id]) > 0 {
-		a.releaseReservation(a.reservations[id][0])
+func (t *lockTable) releaseReservations(id record.ID) {
+	for len(t.reservations[id]) > 0 {
+		t.releaseReservation(t.reservations[id][0])
 	}
 }

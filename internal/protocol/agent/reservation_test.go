@@ -99,7 +99,7 @@ func TestReservations(t *testing.T) {
 			advanceTime(5040 * time.Millisecond).expect("T2 granted"),
 		}},
 		{name: "the lease is limited after slow commits", steps: []step{
-			{run: func(h *harness) { h.agent.commitLatency = 2 * time.Second }},
+			{run: func(h *harness) { h.agent.locks.commitLatency = 2 * time.Second }},
 			t1.sendExclusiveRead(func(r *message.ReadRequest) { r.Reserver.Attempt, r.Reserver.HoldMs = t1.getAttempt(5), 5000 }).expect("T1 granted"),
 			t2.sendRead(exclusive).expect("T2 waits for older"),
 			advanceTime(5 * time.Second).expect("T2 granted"),
