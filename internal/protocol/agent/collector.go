@@ -52,7 +52,7 @@ func (a *Agent) collectGarbage() {
 	//mutation:G12.forward skip
 	a.forwardOutcomes()
 	a.proposeHorizon()
-	a.expirePins()
+	a.pins.expirePins()
 	a.reclaimSpace()
 	a.unlistDeletedKeys()
 	for k := range a.activeKeys.iterateValues() {

@@ -209,7 +209,7 @@ func (k *keyState) hasWork() bool {
 
 // updateResidency moves k between activeKeys and the idle lists.
 func (a *Agent) updateResidency(k *keyState) {
-	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.isTombstonePinned(k)); {
+	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.pins.isTombstonePinned(k)); {
 	case isIdle && k.idleList == nil:
 		a.activeKeys.removeValue(k.position)
 		a.unlistKey(k)

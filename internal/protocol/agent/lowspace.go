@@ -59,7 +59,7 @@ func (a *Agent) reclaimSpace() {
 		a.scanPage(request, func(page kv.ScanResult) {
 			if len(page.Entries) > 0 {
 				a.countPath(pathPinYielded)
-				a.releasePin(pin.SnapshotTs)
+				a.pins.releasePin(pin.SnapshotTs)
 			}
 		})
 	}

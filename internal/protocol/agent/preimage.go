@@ -53,7 +53,7 @@ func (a *Agent) waitForPreImage(k *keyState) bool {
 			return true
 		}
 		a.countPath(pathPinYielded)
-		a.releasePin(snapshotTs)
+		a.pins.releasePin(snapshotTs)
 	}
 	return false
 }

@@ -7,7 +7,6 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/message"
-	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // This file holds the agent's side of real-time order (V1 to V6). journal/real-time-order.md has the safety argument.
@@ -62,25 +61,10 @@ func (r *prepareRequest) renewsOrigin() bool {
 	return r.body.IsValidation || slices.ContainsFunc(r.body.Keys, func(key *message.KeyPrepare) bool { return len(key.Conditions) > 0 })
 }
 
-// findBarrier returns a pin that forbids commitTs (V6), or nil. A released pin counts until its release
-// is durable, because a later owner could otherwise report that the barrier had held.
-func (a *Agent) findBarrier(commitTs hlc.Timestamp) *record.SnapshotPin {
-	//mutation:V6.durableRelease replace [...]*record.Shard{a.proposedShard, a.writingShard, a.storedShard} => [...]*record.Shard{a.proposedShard}
-	for _, shard := range [...]*record.Shard{a.proposedShard, a.writingShard, a.storedShard} {
-		for _, pin := range shard.GetSnapshotPins() {
-			proposed := findPin(a.proposedShard, pin.SnapshotTs)
-			if isEnded := proposed != nil && proposed.BarrierTimeoutMs == 0; pin.BarrierTimeoutMs != 0 && commitTs > pin.SnapshotTs && !isEnded {
-				return pin
-			}
-		}
-	}
-	return nil
-}
-
 // waitForBarriers reports whether commitTs may be issued. If not, the request is woken when that may have changed.
 func (r *commitRequest) waitForBarriers(commitTs hlc.Timestamp) bool {
 	a := r.agent
-	pin := a.findBarrier(commitTs)
+	pin := a.pins.findBarrier(commitTs)
 	if pin == nil {
 		return true
 	}
@@ -91,15 +75,7 @@ func (r *commitRequest) waitForBarriers(commitTs hlc.Timestamp) bool {
 	} else {
 		a.countPath(pathBarrierTimeout)
 		//mutation:V6.intact replace releasePin => endBarrier
-		a.releasePin(pin.SnapshotTs)
+		a.pins.releasePin(pin.SnapshotTs)
 	}
 	return false
-}
-
-func (a *Agent) endBarrier(snapshotTs hlc.Timestamp) {
-	if pin := findPin(a.proposedShard, snapshotTs); pin.GetBarrierTimeoutMs() != 0 {
-		a.replacePin(&record.SnapshotPin{SnapshotTs: snapshotTs, ExpiryTs: pin.ExpiryTs})
-		a.isShardDirty = true
-		a.wakeTasks(&a.shardWatchers)
-	}
 }

@@ -1,18 +1,13 @@
 package agent
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
-
-// maxSnapshotPins bounds the pins of a shard. Each costs one pre-image per key that is written.
-const maxSnapshotPins = 4
 
 // pinRequest implements the actions PROBE (S7), PIN (S1), RENEW and RELEASE (S6), BEGIN_RESTORE and END_RESTORE (S8).
 type pinRequest struct {
@@ -112,7 +107,7 @@ func (r *pinRequest) proposeChange() bool {
 	a, body := r.agent, r.body
 	switch {
 	case body.Action == message.SnapshotRequest_RELEASE:
-		a.releasePin(body.SnapshotTs)
+		a.pins.releasePin(body.SnapshotTs)
 	case body.Action == message.SnapshotRequest_END_RESTORE:
 		//mutation:S8.lateEnd false
 		if a.proposedShard.IsRestoring && body.IdHorizonMs < a.proposedShard.RestoreTimeMs { // S8
@@ -140,9 +135,9 @@ func (r *pinRequest) proposeChange() bool {
 		a.clock.Observe(body.SnapshotTs) // V6
 		a.proposeCeiling(body.SnapshotTs)
 	case body.Action == message.SnapshotRequest_END_BARRIER:
-		a.endBarrier(body.SnapshotTs)
+		a.pins.endBarrier(body.SnapshotTs)
 	case hasPin(a.proposedShard, body.SnapshotTs):
-		a.proposePin(body, findPin(a.proposedShard, body.SnapshotTs).BarrierTimeoutMs) // The next write of the shard record stores the lease.
+		a.pins.proposePin(body, findPin(a.proposedShard, body.SnapshotTs).BarrierTimeoutMs) // The next write of the shard record stores the lease.
 	case body.Action == message.SnapshotRequest_RENEW:
 	//mutation:S1.clock false
 	case a.clock.Read() >= body.SnapshotTs: // S1
@@ -152,7 +147,7 @@ func (r *pinRequest) proposeChange() bool {
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
 		return false
 	default:
-		a.proposePin(body, body.BarrierTimeoutMs)
+		a.pins.proposePin(body, body.BarrierTimeoutMs)
 		a.isShardDirty = true
 	}
 	return true
@@ -170,60 +165,6 @@ func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message
 	reply.ClockTs, reply.ClusterTimeMs, reply.RestoreTimeMs = a.clock.Read(), a.environment.GetClusterTimeMs(), a.proposedShard.RestoreTimeMs
 	reply.Pins = a.storedShard.SnapshotPins
 	return &message.Message{Body: &message.Message_SnapshotReply{SnapshotReply: reply}}
-}
-
-func hasPin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
-	return findPin(shard, snapshotTs) != nil
-}
-
-func findPin(shard *record.Shard, snapshotTs hlc.Timestamp) *record.SnapshotPin {
-	for _, pin := range shard.SnapshotPins {
-		if pin.SnapshotTs == snapshotTs {
-			return pin
-		}
-	}
-	return nil
-}
-
-// copyPinsWithout returns a copy of the proposed pins that lacks the one of snapshotTs.
-func (a *Agent) copyPinsWithout(snapshotTs hlc.Timestamp) []*record.SnapshotPin {
-	return slices.DeleteFunc(slices.Clone(a.proposedShard.SnapshotPins), func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs })
-}
-
-func (a *Agent) proposePin(body *message.SnapshotRequest, barrierTimeoutMs uint32) {
-	expiryTs := a.clock.Read() + hlc.ConvertDuration(time.Duration(body.LeaseMs)*time.Millisecond)
-	a.replacePin(&record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs, BarrierTimeoutMs: barrierTimeoutMs})
-}
-
-func (a *Agent) replacePin(pin *record.SnapshotPin) {
-	pins := append(a.copyPinsWithout(pin.SnapshotTs), pin)
-	slices.SortFunc(pins, func(x, y *record.SnapshotPin) int { return cmp.Compare(x.SnapshotTs, y.SnapshotTs) })
-	a.proposedShard.SnapshotPins = pins
-}
-
-// releasePin implements S6. A key that waits for a pre-image folds at its next change.
-func (a *Agent) releasePin(snapshotTs hlc.Timestamp) {
-	if hasPin(a.proposedShard, snapshotTs) {
-		a.proposedShard.SnapshotPins, a.isShardDirty = a.copyPinsWithout(snapshotTs), true
-	}
-}
-
-func (a *Agent) expirePins() {
-	for _, pin := range a.proposedShard.SnapshotPins {
-		a.isShardDirty = true // Stores renewals also while resolvedTs stands still.
-		//mutation:S6.expiry false
-		if pin.ExpiryTs < a.clock.Read() {
-			a.countPath(pathPinExpired)
-			a.releasePin(pin.SnapshotTs)
-		}
-	}
-}
-
-// isTombstonePinned implements S4.
-func (a *Agent) isTombstonePinned(k *keyState) bool {
-	pins := a.storedShard.SnapshotPins
-	//mutation:S4.tombstone false
-	return len(pins) > 0 && k.base.GetTs() > pins[0].SnapshotTs
 }
 
 // collectReleasedPins starts the collection of what the pins that have left the stored record kept.
