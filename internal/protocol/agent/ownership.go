@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -31,9 +30,7 @@ type ownership struct {
 	// storedShard is the newest value known to be durable, or nil before the takeover. proposedShard
 	// is the value to store next; none of its bounds is below that of any value written before.
 	storedShard, proposedShard *record.Shard
-	// horizonAdvancedAt is when the agent was created, or last advanced idHorizon.
-	horizonAdvancedAt time.Duration
-	shardVersion      kv.Version
+	shardVersion               kv.Version
 	// writingShard is the value of the CAS in flight, or nil.
 	writingShard  *record.Shard
 	isShardDirty  bool
@@ -180,48 +177,6 @@ func (o *ownership) getCeilingExtension() time.Duration {
 		return o.getTimeoutExtension()
 	}
 	return o.getTimeoutExtension() + min(3*writeDuration, maxCeilingExtension*o.config.CeilingLookahead)
-}
-
-// proposeHorizon moves the proposed idHorizon up to the start of the retention period.
-func (a *Agent) proposeHorizon() {
-	//mutation:G7.monotonic replace a.proposedShard.IdHorizonMs => 0
-	if horizonMs, jumpMs := a.computeHorizon(); horizonMs > a.proposedShard.IdHorizonMs {
-		a.proposedShard.IdHorizonMs, a.proposedShard.HorizonJumpMs, a.isShardDirty = horizonMs, jumpMs, true
-		a.horizonAdvancedAt = a.now
-	}
-}
-
-// maxHorizonStep is the largest jump of the cluster time that idHorizon follows at once.
-const maxHorizonStep = 30 * time.Second
-
-// computeHorizon returns the present values of IdHorizonMs and HorizonJumpMs. A larger jump is either an outage or a wrong
-// clock. So idHorizon first advances by elapsed time for one retention period, in which the IDs in use keep their outcomes.
-func (a *Agent) computeHorizon() (horizonMs, jumpMs int64) {
-	shard, startMs := a.proposedShard, a.getRetentionStartMs()
-	horizonMs = shard.IdHorizonMs + (a.now - a.horizonAdvancedAt).Milliseconds()
-	jumpMs = cmp.Or(shard.HorizonJumpMs, horizonMs+a.config.IDRetention.Milliseconds())
-	if shard.IdHorizonMs == 0 || startMs <= horizonMs+maxHorizonStep.Milliseconds() || horizonMs >= jumpMs {
-		return startMs, 0
-	}
-	return horizonMs, jumpMs
-}
-
-// getRetentionStartMs is negative while there is no cluster time.
-func (a *Agent) getRetentionStartMs() int64 {
-	return a.getExpiryTimeMs() - a.config.IDRetention.Milliseconds()
-}
-
-// waitForIDHorizon reports whether the stored idHorizon is current for id, so that an ID expires at the
-// end of its retention period and not at the next collection. If not, t is woken when it may be.
-func (a *Agent) waitForIDHorizon(t *task, id record.ID) bool {
-	if horizonMs, _ := a.computeHorizon(); id.GetTimeMs() < a.storedShard.IdHorizonMs || id.GetTimeMs() >= horizonMs {
-		return true
-	}
-	if !a.mayHaveExpired(id) {
-		a.proposeHorizon()
-	}
-	a.shardWatchers = append(a.shardWatchers, t)
-	return false
 }
 
 // maintainCeiling keeps the ceiling of a busy shard above the guards that it will grant. It returns

@@ -123,11 +123,6 @@ func (a *Agent) completeStatusOperation(status *statusState, version kv.Version,
 	a.wakeTasks(&status.watchers)
 }
 
-// mayHaveExpired reports whether id is below any idHorizon that this agent may have stored.
-func (a *Agent) mayHaveExpired(id record.ID) bool {
-	return id.GetTimeMs() < a.proposedShard.IdHorizonMs
-}
-
 // getAttempt returns the attempt in the record. That of an absent record is below all others.
 func (s *statusState) getAttempt() record.Attempt {
 	return record.Attempt{ID: s.id, Number: s.record.GetAttemptNumber(), Nonce: s.record.GetAttemptNonce()}
