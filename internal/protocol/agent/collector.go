@@ -10,37 +10,26 @@ import (
 
 // collector holds the state of garbage collection (G5 to G10).
 type collector struct {
-	intentLog
 	periodicScans
 	statusCollector
 	purgeState
 	outcomeForwarder
-	// hasLoadedIntents reports that the keys in the intent records of earlier owners have been loaded.
-	hasLoadedIntents bool
 }
 
 // isScanned reports whether every unresolved version of an earlier epoch that may be acknowledged is in memory.
 func (a *Agent) isScanned() bool {
 	//mutation:G5.scan true 1 of 2
 	//mutation:G10.noDataScan replace a.proposedShard.HasIntents => !a.isDataScanRunning
-	return a.hasLoadedIntents && a.proposedShard.HasIntents
+	return a.intentLog.hasLoadedIntents && a.proposedShard.HasIntents
 }
 
 func (a *Agent) startCollector() {
-	a.rotateIntents()
+	a.intentLog.rotateIntents()
 	a.collectPreImages()
 	a.startPeriodicScans()
 	a.statusCursor = string(a.proposedShard.StatusScan.GetCursor())
 	a.scheduleAfter(a.config.CollectInterval, a.collectGarbage)
-	a.scheduleIntentRotation()
-}
-
-func (a *Agent) scheduleIntentRotation() {
-	period := intentRotationPeriod * a.config.CollectInterval
-	a.scheduleAfter(period-a.config.scaleByShard(period/2), func() {
-		a.rotateIntents()
-		a.scheduleIntentRotation()
-	})
+	a.intentLog.scheduleIntentRotation()
 }
 
 func (a *Agent) collectGarbage() {
@@ -54,7 +43,7 @@ func (a *Agent) collectGarbage() {
 	a.proposeHorizon()
 	a.pins.expirePins()
 	a.reclaimSpace()
-	a.unlistDeletedKeys()
+	a.intentLog.unlistDeletedKeys()
 	for k := range a.activeKeys.iterateValues() {
 		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
 			a.requestWrite(k)

@@ -212,7 +212,7 @@ func (a *Agent) updateResidency(k *keyState) {
 	switch isIdle := !k.hasWork() && (!k.hasTombstone() || a.pins.isTombstonePinned(k)); {
 	case isIdle && k.idleList == nil:
 		a.activeKeys.removeValue(k.position)
-		a.unlistKey(k)
+		a.intentLog.unlistKey(k)
 		a.addIdleKey(k)
 	case !isIdle && k.idleList != nil:
 		k.leaveIdleList()

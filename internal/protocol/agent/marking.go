@@ -51,7 +51,7 @@ func (a *Agent) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount int) {
 			if !hasRoom || !v.isStored || v.stored.IsMarked || v.stored.PrepareTs > resolvedTs || !v.attempt.hasLateQuery() {
 				continue
 			}
-			if a.listKey(k); !k.hasPendingIntent() {
+			if a.intentLog.listKey(k); !k.hasPendingIntent() {
 				m.versions, attempts[v.attempt] = append(m.versions, v), true
 			}
 		}

@@ -31,7 +31,7 @@ func (a *Agent) startPeriodicScans() {
 	shard, lastRunNumber := a.proposedShard, a.chunkRunCount
 	if !a.isDataScanRunning && shard.DataScan.GetDueTs() <= a.clock.Read() {
 		a.isDataScanRunning = true
-		a.resumeScan(&shard.DataScan, a.newScan(record.DataKeyPrefix, record.DataKeyEnd, a.visitDataRecord, func() {
+		a.resumeScan(&shard.DataScan, a.scanner.newScan(record.DataKeyPrefix, record.DataKeyEnd, a.visitDataRecord, func() {
 			a.countPath(pathScanCompleted)
 			//mutation:G8.data replace false => true
 			a.isDataScanRunning, shard.HasIntents = false, true
@@ -48,7 +48,7 @@ func (a *Agent) startPeriodicScans() {
 			}
 			return isVisited
 		}
-		a.resumeScan(&shard.ChunkScan, a.newScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, visit, func() { a.isChunkScanRunning = false }))
+		a.resumeScan(&shard.ChunkScan, a.scanner.newScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, visit, func() { a.isChunkScanRunning = false }))
 	}
 }
 
@@ -101,7 +101,7 @@ func (a *Agent) visitDataRecord(s *scan, entry kv.Entry) bool {
 			a.reloadKey(k)
 		}
 	}
-	return s.waitUntilListed(key)
+	return a.intentLog.waitUntilListed(s, key)
 }
 
 // compactChunks rewrites the log of a visited chunk if it holds deleted or overwritten entries (L1). It skips the

@@ -114,7 +114,7 @@ func (a *Agent) collectPreImages() {
 		return
 	}
 	a.hasSkippedPreImage = false
-	a.preImageScan = a.newScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, a.visitPreImage, func() {
+	a.preImageScan = a.scanner.newScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, a.visitPreImage, func() {
 		if a.preImageScan = nil; a.isPreImageScanDue {
 			a.collectPreImages()
 		}
@@ -133,7 +133,7 @@ func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
 	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
 	// The key's tombstone may have left the cache (S4). A store that is low on space refuses the intent record that would list it.
-	case s.waitUntilListed(key) || a.isLowOnSpace && s.pins[key].isLoaded && !s.pins[key].hasTombstone():
+	case a.intentLog.waitUntilListed(s, key) || a.isLowOnSpace && s.pins[key].isLoaded && !s.pins[key].hasTombstone():
 		a.countPath(pathPreImageDeleted)
 		s.deleteEntry(entry, nil)
 	case a.isLowOnSpace && s.pins[key].isLoaded && s == a.preImageScan:

@@ -55,7 +55,7 @@ func (a *Agent) startPurge(purgeTs hlc.Timestamp) {
 		p.rewriteChunks,
 		p.waitForIntentScan,
 		func() {
-			a.rotateIntents()
+			a.intentLog.rotateIntents()
 			p.waitForIntentScan()
 		},
 		func() { p.waitUntil(a.isScanned) },
@@ -81,7 +81,7 @@ func (p *purge) waitUntil(isDone func() bool) {
 }
 
 func (p *purge) scanRange(start, end string, visit func(*scan, kv.Entry) bool) {
-	p.agent.startScan(start, end, p.agent.config.ScanPageInterval, visit, p.startNextStep)
+	p.agent.scanner.startScan(start, end, p.agent.config.ScanPageInterval, visit, p.startNextStep)
 }
 
 func (p *purge) waitForPins() {
@@ -93,7 +93,7 @@ func (p *purge) waitForPins() {
 }
 
 func (p *purge) waitForIntentScan() {
-	p.waitUntil(func() bool { return !p.agent.isIntentScanRunning })
+	p.waitUntil(func() bool { return !p.agent.intentLog.isIntentScanRunning })
 }
 
 // rewriteShardRecord replaces the key names in the shard record, which are in the scan cursors and in the unresolved list.

@@ -55,7 +55,7 @@ func TestPurgeRemovesDeletedNameFromShardRecord(t *testing.T) {
 func TestPageReadBeforePurgeStoresNoCursor(t *testing.T) {
 	h := newHarness(nil)
 	h.advanceTime(time.Second)
-	s := h.agent.newScan(record.DataKeyPrefix, record.DataKeyEnd, func(*scan, kv.Entry) bool { return true }, nil)
+	s := h.agent.scanner.newScan(record.DataKeyPrefix, record.DataKeyEnd, func(*scan, kv.Entry) bool { return true }, nil)
 	h.agent.resumeScan(&h.agent.proposedShard.DataScan, s)
 	h.advanceTime(time.Second) // The scan ends. The test then plays pages whose visits outlast the purge.
 	h.runPurge(t)

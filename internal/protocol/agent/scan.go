@@ -11,7 +11,7 @@ import (
 // scan visits a range of the store one page at a time (G8).
 type scan struct {
 	task
-	agent        *Agent
+	scanner      *scanner
 	request      kv.ScanRequest
 	pageInterval time.Duration
 	// visit handles one entry. It returns false to be called again when the scan is next woken.
@@ -28,26 +28,33 @@ type scan struct {
 	deletionCount int
 }
 
-func (a *Agent) startScan(start, end string, pageInterval time.Duration, visit func(*scan, kv.Entry) bool, done func()) {
-	s := a.newScan(start, end, visit, done)
+// scanner creates scans. A scan holds one page at a time, and releases its keys before it reads the next.
+type scanner struct {
+	*executionContext
+	store  *storeQueue
+	pinKey func(key string) *keyState
+}
+
+func (r *scanner) startScan(start, end string, pageInterval time.Duration, visit func(*scan, kv.Entry) bool, done func()) {
+	s := r.newScan(start, end, visit, done)
 	s.pageInterval = pageInterval
 	s.readPage()
 }
 
 // newScan returns a scan that readPage starts.
-func (a *Agent) newScan(start, end string, visit func(*scan, kv.Entry) bool, done func()) *scan {
-	s := &scan{agent: a, visit: visit, done: done}
-	s.runner, s.request = s, kv.ScanRequest{Start: start, End: end, Limit: a.config.ScanPageSize}
+func (r *scanner) newScan(start, end string, visit func(*scan, kv.Entry) bool, done func()) *scan {
+	s := &scan{scanner: r, visit: visit, done: done}
+	s.runner, s.request = s, kv.ScanRequest{Start: start, End: end, Limit: r.config.ScanPageSize}
 	return s
 }
 
 func (s *scan) readPage() {
-	s.agent.scanPage(s.request, func(page kv.ScanResult) {
+	s.scanner.store.scanPage(s.request, func(page kv.ScanResult) {
 		s.unvisited, s.hasPage, s.hasMore = append([]kv.Entry(nil), page.Entries...), true, page.HasMore
 		if s.entries = page.Entries; page.HasMore {
 			s.request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
 		}
-		s.agent.wakeTask(&s.task)
+		s.scanner.wakeTask(&s.task)
 	})
 }
 
@@ -61,7 +68,7 @@ func (s *scan) makeProgress() {
 			remaining = append(remaining, entry)
 		}
 	}
-	if s.unvisited = remaining; len(remaining) > 0 || s.deletionCount > 0 || s.agent.err != nil {
+	if s.unvisited = remaining; len(remaining) > 0 || s.deletionCount > 0 || s.scanner.err != nil {
 		return
 	}
 	for _, k := range s.pins { // The order has no effect.
@@ -73,7 +80,7 @@ func (s *scan) makeProgress() {
 	s.hasPage, s.pins, s.entries = false, nil, nil
 	//mutation:G8.pagination false
 	if s.hasMore {
-		s.agent.scheduleAfter(s.pageInterval, s.readPage)
+		s.scanner.scheduleAfter(s.pageInterval, s.readPage)
 	} else if s.done != nil {
 		s.done()
 	}
@@ -86,7 +93,7 @@ func (s *scan) waitForKey(key string) *keyState {
 		if s.pins == nil {
 			s.pins = map[string]*keyState{}
 		}
-		k = s.agent.pinKey(key)
+		k = s.scanner.pinKey(key)
 		s.pins[key] = k
 	}
 	if !k.isLoaded {
@@ -99,18 +106,18 @@ func (s *scan) waitForKey(key string) *keyState {
 // deleteEntry deletes entry if it has not changed. The page ends only after the CAS.
 func (s *scan) deleteEntry(entry kv.Entry, onMismatch func()) {
 	s.deletionCount++
-	s.agent.writeRecord(entry.Key, entry.Version, nil, func(result kv.Result) {
+	s.scanner.store.writeRecord(entry.Key, entry.Version, nil, func(result kv.Result) {
 		if result.Mismatch && onMismatch != nil {
 			onMismatch()
 		}
 		s.deletionCount--
-		s.agent.wakeTask(&s.task)
+		s.scanner.wakeTask(&s.task)
 	})
 }
 
 // collectRun deletes the chunks of run that the item no longer needs.
 func (a *Agent) collectRun(key string, run *record.ChunkRun) {
-	a.startScan(getChunkKey(key, run, 0), getChunkKey(key, run, run.ChunkCount), 0, a.visitChunk, nil)
+	a.scanner.startScan(getChunkKey(key, run, 0), getChunkKey(key, run, run.ChunkCount), 0, a.visitChunk, nil)
 }
 
 // visitChunk deletes a chunk that no present or future data record refers to.

@@ -19,7 +19,7 @@ func (r *outcomeWait) releaseResources() {}
 
 func (r *outcomeWait) makeProgress() {
 	a := r.agent
-	if !a.hasLoadedIntents {
+	if !a.intentLog.hasLoadedIntents {
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
 		return
 	}

@@ -55,7 +55,7 @@ func (a *Agent) GetStatistics() Statistics {
 	for index, count := range a.pathCounts {
 		statistics.PathCounts[pathNames[index]] = count
 	}
-	if a.hasDeletedKey || a.isUnlistingDeletedKey { // An intent record may still have the name.
+	if a.intentLog.mayListDeletedKey() {
 		statistics.Tombstones++
 	}
 	for k := range a.activeKeys.iterateValues() {

@@ -52,7 +52,7 @@ func (a *Agent) collectStatusRecords() {
 	if start >= end {
 		return
 	}
-	s := a.newScan(start, end, a.visitStatusRecord, func() { a.isStatusScanRunning = false })
+	s := a.scanner.newScan(start, end, a.visitStatusRecord, func() { a.isStatusScanRunning = false })
 	s.request.Limit, a.isStatusScanRunning = a.config.getSmallPageSize(), true
 	s.request.IsRelaxed = true // Every idle shard repeats this scan. A later one visits a record that it omits (G8).
 	s.finishPage = func(entries []kv.Entry) {
