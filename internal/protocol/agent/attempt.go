@@ -112,7 +112,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	if attempt == nil {
 		return
 	}
-	a.retainOutcome(attempt, commitTs)
+	a.forwarder.retainOutcome(attempt, commitTs)
 	if commitTs != 0 && attempt.hasReplied {
 		addLatencySample(&a.locks.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout+attempt.timeoutExtension)
 	}
@@ -127,7 +127,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 // learnExpiry handles an attempt whose status record is gone or never existed. It may have committed.
 func (a *Agent) learnExpiry(attempt *attemptState) {
 	for _, v := range attempt.versions { // G3
-		//mutation:G12.expired after a.retainOutcome(attempt, 0)
+		//mutation:G12.expired after a.forwarder.retainOutcome(attempt, 0)
 		//mutation:G3.casFirst replace v.state, v.attempt = versionExpired, nil => v.key.removeUndecided(v, versionDropped)
 		v.state, v.attempt = versionExpired, nil
 		a.requestWrite(v.key)

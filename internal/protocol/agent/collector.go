@@ -11,9 +11,7 @@ import (
 // collector holds the state of garbage collection (G5 to G10).
 type collector struct {
 	periodicScans
-	statusCollector
 	purgeState
-	outcomeForwarder
 }
 
 // isScanned reports whether every unresolved version of an earlier epoch that may be acknowledged is in memory.
@@ -27,7 +25,7 @@ func (a *Agent) startCollector() {
 	a.intentLog.rotateIntents()
 	a.collectPreImages()
 	a.startPeriodicScans()
-	a.statusCursor = string(a.proposedShard.StatusScan.GetCursor())
+	a.statusCollector.restoreCursor()
 	a.scheduleAfter(a.config.CollectInterval, a.collectGarbage)
 	a.intentLog.scheduleIntentRotation()
 }
@@ -39,7 +37,7 @@ func (a *Agent) collectGarbage() {
 		a.proposeResolvedState()
 	}
 	//mutation:G12.forward skip
-	a.forwardOutcomes()
+	a.forwarder.forwardOutcomes()
 	a.proposeHorizon()
 	a.pins.expirePins()
 	a.reclaimSpace()
@@ -49,7 +47,7 @@ func (a *Agent) collectGarbage() {
 			a.requestWrite(k)
 		}
 	}
-	a.collectStatusRecords()
+	a.statusCollector.collectStatusRecords()
 	a.startPeriodicScans()
 }
 

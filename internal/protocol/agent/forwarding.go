@@ -27,7 +27,10 @@ type recentOutcome struct {
 	maxPrepareTs hlc.Timestamp
 }
 
+// outcomeForwarder retains only final outcomes, at most maxRecentOutcomes plus maxOldOutcomes. It changes no key or record.
 type outcomeForwarder struct {
+	*executionContext
+
 	// recentOutcomes is in the order of learnedAt.
 	recentOutcomes []recentOutcome
 	// oldOutcomes have left recentOutcomes while a shard might need them. At maxOldOutcomes it accepts no more, because
@@ -40,18 +43,18 @@ type outcomeForwarder struct {
 	settledTs, cycleSettledTs hlc.Timestamp
 }
 
-func (a *Agent) retainOutcome(attempt *attemptState, commitTs hlc.Timestamp) {
-	if attempt.isSingleShard || a.config.OutcomeRetention == 0 {
+func (f *outcomeForwarder) retainOutcome(attempt *attemptState, commitTs hlc.Timestamp) {
+	if attempt.isSingleShard || f.config.OutcomeRetention == 0 {
 		return
 	}
-	if len(a.recentOutcomes) == maxRecentOutcomes {
-		a.retireFirstOutcome()
+	if len(f.recentOutcomes) == maxRecentOutcomes {
+		f.retireFirstOutcome()
 	}
 	maxPrepareTs := commitTs
 	if commitTs == 0 {
-		maxPrepareTs = a.clock.Read() + hlc.ConvertDuration(a.config.CommitWindow)
+		maxPrepareTs = f.clock.Read() + hlc.ConvertDuration(f.config.CommitWindow)
 	}
-	a.recentOutcomes = append(a.recentOutcomes, recentOutcome{attempt.Attempt, commitTs, a.now, maxPrepareTs})
+	f.recentOutcomes = append(f.recentOutcomes, recentOutcome{attempt.Attempt, commitTs, f.now, maxPrepareTs})
 }
 
 func (f *outcomeForwarder) isOutcomeSettled(outcome recentOutcome) bool {
@@ -70,38 +73,38 @@ func (f *outcomeForwarder) retireFirstOutcome() {
 }
 
 // forwardOutcomes sends a Resolve for each retained outcome that the unresolved list of another shard lacks.
-func (a *Agent) forwardOutcomes() {
-	if len(a.recentOutcomes)+len(a.oldOutcomes) == 0 {
+func (f *outcomeForwarder) forwardOutcomes() {
+	if len(f.recentOutcomes)+len(f.oldOutcomes) == 0 {
 		return
 	}
-	shardsByAttempt := a.findUnresolvedAttempts()
-	if a.oldOutcomes = slices.DeleteFunc(a.oldOutcomes, a.isOutcomeSettled); len(a.oldOutcomes) == 0 {
-		a.oldOutcomes = nil
+	shardsByAttempt := f.findUnresolvedAttempts()
+	if f.oldOutcomes = slices.DeleteFunc(f.oldOutcomes, f.isOutcomeSettled); len(f.oldOutcomes) == 0 {
+		f.oldOutcomes = nil
 	}
-	for len(a.recentOutcomes) > 0 && a.now-a.recentOutcomes[0].learnedAt >= a.config.OutcomeRetention {
-		a.retireFirstOutcome()
+	for len(f.recentOutcomes) > 0 && f.now-f.recentOutcomes[0].learnedAt >= f.config.OutcomeRetention {
+		f.retireFirstOutcome()
 	}
-	for _, outcomes := range [...][]recentOutcome{a.oldOutcomes, a.recentOutcomes} {
+	for _, outcomes := range [...][]recentOutcome{f.oldOutcomes, f.recentOutcomes} {
 		for _, outcome := range outcomes {
 			for _, shard := range shardsByAttempt[outcome.attempt] {
 				resolve := &message.Resolve{Attempt: outcome.attempt.Encode(), CommitTs: outcome.commitTs, KeepsReservations: true}
-				a.environment.SendRequest(&message.Message{Shard: uint32(shard), Clock: a.clock.Read(), Body: &message.Message_Resolve{Resolve: resolve}}, false)
+				f.environment.SendRequest(&message.Message{Shard: uint32(shard), Clock: f.clock.Read(), Body: &message.Message_Resolve{Resolve: resolve}}, false)
 			}
 		}
 	}
 }
 
 // findUnresolvedAttempts returns the shards that list each attempt, among those after forwardingCursor. It also updates settledTs.
-func (a *Agent) findUnresolvedAttempts() map[record.Attempt][]int {
+func (f *outcomeForwarder) findUnresolvedAttempts() map[record.Attempt][]int {
 	shardsByAttempt := map[record.Attempt][]int{}
-	for shardCount, entryCount := 0, 0; shardCount < a.config.ShardCount && shardCount+entryCount < maxForwardingSteps; shardCount++ {
-		shard := (a.forwardingCursor + 1) % a.config.ShardCount
-		if a.forwardingCursor = shard; shard != a.config.Shard {
-			resolvedState := a.environment.GetResolvedState(shard)
-			a.cycleSettledTs = min(a.cycleSettledTs, resolvedState.GetResolvedTs())
+	for shardCount, entryCount := 0, 0; shardCount < f.config.ShardCount && shardCount+entryCount < maxForwardingSteps; shardCount++ {
+		shard := (f.forwardingCursor + 1) % f.config.ShardCount
+		if f.forwardingCursor = shard; shard != f.config.Shard {
+			resolvedState := f.environment.GetResolvedState(shard)
+			f.cycleSettledTs = min(f.cycleSettledTs, resolvedState.GetResolvedTs())
 			for _, entry := range resolvedState.GetUnresolvedVersions() {
 				entryCount++
-				a.cycleSettledTs = min(a.cycleSettledTs, max(entry.PrepareTs, 1)-1)
+				f.cycleSettledTs = min(f.cycleSettledTs, max(entry.PrepareTs, 1)-1)
 				attempt := entry.Attempt.Decode()
 				if shards := shardsByAttempt[attempt]; len(shards) == 0 || shards[len(shards)-1] != shard {
 					shardsByAttempt[attempt] = append(shards, shard)
@@ -109,7 +112,7 @@ func (a *Agent) findUnresolvedAttempts() map[record.Attempt][]int {
 			}
 		}
 		if shard == 0 {
-			a.settledTs, a.cycleSettledTs = a.cycleSettledTs, hlc.Infinity
+			f.settledTs, f.cycleSettledTs = f.cycleSettledTs, hlc.Infinity
 		}
 	}
 	return shardsByAttempt

@@ -36,8 +36,8 @@ func TestOutcomeIsRetainedUntilEveryShardHasResolvedIt(t *testing.T) {
 			}
 			h.resolvedState = &record.ResolvedState{ResolvedTs: h.agent.clock.Read()}
 			h.advanceTime(2 * h.agent.config.CollectInterval)
-			require.Empty(t, h.agent.recentOutcomes)
-			require.Empty(t, h.agent.oldOutcomes)
+			require.Empty(t, h.agent.forwarder.recentOutcomes)
+			require.Empty(t, h.agent.forwarder.oldOutcomes)
 		})
 	}
 }
@@ -47,10 +47,10 @@ func TestLaterOutcomesDoNotEvictOutcomeThatAShardNeeds(t *testing.T) {
 	prepareTs := h.agent.clock.Read()
 	t1.requireCommit(t, h, setField("a"))
 	for range 3 * maxRecentOutcomes {
-		h.agent.retainOutcome(&attemptState{Attempt: t2.getAttempt(1).Decode()}, 0)
+		h.agent.forwarder.retainOutcome(&attemptState{Attempt: t2.getAttempt(1).Decode()}, 0)
 	}
-	require.Len(t, h.agent.recentOutcomes, maxRecentOutcomes)
-	require.Len(t, h.agent.oldOutcomes, maxOldOutcomes)
+	require.Len(t, h.agent.forwarder.recentOutcomes, maxRecentOutcomes)
+	require.Len(t, h.agent.forwarder.oldOutcomes, maxOldOutcomes)
 	h.listUnresolvedAttempt(prepareTs)
 	h.advanceTime(time.Minute)
 	require.Contains(t, h.events, forwardedEvent)

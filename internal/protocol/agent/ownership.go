@@ -206,3 +206,10 @@ func (a *Agent) writeShard() {
 		a.wakeTasks(&a.shardWatchers)
 	})
 }
+
+// GetResolvedState returns the stored resolvedTs and unresolved versions of the shard (G5), or nil. The caller
+// must not modify the result.
+func (o *ownership) GetResolvedState() *record.ResolvedState {
+	//mutation:G5.stored replace storedShard => proposedShard
+	return o.storedShard.GetResolvedState()
+}

@@ -23,8 +23,8 @@ type periodicScans struct {
 }
 
 // getNextDueTs returns a timestamp that is half of interval to interval ahead.
-func (a *Agent) getNextDueTs(interval time.Duration) hlc.Timestamp {
-	return a.getWatermark() + hlc.ConvertDuration(interval-a.config.scaleByShard(interval/2))
+func (o *ownership) getNextDueTs(interval time.Duration) hlc.Timestamp {
+	return o.getWatermark() + hlc.ConvertDuration(interval-o.config.scaleByShard(interval/2))
 }
 
 func (a *Agent) startPeriodicScans() {
