@@ -10,21 +10,20 @@ import (
 
 // collector holds the state of garbage collection (G5 to G10).
 type collector struct {
-	periodicScans
 	purgeState
 }
 
 // isScanned reports whether every unresolved version of an earlier epoch that may be acknowledged is in memory.
 func (a *Agent) isScanned() bool {
 	//mutation:G5.scan true 1 of 2
-	//mutation:G10.noDataScan replace a.proposedShard.HasIntents => !a.isDataScanRunning
+	//mutation:G10.noDataScan replace a.proposedShard.HasIntents => !a.recordCollector.isDataScanRunning
 	return a.intentLog.hasLoadedIntents && a.proposedShard.HasIntents
 }
 
 func (a *Agent) startCollector() {
 	a.intentLog.rotateIntents()
-	a.collectPreImages()
-	a.startPeriodicScans()
+	a.preImageCollector.collectPreImages()
+	a.recordCollector.startPeriodicScans()
 	a.statusCollector.restoreCursor()
 	a.scheduleAfter(a.config.CollectInterval, a.collectGarbage)
 	a.intentLog.scheduleIntentRotation()
@@ -40,7 +39,7 @@ func (a *Agent) collectGarbage() {
 	a.forwarder.forwardOutcomes()
 	a.proposeHorizon()
 	a.pins.expirePins()
-	a.reclaimSpace()
+	a.preImageCollector.reclaimSpace()
 	a.intentLog.unlistDeletedKeys()
 	for k := range a.activeKeys.iterateValues() {
 		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
@@ -48,7 +47,7 @@ func (a *Agent) collectGarbage() {
 		}
 	}
 	a.statusCollector.collectStatusRecords()
-	a.startPeriodicScans()
+	a.recordCollector.startPeriodicScans()
 }
 
 // proposeResolvedState implements G5.

@@ -131,6 +131,8 @@ type keyCache struct {
 	rewriteQueue, coldRewriteQueue, trimQueue delayQueue[keyState]
 	scratchData                               record.Data
 	spareLoad                                 *keyLoad
+	// chunkRunCount is the serial number of the newest chunk run of this epoch.
+	chunkRunCount uint64
 	// evictedValidUntilTs is the largest validUntilTs of the evicted keys.
 	evictedValidUntilTs hlc.Timestamp
 }

@@ -21,8 +21,6 @@ type lowSpaceState struct {
 	shardStoredAt                       time.Duration
 	// refusalDuration is the longest among the writes that have failed in the current CollectInterval.
 	refusalDuration time.Duration
-	// isLowOnSpace reports a refusal in the previous CollectInterval.
-	isLowOnSpace bool
 }
 
 // retryWrite queues a CAS from queue that has failed.
@@ -42,24 +40,31 @@ func (q *storeQueue) retryWrite(queue *operationList, write kv.Operation, done c
 	queue.addOperation(write, done)
 }
 
+// takeRefusalDuration returns refusalDuration, and starts the next interval.
+func (s *lowSpaceState) takeRefusalDuration() time.Duration {
+	duration := s.refusalDuration
+	s.refusalDuration = 0
+	return duration
+}
+
 // reclaimSpace runs in each CollectInterval. After a long refusal it releases the pins that have pre-images.
-func (a *Agent) reclaimSpace() {
-	duration := a.refusalDuration
-	a.isLowOnSpace, a.refusalDuration = duration >= minRefusalDuration, 0
-	if a.isLowOnSpace && a.preImageScan != nil {
-		a.wakeTask(&a.preImageScan.task)
-	} else if a.hasSkippedPreImage {
-		a.collectPreImages()
+func (c *preImageCollector) reclaimSpace() {
+	duration := c.store.takeRefusalDuration()
+	c.isLowOnSpace = duration >= minRefusalDuration
+	if c.isLowOnSpace && c.preImageScan != nil {
+		c.wakeTask(&c.preImageScan.task)
+	} else if c.hasSkippedPreImage {
+		c.collectPreImages()
 	}
 	if duration < maxPinnedRefusalDuration {
 		return
 	}
-	for _, pin := range a.proposedShard.SnapshotPins {
+	for _, pin := range c.shard.proposedShard.SnapshotPins {
 		request := kv.ScanRequest{Start: record.GetPreImageKey(pin.SnapshotTs, ""), End: record.GetPreImageKey(pin.SnapshotTs+1, ""), Limit: 1, IsRelaxed: true}
-		a.scanPage(request, func(page kv.ScanResult) {
+		c.store.scanPage(request, func(page kv.ScanResult) {
 			if len(page.Entries) > 0 {
-				a.countPath(pathPinYielded)
-				a.pins.releasePin(pin.SnapshotTs)
+				c.countPath(pathPinYielded)
+				c.pins.releasePin(pin.SnapshotTs)
 			}
 		})
 	}

@@ -202,7 +202,7 @@ func (a *Agent) writeShard() {
 		a.shardStoredAt = a.now
 		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
-		a.collectReleasedPins(previousPins)
+		a.preImageCollector.collectReleasedPins(previousPins)
 		a.wakeTasks(&a.shardWatchers)
 	})
 }

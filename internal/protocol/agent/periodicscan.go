@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -15,8 +16,25 @@ const (
 	bytesPerPageInterval   = 20_000
 )
 
-// periodicScans holds the state of the scans of G8. Their progress is in the shard record.
-type periodicScans struct {
+// keyMaintainer is how the collection acts on cached keys.
+type keyMaintainer interface {
+	reloadKey(k *keyState)
+	requestWrite(k *keyState) uint64
+	startSpill(k *keyState, isWhole bool)
+	updateResidency(k *keyState)
+}
+
+// recordCollector runs at most one periodic scan of the data records, and one of the chunks (G8). Their progress is in
+// the shard record. It deletes only chunks that no present or future data record refers to (L3).
+type recordCollector struct {
+	*executionContext
+	shard             *ownership
+	cache             *keyCache
+	scanner           *scanner
+	intentLog         *intentLog
+	preImageCollector *preImageCollector
+	maintainer        keyMaintainer
+
 	isDataScanRunning, isChunkScanRunning bool
 	// cursorGeneration counts the calls of clearScanCursors.
 	cursorGeneration uint64
@@ -27,95 +45,132 @@ func (o *ownership) getNextDueTs(interval time.Duration) hlc.Timestamp {
 	return o.getWatermark() + hlc.ConvertDuration(interval-o.config.scaleByShard(interval/2))
 }
 
-func (a *Agent) startPeriodicScans() {
-	shard, lastRunNumber := a.proposedShard, a.chunkRunCount
-	if !a.isDataScanRunning && shard.DataScan.GetDueTs() <= a.clock.Read() {
-		a.isDataScanRunning = true
-		a.resumeScan(&shard.DataScan, a.scanner.newScan(record.DataKeyPrefix, record.DataKeyEnd, a.visitDataRecord, func() {
-			a.countPath(pathScanCompleted)
+func (c *recordCollector) startPeriodicScans() {
+	shard, lastRunNumber := c.shard.proposedShard, c.cache.chunkRunCount
+	if !c.isDataScanRunning && shard.DataScan.GetDueTs() <= c.clock.Read() {
+		c.isDataScanRunning = true
+		c.resumeScan(&shard.DataScan, c.scanner.newScan(record.DataKeyPrefix, record.DataKeyEnd, c.visitDataRecord, func() {
+			c.countPath(pathScanCompleted)
 			//mutation:G8.data replace false => true
-			a.isDataScanRunning, shard.HasIntents = false, true
+			c.isDataScanRunning, shard.HasIntents = false, true
 		}))
 	}
-	if !a.isChunkScanRunning && shard.ChunkScan.GetDueTs() <= a.clock.Read() {
-		a.isChunkScanRunning = true
+	if !c.isChunkScanRunning && shard.ChunkScan.GetDueTs() <= c.clock.Read() {
+		c.isChunkScanRunning = true
 		//mutation:S6.lateWrites skip
-		a.collectPreImages()
+		c.preImageCollector.collectPreImages()
 		visit := func(s *scan, entry kv.Entry) bool {
-			isVisited := a.visitChunk(s, entry)
-			if isVisited && a.err == nil {
-				a.compactChunks(s, entry, lastRunNumber)
+			isVisited := c.visitChunk(s, entry)
+			if isVisited && c.err == nil {
+				c.compactChunks(s, entry, lastRunNumber)
 			}
 			return isVisited
 		}
-		a.resumeScan(&shard.ChunkScan, a.scanner.newScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, visit, func() { a.isChunkScanRunning = false }))
+		c.resumeScan(&shard.ChunkScan, c.scanner.newScan(record.ChunkKeyPrefix, record.ChunkKeyEnd, visit, func() { c.isChunkScanRunning = false }))
 	}
 }
 
 // resumeScan runs s from the cursor of progress, which is a field of proposedShard, and updates that after each page.
-func (a *Agent) resumeScan(progress **record.ScanProgress, s *scan) {
-	s.request.Start, s.request.Limit = max(s.request.Start, string((*progress).GetCursor())), a.config.getSmallPageSize()
-	pageGeneration := a.cursorGeneration
+func (c *recordCollector) resumeScan(progress **record.ScanProgress, s *scan) {
+	s.request.Start, s.request.Limit = max(s.request.Start, string((*progress).GetCursor())), c.config.getSmallPageSize()
+	pageGeneration := c.cursorGeneration
 	s.finishPage = func(entries []kv.Entry) {
 		if !s.hasMore {
-			*progress = &record.ScanProgress{DueTs: a.getNextDueTs(a.config.ScanInterval)}
-		} else if pageGeneration == a.cursorGeneration { // An earlier page may end with a purged key (S11).
+			*progress = &record.ScanProgress{DueTs: c.shard.getNextDueTs(c.config.ScanInterval)}
+		} else if pageGeneration == c.cursorGeneration { // An earlier page may end with a purged key (S11).
 			*progress = &record.ScanProgress{Cursor: []byte(s.request.Start)}
 		}
-		s.pageInterval, pageGeneration = a.getPagePause(entries), a.cursorGeneration
+		s.pageInterval, pageGeneration = c.getPagePause(entries), c.cursorGeneration
 	}
-	a.scheduleAfter(a.config.scaleByShard(a.config.CollectInterval/4), s.readPage)
+	c.scheduleAfter(c.config.scaleByShard(c.config.CollectInterval/4), s.readPage)
 }
 
 // clearScanCursors removes the key names from the progress in proposedShard. A running scan continues, and stores a cursor again
 // after a page that it reads later. Until then, a later owner starts that scan from the first key.
-func (a *Agent) clearScanCursors() {
-	a.cursorGeneration++
-	a.proposedShard.DataScan = &record.ScanProgress{DueTs: a.proposedShard.DataScan.GetDueTs()}
-	a.proposedShard.ChunkScan = &record.ScanProgress{DueTs: a.proposedShard.ChunkScan.GetDueTs()}
+func (c *recordCollector) clearScanCursors() {
+	c.cursorGeneration++
+	c.shard.proposedShard.DataScan = &record.ScanProgress{DueTs: c.shard.proposedShard.DataScan.GetDueTs()}
+	c.shard.proposedShard.ChunkScan = &record.ScanProgress{DueTs: c.shard.proposedShard.ChunkScan.GetDueTs()}
 }
 
-func (a *Agent) getPagePause(entries []kv.Entry) time.Duration {
-	if !a.proposedShard.HasIntents { // resolvedTs waits for this scan.
-		return a.config.ScanPageInterval / 4
+func (c *recordCollector) getPagePause(entries []kv.Entry) time.Duration {
+	if !c.shard.proposedShard.HasIntents { // resolvedTs waits for this scan.
+		return c.config.ScanPageInterval / 4
 	}
 	costBytes := len(entries) * bytesPerPageInterval / recordsPerPageInterval
 	for _, entry := range entries {
 		costBytes += len(entry.Value)
 	}
-	return a.config.ScanPageInterval * time.Duration(costBytes) / bytesPerPageInterval
+	return c.config.ScanPageInterval * time.Duration(costBytes) / bytesPerPageInterval
 }
 
 // visitDataRecord loads a record that has versions or a tombstone.
-func (a *Agent) visitDataRecord(s *scan, entry kv.Entry) bool {
+func (c *recordCollector) visitDataRecord(s *scan, entry kv.Entry) bool {
 	key := entry.Key[len(record.DataKeyPrefix):]
 	if s.pins[key] == nil {
 		var data record.Data
-		if !a.decodeRecord(entry.Key, entry.Value, &data) || data.Exists && len(data.Versions) == 0 {
+		if !c.decodeRecord(entry.Key, entry.Value, &data) || data.Exists && len(data.Versions) == 0 {
 			return true
 		}
 		// A key with work finds a delayed CAS when its own CAS fails. One without must be told.
 		//mutation:G8.cachedKey false
-		if k := a.findKey(key); k != nil && !k.hasWork() && k.storeVersion != entry.Version {
-			a.countPath(pathScanFoundDelayedCAS)
-			a.reloadKey(k)
+		if k := c.cache.findKey(key); k != nil && !k.hasWork() && k.storeVersion != entry.Version {
+			c.countPath(pathScanFoundDelayedCAS)
+			c.maintainer.reloadKey(k)
 		}
 	}
-	return a.intentLog.waitUntilListed(s, key)
+	return c.intentLog.waitUntilListed(s, key)
 }
 
 // compactChunks rewrites the log of a visited chunk if it holds deleted or overwritten entries (L1). It skips the
 // runs that this agent wrote after lastRunNumber, so that the scan of a hot item ends.
-func (a *Agent) compactChunks(s *scan, entry kv.Entry, lastRunNumber uint64) {
+func (c *recordCollector) compactChunks(s *scan, entry kv.Entry, lastRunNumber uint64) {
 	id, _ := record.ParseChunkKey(entry.Key) // visitChunk has reported any error.
 	k := s.pins[id.Key]
-	if k.chunks == nil || k.chunks.isSpilling() || id.Epoch == a.getEpoch() && id.SerialNumber > lastRunNumber {
+	if k.chunks == nil || k.chunks.isSpilling() || id.Epoch == c.shard.getEpoch() && id.SerialNumber > lastRunNumber {
 		return
 	}
-	if c := k.chunks; containsChunk(c.runs, id) && c.runBytes+c.overlay.sizeBytes > sumEncodedBytes(k.base.GetItem()) {
-		a.countPath(pathChunksCompacted)
+	if chunks := k.chunks; containsChunk(chunks.runs, id) && chunks.runBytes+chunks.overlay.sizeBytes > sumEncodedBytes(k.base.GetItem()) {
+		c.countPath(pathChunksCompacted)
 		//mutation:L1.compaction skip
-		a.startSpill(k, true)
-		a.updateResidency(k)
+		c.maintainer.startSpill(k, true)
+		c.maintainer.updateResidency(k)
 	}
+}
+
+// collectRun deletes the chunks of run that the item no longer needs.
+func (c *recordCollector) collectRun(key string, run *record.ChunkRun) {
+	c.scanner.startScan(getChunkKey(key, run, 0), getChunkKey(key, run, run.ChunkCount), 0, c.visitChunk, nil)
+}
+
+// visitChunk deletes a chunk that no present or future data record refers to.
+func (c *recordCollector) visitChunk(s *scan, entry kv.Entry) bool {
+	id, err := record.ParseChunkKey(entry.Key)
+	if err != nil {
+		c.stopWithError(fmt.Errorf("scan shard %d: %w", c.config.Shard, err))
+	}
+	//mutation:L3.epoch replace !c.shard.verifyEpoch(id.Epoch) => c.err != nil
+	if !c.shard.verifyEpoch(id.Epoch) {
+		return true
+	}
+	k := s.waitForKey(id.Key)
+	switch {
+	case k == nil:
+		return false
+	case k.needsChunk(id):
+		return true
+	//mutation:L3.fence false
+	case k.storeVersion != 0 && k.storedEpoch < c.shard.getEpoch():
+		// An earlier owner's CAS that refers to the chunk may still apply, until the record changes.
+		c.countPath(pathChunkOwnerFenced)
+		if !k.isWriting() {
+			c.maintainer.requestWrite(k)
+		}
+		k.watchKey(&s.task)
+		return false
+	}
+	c.countPath(pathChunkDeleted)
+	//mutation:L3.delete skip
+	s.deleteEntry(entry, nil)
+	return true
 }

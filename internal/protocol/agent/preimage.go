@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
@@ -21,11 +22,22 @@ type preImageWrite struct {
 	value      []byte
 }
 
-// preImageCollector keeps at most one scan of the pre-images in progress.
+// preImageCollector keeps at most one scan of the pre-images in progress. It deletes a pre-image only if neither the
+// stored nor the proposed shard record pins its timestamp, and no later owner can have pinned it (S6).
 type preImageCollector struct {
+	*executionContext
+	shard     *ownership
+	store     *storeQueue
+	cache     *keyCache
+	scanner   *scanner
+	intentLog *intentLog
+	pins      *pinSet
+
 	preImageScan *scan
 	// hasSkippedPreImage makes reclaimSpace repeat the scan.
 	isPreImageScanDue, hasSkippedPreImage bool
+	// isLowOnSpace reports a refusal in the previous CollectInterval.
+	isLowOnSpace bool
 }
 
 // waitForPreImage implements S2. It reports whether k must not fold yet, and if so marks k as
@@ -103,43 +115,57 @@ func (w *preImageWrite) makeProgress() {
 			a.markChanged(k)
 		}
 		if !hasPin(a.storedShard, w.snapshotTs) {
-			a.collectPreImages()
+			a.preImageCollector.collectPreImages()
 		}
 	})
 }
 
 // collectPreImages deletes the pre-images of released snapshots (S6).
-func (a *Agent) collectPreImages() {
-	if a.isPreImageScanDue = a.preImageScan != nil; a.isPreImageScanDue {
+func (c *preImageCollector) collectPreImages() {
+	if c.isPreImageScanDue = c.preImageScan != nil; c.isPreImageScanDue {
 		return
 	}
-	a.hasSkippedPreImage = false
-	a.preImageScan = a.scanner.newScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, a.visitPreImage, func() {
-		if a.preImageScan = nil; a.isPreImageScanDue {
-			a.collectPreImages()
+	c.hasSkippedPreImage = false
+	c.preImageScan = c.scanner.newScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, c.visitPreImage, func() {
+		if c.preImageScan = nil; c.isPreImageScanDue {
+			c.collectPreImages()
 		}
 	})
-	a.preImageScan.pageInterval = preImagePageIntervals * a.config.ScanPageInterval
-	a.preImageScan.readPage()
+	c.preImageScan.pageInterval = preImagePageIntervals * c.config.ScanPageInterval
+	c.preImageScan.readPage()
 }
 
-func (a *Agent) visitPreImage(s *scan, entry kv.Entry) bool {
+func (c *preImageCollector) visitPreImage(s *scan, entry kv.Entry) bool {
 	snapshotTs, key, err := record.ParsePreImageKey(entry.Key)
 	switch {
 	case err != nil:
-		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
+		c.stopWithError(fmt.Errorf("scan shard %d: %w", c.config.Shard, err))
 	//mutation:S6.keepPinned false 1,2 of 3
 	//mutation:S6.aboveCeiling false 3 of 3
-	case hasPin(a.storedShard, snapshotTs) || hasPin(a.proposedShard, snapshotTs) || snapshotTs > a.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
+	case hasPin(c.shard.storedShard, snapshotTs) || hasPin(c.shard.proposedShard, snapshotTs) || snapshotTs > c.shard.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
 	// The key's tombstone may have left the cache (S4). A store that is low on space refuses the intent record that would list it.
-	case a.intentLog.waitUntilListed(s, key) || a.isLowOnSpace && s.pins[key].isLoaded && !s.pins[key].hasTombstone():
-		a.countPath(pathPreImageDeleted)
+	case c.intentLog.waitUntilListed(s, key) || c.isLowOnSpace && s.pins[key].isLoaded && !s.pins[key].hasTombstone():
+		c.countPath(pathPreImageDeleted)
 		s.deleteEntry(entry, nil)
-	case a.isLowOnSpace && s.pins[key].isLoaded && s == a.preImageScan:
-		a.hasSkippedPreImage = true
+	case c.isLowOnSpace && s.pins[key].isLoaded && s == c.preImageScan:
+		c.hasSkippedPreImage = true
 	default:
 		return false
 	}
 	return true
+}
+
+// collectReleasedPins starts the collection of what the pins that have left the stored record kept.
+// The scan of the pre-images finds the tombstones that were evicted.
+func (c *preImageCollector) collectReleasedPins(previousPins []*record.SnapshotPin) {
+	if !slices.ContainsFunc(previousPins, func(pin *record.SnapshotPin) bool { return !hasPin(c.shard.storedShard, pin.SnapshotTs) }) {
+		return
+	}
+	for k := range c.cache.idlePlainKeys.iterateValues() {
+		if k.hasTombstone() {
+			c.cache.markChanged(k)
+		}
+	}
+	c.collectPreImages()
 }

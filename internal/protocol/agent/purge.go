@@ -49,9 +49,11 @@ func (a *Agent) startPurge(purgeTs hlc.Timestamp) {
 	p := &purge{agent: a, purgeTs: purgeTs}
 	p.steps = []func(){
 		p.waitForPins,
-		func() { p.scanRange(record.DataKeyPrefix, record.DataKeyEnd, a.visitDataRecord) },
+		func() { p.scanRange(record.DataKeyPrefix, record.DataKeyEnd, a.recordCollector.visitDataRecord) },
 		p.waitForKeys,
-		func() { p.scanRange(record.PreImageKeyPrefix, record.GetPreImageKey(purgeTs+1, ""), a.visitPreImage) },
+		func() {
+			p.scanRange(record.PreImageKeyPrefix, record.GetPreImageKey(purgeTs+1, ""), a.preImageCollector.visitPreImage)
+		},
 		p.rewriteChunks,
 		p.waitForIntentScan,
 		func() {
@@ -99,7 +101,7 @@ func (p *purge) waitForIntentScan() {
 // rewriteShardRecord replaces the key names in the shard record, which are in the scan cursors and in the unresolved list.
 func (p *purge) rewriteShardRecord() {
 	a := p.agent
-	a.clearScanCursors()
+	a.recordCollector.clearScanCursors()
 	a.proposeResolvedState()
 	a.isShardDirty = true
 	earlierShards := []*record.Shard{a.storedShard, a.writingShard}
@@ -147,7 +149,7 @@ func (p *purge) unpinIfRewritten(pending *purgedKey) bool {
 func (p *purge) rewriteChunks() {
 	a, lastRunNumber := p.agent, p.agent.chunkRunCount
 	p.scanRange(record.ChunkKeyPrefix, record.ChunkKeyEnd, func(s *scan, entry kv.Entry) bool {
-		if isVisited := a.visitChunk(s, entry); !isVisited || a.err != nil {
+		if isVisited := a.recordCollector.visitChunk(s, entry); !isVisited || a.err != nil {
 			return isVisited
 		}
 		id, _ := record.ParseChunkKey(entry.Key) // visitChunk has reported any error.
@@ -155,7 +157,7 @@ func (p *purge) rewriteChunks() {
 		if !k.needsChunk(id) || id.Epoch == a.getEpoch() && id.SerialNumber > lastRunNumber {
 			return true
 		}
-		if a.compactChunks(s, entry, lastRunNumber); k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
+		if a.recordCollector.compactChunks(s, entry, lastRunNumber); k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
 			return true
 		}
 		k.watchKey(&s.task)

@@ -56,7 +56,7 @@ func TestPageReadBeforePurgeStoresNoCursor(t *testing.T) {
 	h := newHarness(nil)
 	h.advanceTime(time.Second)
 	s := h.agent.scanner.newScan(record.DataKeyPrefix, record.DataKeyEnd, func(*scan, kv.Entry) bool { return true }, nil)
-	h.agent.resumeScan(&h.agent.proposedShard.DataScan, s)
+	h.agent.recordCollector.resumeScan(&h.agent.proposedShard.DataScan, s)
 	h.advanceTime(time.Second) // The scan ends. The test then plays pages whose visits outlast the purge.
 	h.runPurge(t)
 	s.request.Start, s.hasMore = record.DataKeyPrefix+deletedKey+"\x00", true

@@ -1,10 +1,8 @@
 package agent
 
 import (
-	"fmt"
 	"time"
 
-	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -113,41 +111,4 @@ func (s *scan) deleteEntry(entry kv.Entry, onMismatch func()) {
 		s.deletionCount--
 		s.scanner.wakeTask(&s.task)
 	})
-}
-
-// collectRun deletes the chunks of run that the item no longer needs.
-func (a *Agent) collectRun(key string, run *record.ChunkRun) {
-	a.scanner.startScan(getChunkKey(key, run, 0), getChunkKey(key, run, run.ChunkCount), 0, a.visitChunk, nil)
-}
-
-// visitChunk deletes a chunk that no present or future data record refers to.
-func (a *Agent) visitChunk(s *scan, entry kv.Entry) bool {
-	id, err := record.ParseChunkKey(entry.Key)
-	if err != nil {
-		a.stopWithError(fmt.Errorf("scan shard %d: %w", a.config.Shard, err))
-	}
-	//mutation:L3.epoch replace !a.verifyEpoch(id.Epoch) => a.err != nil
-	if !a.verifyEpoch(id.Epoch) {
-		return true
-	}
-	k := s.waitForKey(id.Key)
-	switch {
-	case k == nil:
-		return false
-	case k.needsChunk(id):
-		return true
-	//mutation:L3.fence false
-	case k.storeVersion != 0 && k.storedEpoch < a.getEpoch():
-		// An earlier owner's CAS that refers to the chunk may still apply, until the record changes.
-		a.countPath(pathChunkOwnerFenced)
-		if !k.isWriting() {
-			a.requestWrite(k)
-		}
-		k.watchKey(&s.task)
-		return false
-	}
-	a.countPath(pathChunkDeleted)
-	//mutation:L3.delete skip
-	s.deleteEntry(entry, nil)
-	return true
 }

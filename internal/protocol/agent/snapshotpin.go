@@ -166,17 +166,3 @@ func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message
 	reply.Pins = a.storedShard.SnapshotPins
 	return &message.Message{Body: &message.Message_SnapshotReply{SnapshotReply: reply}}
 }
-
-// collectReleasedPins starts the collection of what the pins that have left the stored record kept.
-// The scan of the pre-images finds the tombstones that were evicted.
-func (a *Agent) collectReleasedPins(previousPins []*record.SnapshotPin) {
-	if !slices.ContainsFunc(previousPins, func(pin *record.SnapshotPin) bool { return !hasPin(a.storedShard, pin.SnapshotTs) }) {
-		return
-	}
-	for k := range a.idlePlainKeys.iterateValues() {
-		if k.hasTombstone() {
-			a.markChanged(k)
-		}
-	}
-	a.collectPreImages()
-}
