@@ -159,7 +159,7 @@ func (a *Agent) startSpill(k *keyState, isWhole bool) {
 func (a *Agent) completeSpill(k *keyState, c *chunkState, runBytes int) {
 	if k.chunks != c { // The item was replaced or reloaded meanwhile.
 		a.countPath(pathSpillAbandoned)
-		a.recordCollector.collectRun(k.key, c.nextRuns[len(c.nextRuns)-1])
+		a.collector.records.collectRun(k.key, c.nextRuns[len(c.nextRuns)-1])
 		return
 	}
 	*c = chunkState{runs: c.nextRuns, runBytes: runBytes, canAppend: true, overlay: c.nextOverlay}
@@ -170,7 +170,7 @@ func (a *Agent) completeSpill(k *keyState, c *chunkState, runBytes int) {
 func (a *Agent) collectReplacedRuns(k *keyState, runs []*record.ChunkRun) {
 	for _, run := range k.storedRuns {
 		if !containsChunk(runs, record.ChunkID{Epoch: run.Epoch, SerialNumber: run.SerialNumber}) {
-			a.recordCollector.collectRun(k.key, run)
+			a.collector.records.collectRun(k.key, run)
 		}
 	}
 }

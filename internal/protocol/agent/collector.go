@@ -8,56 +8,69 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// collector holds the state of garbage collection (G5 to G10).
+// collector runs the garbage collection once per CollectInterval (G5 to G12), and proposes the resolved state.
+// resolvedTs never decreases, and advances only after the versions of earlier owners are loaded.
 type collector struct {
-	purgeState
+	*executionContext
+	shard      *ownership
+	horizon    *horizonTracker
+	store      *storeQueue
+	cache      *keyCache
+	intentLog  *intentLog
+	pins       *pinSet
+	forwarder  *outcomeForwarder
+	maintainer keyMaintainer
+
+	statuses  statusCollector
+	preImages preImageCollector
+	records   recordCollector
 }
 
 // isScanned reports whether every unresolved version of an earlier epoch that may be acknowledged is in memory.
-func (a *Agent) isScanned() bool {
+func (c *collector) isScanned() bool {
 	//mutation:G5.scan true 1 of 2
-	//mutation:G10.noDataScan replace a.proposedShard.HasIntents => !a.recordCollector.isDataScanRunning
-	return a.intentLog.hasLoadedIntents && a.proposedShard.HasIntents
+	//mutation:G10.noDataScan replace c.shard.proposedShard.HasIntents => !c.records.isDataScanRunning
+	return c.intentLog.hasLoadedIntents && c.shard.proposedShard.HasIntents
 }
 
-func (a *Agent) startCollector() {
-	a.intentLog.rotateIntents()
-	a.preImageCollector.collectPreImages()
-	a.recordCollector.startPeriodicScans()
-	a.statusCollector.restoreCursor()
-	a.scheduleAfter(a.config.CollectInterval, a.collectGarbage)
-	a.intentLog.scheduleIntentRotation()
+func (c *collector) startCollector() {
+	c.intentLog.rotateIntents()
+	c.preImages.collectPreImages()
+	c.records.startPeriodicScans()
+	c.statuses.restoreCursor()
+	c.scheduleAfter(c.config.CollectInterval, c.collectGarbage)
+	c.intentLog.scheduleIntentRotation()
 }
 
-func (a *Agent) collectGarbage() {
+func (c *collector) collectGarbage() {
 	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
-	a.scheduleAfter(a.config.CollectInterval-a.now%a.config.CollectInterval, a.collectGarbage)
-	if a.isShardDirty = true; a.isScanned() { // The shard record also stores the progress of the scans.
-		a.proposeResolvedState()
+	c.scheduleAfter(c.config.CollectInterval-c.now%c.config.CollectInterval, c.collectGarbage)
+	if c.shard.isShardDirty = true; c.isScanned() { // The shard record also stores the progress of the scans.
+		c.proposeResolvedState()
 	}
 	//mutation:G12.forward skip
-	a.forwarder.forwardOutcomes()
-	a.proposeHorizon()
-	a.pins.expirePins()
-	a.preImageCollector.reclaimSpace()
-	a.intentLog.unlistDeletedKeys()
-	for k := range a.activeKeys.iterateValues() {
-		if k.hasTombstone() && !k.hasWork() && a.canDeleteTombstone(k) {
-			a.requestWrite(k)
+	c.forwarder.forwardOutcomes()
+	c.horizon.proposeHorizon()
+	c.pins.expirePins()
+	c.preImages.reclaimSpace()
+	c.intentLog.unlistDeletedKeys()
+	for k := range c.cache.activeKeys.iterateValues() {
+		if k.hasTombstone() && !k.hasWork() && c.canDeleteTombstone(k) {
+			c.maintainer.requestWrite(k)
 		}
 	}
-	a.statusCollector.collectStatusRecords()
-	a.recordCollector.startPeriodicScans()
+	c.statuses.collectStatusRecords()
+	c.records.startPeriodicScans()
 }
 
 // proposeResolvedState implements G5.
-func (a *Agent) proposeResolvedState() {
-	previousTs, lag := a.proposedShard.ResolvedState.GetResolvedTs(), hlc.ConvertDuration(a.config.HistoryRetention)
-	//mutation:G5.clock replace max(a.clock.Read(), lag)-lag => a.clock.Read()+lag
-	resolvedTs := max(previousTs, max(a.clock.Read(), lag)-lag)
+func (c *collector) proposeResolvedState() {
+	previousTs, lag := c.shard.proposedShard.ResolvedState.GetResolvedTs(), hlc.ConvertDuration(c.config.HistoryRetention)
+	//mutation:G5.clock replace max(c.clock.Read(), lag)-lag => c.clock.Read()+lag
+	resolvedTs := max(previousTs, max(c.clock.Read(), lag)-lag)
 	var unresolvedVersions []*record.UnresolvedVersion
 	marked := newMarkedAttempts()
-	for k := range a.activeKeys.iterateValues() {
+	for k := range c.cache.activeKeys.iterateValues() {
 		for _, v := range k.unsettled {
 			//mutation:G11.durable replace isMarkStored => stored.IsMarked
 			if v.isMarkStored {
@@ -70,22 +83,34 @@ func (a *Agent) proposeResolvedState() {
 			}
 		}
 	}
-	//mutation:G5.exceptions before a.config.MaxUnresolvedVersions = 0
-	if len(unresolvedVersions) > a.config.MaxUnresolvedVersions {
-		a.countPath(pathUnresolvedVersionsFull)
+	//mutation:G5.exceptions before c.config.MaxUnresolvedVersions = 0
+	if len(unresolvedVersions) > c.config.MaxUnresolvedVersions {
+		c.countPath(pathUnresolvedVersionsFull)
 		//mutation:G5.exceptions skip
 		//mutation:G11.mark skip
-		a.startMarking(resolvedTs, len(marked.entries))
+		c.startMarking(resolvedTs, len(marked.entries))
 		slices.SortStableFunc(unresolvedVersions, func(x, y *record.UnresolvedVersion) int { return cmp.Compare(x.PrepareTs, y.PrepareTs) })
 		//mutation:G5.bound skip
-		//mutation:G5.bound before unresolvedVersions = unresolvedVersions[:a.config.MaxUnresolvedVersions]
-		resolvedTs = max(previousTs, unresolvedVersions[a.config.MaxUnresolvedVersions].PrepareTs-1)
+		//mutation:G5.bound before unresolvedVersions = unresolvedVersions[:c.config.MaxUnresolvedVersions]
+		resolvedTs = max(previousTs, unresolvedVersions[c.config.MaxUnresolvedVersions].PrepareTs-1)
 		unresolvedVersions = slices.DeleteFunc(unresolvedVersions, func(unresolved *record.UnresolvedVersion) bool { return unresolved.PrepareTs > resolvedTs })
 	}
 	if unresolvedVersions = append(unresolvedVersions, marked.entries...); len(unresolvedVersions) > 0 {
-		a.countPath(pathUnresolvedVersionsListed)
+		c.countPath(pathUnresolvedVersionsListed)
 	}
-	a.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions}
+	c.shard.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions}
 	//mutation:O2.resolvedState skip
-	a.proposeCeiling(resolvedTs) // O2
+	c.shard.proposeCeiling(resolvedTs) // O2
+}
+
+// canDeleteTombstone implements G6 for an absent key without versions.
+func (c *collector) canDeleteTombstone(k *keyState) bool {
+	if c.pins.isTombstonePinned(k) {
+		return false
+	}
+	resolvedState := c.shard.GetResolvedState()
+	//mutation:G6.listedKey false predicate
+	isListed := slices.ContainsFunc(resolvedState.GetUnresolvedVersions(), func(unresolved *record.UnresolvedVersion) bool { return unresolved.Key == k.key })
+	//mutation:G6.tombstone true 1 of 2
+	return k.base.GetTs() <= resolvedState.GetResolvedTs() && !isListed
 }

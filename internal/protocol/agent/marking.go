@@ -38,39 +38,39 @@ func coversMarkedVersion(entry *record.UnresolvedVersion, stored *record.Version
 // marking marks versions after an ownership check. They and their intent records were stored before it, so every later owner loads them.
 type marking struct {
 	task
-	agent    *Agent
-	versions []*version
+	collector *collector
+	versions  []*version
 }
 
 // startMarking selects the versions at or below resolvedTs whose status shard does not answer.
-func (a *Agent) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount int) {
-	m, attempts := &marking{agent: a}, map[*attemptState]bool{}
-	for k := range a.activeKeys.iterateValues() {
+func (c *collector) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount int) {
+	m, attempts := &marking{collector: c}, map[*attemptState]bool{}
+	for k := range c.cache.activeKeys.iterateValues() {
 		for _, v := range k.undecided {
-			hasRoom := attempts[v.attempt] || markedAttemptCount+len(attempts) < a.config.MaxMarkedAttempts
+			hasRoom := attempts[v.attempt] || markedAttemptCount+len(attempts) < c.config.MaxMarkedAttempts
 			if !hasRoom || !v.isStored || v.stored.IsMarked || v.stored.PrepareTs > resolvedTs || !v.attempt.hasLateQuery() {
 				continue
 			}
-			if a.intentLog.listKey(k); !k.hasPendingIntent() {
+			if c.intentLog.listKey(k); !k.hasPendingIntent() {
 				m.versions, attempts[v.attempt] = append(m.versions, v), true
 			}
 		}
 	}
 	if m.runner = m; len(m.versions) > 0 {
-		a.wakeTask(&m.task)
+		c.wakeTask(&m.task)
 	}
 }
 
 func (m *marking) makeProgress() {
-	//mutation:G11.ownership replace m.agent.waitForOwnershipCheck(&m.task) => true
-	if m.isEnded = m.agent.waitForOwnershipCheck(&m.task); !m.isEnded {
+	//mutation:G11.ownership replace m.collector.store.waitForOwnershipCheck(&m.task) => true
+	if m.isEnded = m.collector.store.waitForOwnershipCheck(&m.task); !m.isEnded {
 		return
 	}
 	for _, v := range m.versions {
 		if v.state == versionUndecided && !v.stored.IsMarked {
-			m.agent.countPath(pathVersionMarked)
+			m.collector.countPath(pathVersionMarked)
 			v.stored.IsMarked = true
-			m.agent.requestWrite(v.key)
+			m.collector.maintainer.requestWrite(v.key)
 		}
 	}
 }

@@ -16,13 +16,13 @@ func TestPurgeWaitsForWriteThatOverwroteDeletion(t *testing.T) {
 	t3.sendPrepare(setField("b")).run(h)
 	t4.requireCommit(t, h, deleteField("secret"), setField("b"))
 	require.Len(t, h.agent.findKey(testKey).undecided, 1)
-	h.agent.startPurge(purgeTs)
+	h.agent.purger.startPurge(purgeTs)
 	for range 10_000 {
-		if h.advanceTime(time.Millisecond); !h.agent.isPurging {
+		if h.advanceTime(time.Millisecond); !h.agent.purger.isPurging {
 			break
 		}
 	}
-	require.Equal(t, purgeTs, h.agent.purgedTs)
+	require.Equal(t, purgeTs, h.agent.purger.purgedTs)
 	require.Nil(t, h.agent.findKey(testKey).base.GetItem().GetEntry("secret"))
 }
 

@@ -97,7 +97,7 @@ func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 	a.countPath(pathTakeover)
 	a.storedShard, a.proposedShard, a.shardVersion = shard, copyShard(shard), version
 	a.lastRequestAt = a.now
-	a.startCollector()
+	a.collector.startCollector()
 }
 
 // copyShard returns a copy that shares the messages in shard, which are immutable.
@@ -202,7 +202,7 @@ func (a *Agent) writeShard() {
 		a.shardStoredAt = a.now
 		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
-		a.preImageCollector.collectReleasedPins(previousPins)
+		a.collector.preImages.collectReleasedPins(previousPins)
 		a.wakeTasks(&a.shardWatchers)
 	})
 }

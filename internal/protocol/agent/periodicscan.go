@@ -28,12 +28,12 @@ type keyMaintainer interface {
 // the shard record. It deletes only chunks that no present or future data record refers to (L3).
 type recordCollector struct {
 	*executionContext
-	shard             *ownership
-	cache             *keyCache
-	scanner           *scanner
-	intentLog         *intentLog
-	preImageCollector *preImageCollector
-	maintainer        keyMaintainer
+	shard      *ownership
+	cache      *keyCache
+	scanner    *scanner
+	intentLog  *intentLog
+	preImages  *preImageCollector
+	maintainer keyMaintainer
 
 	isDataScanRunning, isChunkScanRunning bool
 	// cursorGeneration counts the calls of clearScanCursors.
@@ -58,7 +58,7 @@ func (c *recordCollector) startPeriodicScans() {
 	if !c.isChunkScanRunning && shard.ChunkScan.GetDueTs() <= c.clock.Read() {
 		c.isChunkScanRunning = true
 		//mutation:S6.lateWrites skip
-		c.preImageCollector.collectPreImages()
+		c.preImages.collectPreImages()
 		visit := func(s *scan, entry kv.Entry) bool {
 			isVisited := c.visitChunk(s, entry)
 			if isVisited && c.err == nil {

@@ -19,7 +19,7 @@ const coldPause = 200 * time.Microsecond
 
 // prefetchFlush loads what every Flush uses.
 func (a *Agent) prefetchFlush() {
-	prefetch.LoadRange(&a.scheduler, unsafe.Sizeof(*a)-unsafe.Offsetof(a.scheduler))
+	prefetch.LoadRange(&a.scheduler, unsafe.Offsetof(a.collector)-unsafe.Offsetof(a.scheduler))
 	prefetch.LoadObject(a.storedShard)
 	prefetch.LoadObject(a.proposedShard)
 	prefetchStart(a.timers)

@@ -115,7 +115,7 @@ func (w *preImageWrite) makeProgress() {
 			a.markChanged(k)
 		}
 		if !hasPin(a.storedShard, w.snapshotTs) {
-			a.preImageCollector.collectPreImages()
+			a.collector.preImages.collectPreImages()
 		}
 	})
 }

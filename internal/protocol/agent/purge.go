@@ -9,13 +9,6 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-// purgeState keeps at most one purge in progress.
-type purgeState struct {
-	isPurging bool
-	// purgedTs is the purgeTs of the last purge that has ended.
-	purgedTs hlc.Timestamp
-}
-
 // purgeRequest waits for a purge, which outlasts it. Its retransmission then continues the wait.
 type purgeRequest struct {
 	request
@@ -26,86 +19,96 @@ func (r *purgeRequest) releaseResources() {}
 
 func (r *purgeRequest) makeProgress() {
 	a := r.agent
-	if a.purgedTs < r.purgeTs {
-		if r.hasWaited = true; !a.isPurging {
-			a.startPurge(r.purgeTs)
-		}
+	if a.purger.purgedTs < r.purgeTs {
+		r.hasWaited = true
+		a.purger.startPurge(r.purgeTs)
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
 	} else if a.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
 	}
 }
 
-// purge implements S11. It deletes nothing by rules of its own, but runs those of the collection early, and waits for them.
-type purge struct {
-	agent   *Agent
-	purgeTs hlc.Timestamp
+// purger implements S11, with at most one purge in progress. It deletes nothing by rules of its own, but runs those of
+// the collection early, and waits for them.
+type purger struct {
+	*executionContext
+	shard     *ownership
+	cache     *keyCache
+	scanner   *scanner
+	intentLog *intentLog
+	collector *collector
+
+	isPurging bool
+	// purgeTs belongs to the latest purge that has started, and purgedTs to the latest that has ended.
+	purgeTs, purgedTs hlc.Timestamp
 	// steps have not started. Each calls startNextStep when it has ended.
 	steps []func()
 }
 
-func (a *Agent) startPurge(purgeTs hlc.Timestamp) {
-	a.clock.Observe(purgeTs)
-	p := &purge{agent: a, purgeTs: purgeTs}
+// startPurge has no effect while a purge is in progress.
+func (p *purger) startPurge(purgeTs hlc.Timestamp) {
+	if p.isPurging {
+		return
+	}
+	p.clock.Observe(purgeTs)
+	p.purgeTs = purgeTs
 	p.steps = []func(){
 		p.waitForPins,
-		func() { p.scanRange(record.DataKeyPrefix, record.DataKeyEnd, a.recordCollector.visitDataRecord) },
+		func() { p.scanRange(record.DataKeyPrefix, record.DataKeyEnd, p.collector.records.visitDataRecord) },
 		p.waitForKeys,
 		func() {
-			p.scanRange(record.PreImageKeyPrefix, record.GetPreImageKey(purgeTs+1, ""), a.preImageCollector.visitPreImage)
+			p.scanRange(record.PreImageKeyPrefix, record.GetPreImageKey(purgeTs+1, ""), p.collector.preImages.visitPreImage)
 		},
 		p.rewriteChunks,
 		p.waitForIntentScan,
 		func() {
-			a.intentLog.rotateIntents()
+			p.intentLog.rotateIntents()
 			p.waitForIntentScan()
 		},
-		func() { p.waitUntil(a.isScanned) },
+		func() { p.waitUntil(p.collector.isScanned) },
 		p.rewriteShardRecord,
-		func() { a.isPurging, a.purgedTs = false, purgeTs },
+		func() { p.isPurging, p.purgedTs = false, purgeTs },
 	}
-	a.isPurging = true
+	p.isPurging = true
 	p.startNextStep()
 }
 
-func (p *purge) startNextStep() {
+func (p *purger) startNextStep() {
 	step := p.steps[0]
 	p.steps = p.steps[1:]
 	step()
 }
 
-func (p *purge) waitUntil(isDone func() bool) {
+func (p *purger) waitUntil(isDone func() bool) {
 	if isDone() {
 		p.startNextStep()
 	} else {
-		p.agent.scheduleAfter(p.agent.config.RetryInterval, func() { p.waitUntil(isDone) })
+		p.scheduleAfter(p.config.RetryInterval, func() { p.waitUntil(isDone) })
 	}
 }
 
-func (p *purge) scanRange(start, end string, visit func(*scan, kv.Entry) bool) {
-	p.agent.scanner.startScan(start, end, p.agent.config.ScanPageInterval, visit, p.startNextStep)
+func (p *purger) scanRange(start, end string, visit func(*scan, kv.Entry) bool) {
+	p.scanner.startScan(start, end, p.config.ScanPageInterval, visit, p.startNextStep)
 }
 
-func (p *purge) waitForPins() {
-	a := p.agent
+func (p *purger) waitForPins() {
 	isEarlier := func(pin *record.SnapshotPin) bool { return pin.SnapshotTs <= p.purgeTs }
 	p.waitUntil(func() bool {
-		return !slices.ContainsFunc(a.storedShard.SnapshotPins, isEarlier) && !slices.ContainsFunc(a.proposedShard.SnapshotPins, isEarlier)
+		return !slices.ContainsFunc(p.shard.storedShard.SnapshotPins, isEarlier) && !slices.ContainsFunc(p.shard.proposedShard.SnapshotPins, isEarlier)
 	})
 }
 
-func (p *purge) waitForIntentScan() {
-	p.waitUntil(func() bool { return !p.agent.intentLog.isIntentScanRunning })
+func (p *purger) waitForIntentScan() {
+	p.waitUntil(func() bool { return !p.intentLog.isIntentScanRunning })
 }
 
 // rewriteShardRecord replaces the key names in the shard record, which are in the scan cursors and in the unresolved list.
-func (p *purge) rewriteShardRecord() {
-	a := p.agent
-	a.recordCollector.clearScanCursors()
-	a.proposeResolvedState()
-	a.isShardDirty = true
-	earlierShards := []*record.Shard{a.storedShard, a.writingShard}
-	p.waitUntil(func() bool { return !slices.Contains(earlierShards, a.storedShard) })
+func (p *purger) rewriteShardRecord() {
+	p.collector.records.clearScanCursors()
+	p.collector.proposeResolvedState()
+	p.shard.isShardDirty = true
+	earlierShards := []*record.Shard{p.shard.storedShard, p.shard.writingShard}
+	p.waitUntil(func() bool { return !slices.Contains(earlierShards, p.shard.storedShard) })
 }
 
 // purgedKey is a key whose stored record may have a state that was replaced at or below purgeTs.
@@ -116,9 +119,9 @@ type purgedKey struct {
 	writeCount uint64
 }
 
-func (p *purge) waitForKeys() {
+func (p *purger) waitForKeys() {
 	var pendingKeys []*purgedKey
-	for k := range p.agent.activeKeys.iterateValues() {
+	for k := range p.cache.activeKeys.iterateValues() {
 		k.pinCount++
 		pendingKeys = append(pendingKeys, &purgedKey{keyPin: keyPin{key: k}})
 	}
@@ -128,7 +131,7 @@ func (p *purge) waitForKeys() {
 	})
 }
 
-func (p *purge) unpinIfRewritten(pending *purgedKey) bool {
+func (p *purger) unpinIfRewritten(pending *purgedKey) bool {
 	k := pending.key
 	if !pending.isFolded || pending.generation != k.generation {
 		// A version at or below floorTs may have replaced an earlier one, whose deletions the base then lacks (G4, G9).
@@ -146,18 +149,18 @@ func (p *purge) unpinIfRewritten(pending *purgedKey) bool {
 }
 
 // rewriteChunks visits each chunk until it is deleted, or its item's log has no deleted or overwritten entry (L1).
-func (p *purge) rewriteChunks() {
-	a, lastRunNumber := p.agent, p.agent.chunkRunCount
+func (p *purger) rewriteChunks() {
+	lastRunNumber := p.cache.chunkRunCount
 	p.scanRange(record.ChunkKeyPrefix, record.ChunkKeyEnd, func(s *scan, entry kv.Entry) bool {
-		if isVisited := a.recordCollector.visitChunk(s, entry); !isVisited || a.err != nil {
+		if isVisited := p.collector.records.visitChunk(s, entry); !isVisited || p.err != nil {
 			return isVisited
 		}
 		id, _ := record.ParseChunkKey(entry.Key) // visitChunk has reported any error.
 		k := s.pins[id.Key]
-		if !k.needsChunk(id) || id.Epoch == a.getEpoch() && id.SerialNumber > lastRunNumber {
+		if !k.needsChunk(id) || id.Epoch == p.shard.getEpoch() && id.SerialNumber > lastRunNumber {
 			return true
 		}
-		if a.recordCollector.compactChunks(s, entry, lastRunNumber); k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
+		if p.collector.records.compactChunks(s, entry, lastRunNumber); k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
 			return true
 		}
 		k.watchKey(&s.task)

@@ -14,11 +14,11 @@ import (
 const deletedKey = "secret"
 
 func (h *harness) runPurge(t *testing.T) {
-	h.agent.startPurge(h.agent.clock.Read())
-	for step := 0; step < 10_000 && h.agent.isPurging; step++ {
+	h.agent.purger.startPurge(h.agent.clock.Read())
+	for step := 0; step < 10_000 && h.agent.purger.isPurging; step++ {
 		h.advanceTime(time.Millisecond)
 	}
-	require.False(t, h.agent.isPurging)
+	require.False(t, h.agent.purger.isPurging)
 }
 
 func (h *harness) requireShardRecordWithoutDeletedKey(t *testing.T) {
@@ -56,7 +56,7 @@ func TestPageReadBeforePurgeStoresNoCursor(t *testing.T) {
 	h := newHarness(nil)
 	h.advanceTime(time.Second)
 	s := h.agent.scanner.newScan(record.DataKeyPrefix, record.DataKeyEnd, func(*scan, kv.Entry) bool { return true }, nil)
-	h.agent.recordCollector.resumeScan(&h.agent.proposedShard.DataScan, s)
+	h.agent.collector.records.resumeScan(&h.agent.proposedShard.DataScan, s)
 	h.advanceTime(time.Second) // The scan ends. The test then plays pages whose visits outlast the purge.
 	h.runPurge(t)
 	s.request.Start, s.hasMore = record.DataKeyPrefix+deletedKey+"\x00", true
@@ -71,10 +71,10 @@ func TestPurgeWaitsUntilShardRecordIsStored(t *testing.T) {
 	h := newHarness(nil)
 	h.advanceTime(time.Second)
 	releaseWrites := h.holdWrites(record.ShardKey)
-	h.agent.startPurge(h.agent.clock.Read())
+	h.agent.purger.startPurge(h.agent.clock.Read())
 	h.advanceTime(time.Second)
-	require.True(t, h.agent.isPurging)
+	require.True(t, h.agent.purger.isPurging)
 	releaseWrites()
 	h.advanceTime(time.Second)
-	require.False(t, h.agent.isPurging)
+	require.False(t, h.agent.purger.isPurging)
 }

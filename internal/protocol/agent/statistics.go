@@ -42,7 +42,7 @@ type HotKey struct {
 func (a *Agent) GetStatistics() Statistics {
 	statistics := Statistics{
 		Epoch:           a.getEpoch(),
-		IsScanned:       a.isScanned(),
+		IsScanned:       a.collector.isScanned(),
 		IsRestoring:     a.storedShard.GetIsRestoring(),
 		PendingRequests: a.requests.length,
 		CachedKeys:      a.keys.length,
