@@ -49,7 +49,7 @@ func (r *prepareRequest) sendVote(reply *message.PrepareReply) {
 
 // handleVote starts the Commit that the writer would send for the same replies. After a lost vote, the writer's own does that work.
 func (a *Agent) handleVote(vote *message.Vote) {
-	if !a.IsReady() || a.validateStatusKey(vote.GetAttempt()) != nil || int(vote.Shard) >= a.config.ShardCount {
+	if !a.IsReady() || a.validator.validateStatusKey(vote.GetAttempt()) != nil || int(vote.Shard) >= a.config.ShardCount {
 		return
 	}
 	attempt := vote.Attempt.Decode()

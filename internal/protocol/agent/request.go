@@ -69,7 +69,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		a.sendFailure(key, pending.describeWait(message.Failure_IN_PROGRESS))
 		return
 	}
-	if err := a.validateRequest(m); err != nil {
+	if err := a.validator.validateRequest(m); err != nil {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_INVALID, Detail: err.Error()})
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/google/uuid"
-
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -181,14 +180,14 @@ func isSettleRequest(m *message.Message) bool {
 	})
 }
 
-func (a *Agent) validateSnapshotIDs(body *message.SnapshotRequest) error {
+func (v *requestValidator) validateSnapshotIDs(body *message.SnapshotRequest) error {
 	if body.GetAction() == message.SnapshotRequest_SCAN_IDS && body.StartAfter != "" {
 		if _, err := uuid.Parse(body.StartAfter); err != nil {
 			return fmt.Errorf("startAfter is not a transaction ID: %w", err)
 		}
 	}
 	for _, decided := range body.GetDecidedIds() {
-		if err := errors.Join(a.validateStatusKey(decided.GetAttempt()), validateTimestamp(decided.GetCommitTs())); err != nil {
+		if err := errors.Join(v.validateStatusKey(decided.GetAttempt()), validateTimestamp(decided.GetCommitTs())); err != nil {
 			return err
 		}
 		if (decided.CommitTs == 0) != (decided.Attempt.Number == record.FinalAttemptNumber) || len(decided.Digest) > record.MaxDigestBytes {

@@ -39,8 +39,8 @@ type syncGroupMember struct {
 	pendingReport *requestKey
 }
 
-func (a *Agent) validateSyncMember(member *message.SyncMember) error {
-	if member.GetIndex() >= member.GetMemberCount() || member.MemberCount > maxSyncMembers || int(member.RootShard) >= a.config.ShardCount {
+func (v *requestValidator) validateSyncMember(member *message.SyncMember) error {
+	if member.GetIndex() >= member.GetMemberCount() || member.MemberCount > maxSyncMembers || int(member.RootShard) >= v.config.ShardCount {
 		return fmt.Errorf("index %d, member count %d or root shard %d of a synchronized round is out of range",
 			member.GetIndex(), member.GetMemberCount(), member.GetRootShard())
 	}
@@ -83,7 +83,7 @@ func (a *Agent) handleSyncReport(key requestKey, report *message.SyncReport) {
 
 // findOrAddSyncGroup returns nil if report is invalid, or belongs to another incarnation.
 func (a *Agent) findOrAddSyncGroup(report *message.SyncReport) *syncGroup {
-	if a.validateSyncMember(report.GetMember()) != nil || report.Timestamp > hlc.MaxValid {
+	if a.validator.validateSyncMember(report.GetMember()) != nil || report.Timestamp > hlc.MaxValid {
 		return nil
 	}
 	id, memberCount := report.Member.GroupId, int(report.Member.MemberCount)

@@ -9,22 +9,27 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
+// requestValidator checks the form and the routing of requests. Its results do not depend on the state of the shard.
+type requestValidator struct {
+	config *Config
+}
+
 // validateRequest refuses what no correct writer sends, before it can reach a stored record.
-func (a *Agent) validateRequest(m *message.Message) error {
+func (v *requestValidator) validateRequest(m *message.Message) error {
 	switch body := m.Body.(type) {
 	case *message.Message_Read:
-		return a.validateRead(body.Read)
+		return v.validateRead(body.Read)
 	case *message.Message_Prepare:
-		return a.validatePrepare(body.Prepare)
+		return v.validatePrepare(body.Prepare)
 	case *message.Message_Begin:
-		return a.validateBegin(body.Begin)
+		return v.validateBegin(body.Begin)
 	case *message.Message_Snapshot:
-		return errors.Join(validateSnapshot(body.Snapshot), a.validateSnapshotIDs(body.Snapshot))
+		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot))
 	case *message.Message_Commit:
-		return errors.Join(a.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
+		return errors.Join(v.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
 	default:
 		for _, query := range m.GetStatus().GetQueries() {
-			if err := a.validateStatusKey(query.GetAttempt()); err != nil {
+			if err := v.validateStatusKey(query.GetAttempt()); err != nil {
 				return err
 			}
 		}
@@ -32,19 +37,19 @@ func (a *Agent) validateRequest(m *message.Message) error {
 	}
 }
 
-func (a *Agent) validateRead(read *message.ReadRequest) error {
+func (v *requestValidator) validateRead(read *message.ReadRequest) error {
 	if read.GetSyncMember() != nil {
 		if read.Reserver != nil || read.SnapshotTs != 0 {
 			return errors.New("read of a synchronized round has a reserver or a snapshot timestamp")
 		}
-		if err := a.validateSyncMember(read.SyncMember); err != nil {
+		if err := v.validateSyncMember(read.SyncMember); err != nil {
 			return err
 		}
 	} else if len(read.GetKeys()) == 0 {
 		return errors.New("read has no keys")
 	}
 	for _, key := range read.Keys {
-		if err := a.validateKey(key.GetKey()); err != nil {
+		if err := v.validateKey(key.GetKey()); err != nil {
 			return err
 		}
 	}
@@ -56,13 +61,13 @@ func (a *Agent) validateRead(read *message.ReadRequest) error {
 	return validateTimestamp(read.SnapshotTs)
 }
 
-func (a *Agent) validatePrepare(prepare *message.PrepareRequest) error {
+func (v *requestValidator) validatePrepare(prepare *message.PrepareRequest) error {
 	if count := len(prepare.GetKeys()); count == 0 || count > record.MaxRequestKeys {
 		return fmt.Errorf("key count %d is outside 1 to MaxRequestKeys %d", count, record.MaxRequestKeys)
 	}
 	isSeen := make(map[string]bool, len(prepare.Keys))
 	for _, key := range prepare.Keys {
-		if err := a.validateKey(key.GetKey()); err != nil {
+		if err := v.validateKey(key.GetKey()); err != nil {
 			return err
 		}
 		if isSeen[key.Key] {
@@ -98,7 +103,7 @@ func validateKeyPrepare(key *message.KeyPrepare) error {
 	return nil
 }
 
-func (a *Agent) validateBegin(begin *message.BeginRequest) error {
+func (v *requestValidator) validateBegin(begin *message.BeginRequest) error {
 	if len(begin.GetDigest()) > record.MaxDigestBytes {
 		return fmt.Errorf("digest size %d bytes exceeds MaxDigestBytes %d", len(begin.Digest), record.MaxDigestBytes)
 	}
@@ -106,30 +111,30 @@ func (a *Agent) validateBegin(begin *message.BeginRequest) error {
 		return fmt.Errorf("written shard count %d exceeds MaxRequestKeys %d", len(begin.WrittenShards), record.MaxRequestKeys)
 	}
 	for _, shard := range begin.GetWrittenShards() {
-		if int(shard) >= a.config.ShardCount {
-			return fmt.Errorf("written shard %d is not below the shard count %d", shard, a.config.ShardCount)
+		if int(shard) >= v.config.ShardCount {
+			return fmt.Errorf("written shard %d is not below the shard count %d", shard, v.config.ShardCount)
 		}
 	}
 	if begin.GetAttempt().GetNumber() == record.FinalAttemptNumber {
 		return errors.New("the final attempt cannot begin")
 	}
-	return a.validateStatusKey(begin.GetAttempt())
+	return v.validateStatusKey(begin.GetAttempt())
 }
 
-func (a *Agent) validateKey(key string) error {
+func (v *requestValidator) validateKey(key string) error {
 	if key == "" || len(key) > record.MaxNameBytes {
 		return fmt.Errorf("key size %d bytes is outside 1 to MaxNameBytes %d", len(key), record.MaxNameBytes)
 	}
-	if shard := record.GetKeyShard(key, a.config.ShardCount); shard != a.config.Shard {
-		return fmt.Errorf("key %q is on shard %d of %d, not on shard %d", key, shard, a.config.ShardCount, a.config.Shard)
+	if shard := record.GetKeyShard(key, v.config.ShardCount); shard != v.config.Shard {
+		return fmt.Errorf("key %q is on shard %d of %d, not on shard %d", key, shard, v.config.ShardCount, v.config.Shard)
 	}
 	return nil
 }
 
-func (a *Agent) validateStatusKey(attempt *record.AttemptRef) error {
+func (v *requestValidator) validateStatusKey(attempt *record.AttemptRef) error {
 	id := attempt.Decode().ID
-	if shard := id.GetShard(a.config.ShardCount); shard != a.config.Shard {
-		return fmt.Errorf("transaction ID %s is on shard %d of %d, not on shard %d", id, shard, a.config.ShardCount, a.config.Shard)
+	if shard := id.GetShard(v.config.ShardCount); shard != v.config.Shard {
+		return fmt.Errorf("transaction ID %s is on shard %d of %d, not on shard %d", id, shard, v.config.ShardCount, v.config.Shard)
 	}
 	return validateAttempt(attempt)
 }

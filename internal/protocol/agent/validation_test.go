@@ -65,7 +65,7 @@ func listInvalidRequests() map[string]*message.Message {
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	h := newHarness(nil)
 	for expected, request := range listInvalidRequests() {
-		require.ErrorContains(t, h.agent.validateRequest(request), expected)
+		require.ErrorContains(t, h.agent.validator.validateRequest(request), expected)
 		h.events = nil
 		t1.sendMessage(request).run(h)
 		require.Equal(t, []string{"T1 INVALID"}, h.events, expected)
