@@ -71,7 +71,7 @@ func (c *collector) proposeResolvedState() {
 	var unresolvedVersions []*record.UnresolvedVersion
 	marked := newMarkedAttempts()
 	for k := range c.cache.activeKeys.iterateValues() {
-		for _, v := range k.unsettled {
+		for _, v := range k.unresolved {
 			//mutation:G11.durable replace isMarkStored => stored.IsMarked
 			if v.isMarkStored {
 				//mutation:G11.listed skip

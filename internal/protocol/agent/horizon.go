@@ -57,7 +57,7 @@ func (h *horizonTracker) waitForIDHorizon(t *task, id record.ID) bool {
 	if !h.mayHaveExpired(id) {
 		h.proposeHorizon()
 	}
-	h.shard.shardWatchers = append(h.shard.shardWatchers, t)
+	h.shard.shardWaiters = append(h.shard.shardWaiters, t)
 	return false
 }
 

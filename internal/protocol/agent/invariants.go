@@ -49,7 +49,7 @@ func (a *Agent) assertVersionInvariants(k *keyState) {
 	a.assertTrue(slices.EqualFunc(k.undecided, k.undecidedMasks, hasMask), "undecidedMasks matches undecided", k.key)
 	for _, v := range k.undecided {
 		a.assertTrue(v.state == versionExpired || v.state == versionUndecided && !v.attempt.isEnded, "an undecided version has a tracked attempt", k.key)
-		a.assertTrue(slices.Contains(k.unsettled, v), "an undecided version is in unsettled (G5)", k.key)
+		a.assertTrue(slices.Contains(k.unresolved, v), "an undecided version is in unresolved (G5)", k.key)
 	}
 	a.assertTrue(k.idleList == nil || len(k.undecided)+len(k.committed) == 0, "a key with versions cannot be evicted", k.key)
 }

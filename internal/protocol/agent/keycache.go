@@ -37,8 +37,8 @@ type keyState struct {
 	// nextCompactionAt limits the rate of compactVersions.
 	nextCompactionAt time.Duration
 	chunks           *chunkState
-	// unsettled holds the versions that may be unresolved in the store, or in a CAS in flight (G5).
-	unsettled []*version
+	// unresolved holds the versions that the store, or a CAS in flight, may have without an outcome (G5).
+	unresolved []*version
 	// intent is the record that lists the key, or nil (G10).
 	intent *intent
 
@@ -48,7 +48,7 @@ type keyState struct {
 	storedRuns, writingRuns []*record.ChunkRun
 	// startedWrites and completedWrites count CASes. They differ while one is in flight.
 	startedWrites, completedWrites uint64
-	// writingVersionCount is the number of unsettled versions that the CAS in flight covers. isDeleting reports that it deletes the record.
+	// writingVersionCount is the number of unresolved versions that the CAS in flight covers. isDeleting reports that it deletes the record.
 	writingVersionCount       int
 	isDeleting                bool
 	isDirty, isWriteRequested bool
@@ -63,23 +63,23 @@ type keyState struct {
 
 	guards []*guard // C3
 	lockQueue
-	watchers []*task // Woken at the next change.
-	// writeWatchers are woken when a CAS ends.
-	writeWatchers []*task
+	waiters []*task // Woken at the next change.
+	// writeWaiters are woken when a CAS ends.
+	writeWaiters []*task
 	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
 	readRefresh, writeRefresh *refresh
 	// versionRefresh is the latest refresh for the item's version in reads of named fields.
 	versionRefresh *refresh
 	// orderingRefresh is the latest one for writes of entries.
 	orderingRefresh  *refresh
-	watchedRefreshes []*refresh
+	awaitedRefreshes []*refresh
 	// refreshedTs is the largest timestamp of a completed refresh of all versions. Every version that is undecided
 	// now, or is added later, commits above it (R4).
 	refreshedTs hlc.Timestamp
 	// These back the slices above while a key has one request at a time.
 	inlineVersions [3]*version
 	inlineMask     [1]item.Mask
-	inlineWatchers [2]*task
+	inlineWaiters  [2]*task
 	writeRate      rateMeter
 	residency
 }
@@ -167,16 +167,16 @@ func (c *keyCache) pinKeyWithoutLoad(key string) *keyState {
 
 // resetSlices points the empty slices of k to their inline arrays, and drops what those referred to.
 func (k *keyState) resetSlices() {
-	k.inlineVersions, k.inlineWatchers = [3]*version{}, [2]*task{}
-	k.undecided, k.committed, k.unsettled = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
+	k.inlineVersions, k.inlineWaiters = [3]*version{}, [2]*task{}
+	k.undecided, k.committed, k.unresolved = k.inlineVersions[0:0:1], k.inlineVersions[1:1:2], k.inlineVersions[2:2:3]
 	k.undecidedMasks = k.inlineMask[:0]
-	k.watchers, k.writeWatchers = k.inlineWatchers[0:0:1], k.inlineWatchers[1:1:2]
+	k.waiters, k.writeWaiters = k.inlineWaiters[0:0:1], k.inlineWaiters[1:1:2]
 }
 
-// watchKey wakes t at the next change of k.
-func (k *keyState) watchKey(t *task) { k.watchers = append(k.watchers, t) }
+// addWaiter wakes t at the next change of k.
+func (k *keyState) addWaiter(t *task) { k.waiters = append(k.waiters, t) }
 
-// markChanged schedules folding, and the wake-up of the key's watchers.
+// markChanged schedules folding, and the wake-up of the key's waiters.
 func (c *keyCache) markChanged(k *keyState) {
 	if !k.isChanged {
 		k.isChanged = true
@@ -191,7 +191,7 @@ func (a *Agent) processChangedKeys() {
 		a.locks.reviewLocks(k)
 		//mutation:C4.capacity skip
 		a.offerCapacity(k)
-		a.wakeTasks(&k.watchers)
+		a.wakeTasks(&k.waiters)
 		a.updateResidency(k)
 		k.isChanged = false
 	}
@@ -206,7 +206,7 @@ func (k *keyState) hasTombstone() bool { return k.storeVersion != 0 && k.base.Ge
 // hasWork reports whether k differs from its stored record, or that record has versions.
 func (k *keyState) hasWork() bool {
 	return !k.isLoaded || k.isDirty || k.isWriting() || k.chunks.isSpilling() ||
-		len(k.undecided)+len(k.committed)+len(k.unsettled) > 0
+		len(k.undecided)+len(k.committed)+len(k.unresolved) > 0
 }
 
 // updateResidency moves k between activeKeys and the idle lists.
@@ -234,7 +234,7 @@ func (c *keyCache) addIdleKey(k *keyState) {
 	} else {
 		k.idleList.pushBack(&k.position, k)
 	}
-	if len(k.watchers)+len(k.writeWatchers) == 0 {
+	if len(k.waiters)+len(k.writeWaiters) == 0 {
 		k.resetSlices()
 	}
 }

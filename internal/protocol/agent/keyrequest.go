@@ -1,8 +1,6 @@
 package agent
 
-import (
-	"jubilee.example/jubilee/internal/protocol/hlc"
-)
+import "jubilee.example/jubilee/internal/protocol/hlc"
 
 // keyRequest is the part common to Read and Prepare: pinned keys, and the refresh of their
 // undecided versions (C2, R1).
@@ -64,7 +62,7 @@ func (r *keyRequest) hasUnverifiedStatus() bool {
 // waitForKey suspends the request until k changes. blocker is the attempt that it waits for, or nil.
 func (r *keyRequest) waitForKey(k *keyState, blocker *attemptState) {
 	r.setBlocker(k, blocker)
-	k.watchKey(&r.task)
+	k.addWaiter(&r.task)
 }
 
 func (r *keyRequest) setBlocker(k *keyState, blocker *attemptState) {

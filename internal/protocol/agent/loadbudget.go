@@ -90,7 +90,7 @@ func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
 
 // resumeLoad loads k again once the budget has sizeBytes, unless nothing waits for it by then.
 func (a *Agent) resumeLoad(k *keyState, sizeBytes int) {
-	a.wakeTasks(&k.watchers)
+	a.wakeTasks(&k.waiters)
 	a.scheduleAfter(a.config.RetryInterval/budgetPollsPerRetry, func() {
 		if k.hasReserve { // An overestimate could take the room of the request's other keys.
 			sizeBytes = k.decodedBytes

@@ -32,9 +32,9 @@ type ownership struct {
 	storedShard, proposedShard *record.Shard
 	shardVersion               kv.Version
 	// writingShard is the value of the CAS in flight, or nil.
-	writingShard  *record.Shard
-	isShardDirty  bool
-	shardWatchers []*task // Woken when storedShard changes.
+	writingShard *record.Shard
+	isShardDirty bool
+	shardWaiters []*task // Woken when storedShard changes.
 	// handoverEndsAt is the time until which handoverLookaheadDivisor applies.
 	handoverEndsAt time.Duration
 	// shardWriteDurations holds those of the last two writes.
@@ -147,7 +147,7 @@ func (o *ownership) waitForCeiling(t *task, timestamp hlc.Timestamp) bool {
 	}
 	o.countPath(pathCeilingWait)
 	o.proposeCeiling(timestamp)
-	o.shardWatchers = append(o.shardWatchers, t)
+	o.shardWaiters = append(o.shardWaiters, t)
 	return false
 }
 
@@ -203,7 +203,7 @@ func (a *Agent) writeShard() {
 		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
 		a.collector.preImages.collectReleasedPins(previousPins)
-		a.wakeTasks(&a.shardWatchers)
+		a.wakeTasks(&a.shardWaiters)
 	})
 }
 

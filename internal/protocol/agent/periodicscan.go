@@ -166,7 +166,7 @@ func (c *recordCollector) visitChunk(s *scan, entry kv.Entry) bool {
 		if !k.isWriting() {
 			c.maintainer.requestWrite(k)
 		}
-		k.watchKey(&s.task)
+		k.addWaiter(&s.task)
 		return false
 	}
 	c.countPath(pathChunkDeleted)

@@ -95,6 +95,6 @@ func (p *pinSet) endBarrier(snapshotTs hlc.Timestamp) {
 	if pin := findPin(p.shard.proposedShard, snapshotTs); pin.GetBarrierTimeoutMs() != 0 {
 		p.replacePin(&record.SnapshotPin{SnapshotTs: snapshotTs, ExpiryTs: pin.ExpiryTs})
 		p.shard.isShardDirty = true
-		p.wakeTasks(&p.shard.shardWatchers)
+		p.wakeTasks(&p.shard.shardWaiters)
 	}
 }

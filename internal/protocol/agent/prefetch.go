@@ -97,8 +97,8 @@ func prefetchCompletions(completions []completion) {
 	}
 	for _, c := range completions {
 		if c.key != nil {
-			prefetchElement(c.key.unsettled, 0)
-			prefetchElement(c.key.writeWatchers, 0)
+			prefetchElement(c.key.unresolved, 0)
+			prefetchElement(c.key.writeWaiters, 0)
 			prefetch.LoadObject(c.key.intent)
 		}
 	}

@@ -292,7 +292,7 @@ func (r *prepareRequest) waitForWrites() bool {
 		//mutation:G10.reply false 2 of 3
 		if key := &r.keys[index]; key.key.completedWrites < key.requiredWrite || key.requiredWrite != 0 && key.key.hasPendingIntent() {
 			r.setBlocker(key.key, nil)
-			key.key.writeWatchers = append(key.key.writeWatchers, &r.task)
+			key.key.writeWaiters = append(key.key.writeWaiters, &r.task)
 			return false
 		}
 	}

@@ -135,7 +135,7 @@ func (p *purger) unpinIfRewritten(pending *purgedKey) bool {
 	k := pending.key
 	if !pending.isFolded || pending.generation != k.generation {
 		// A version at or below floorTs may have replaced an earlier one, whose deletions the base then lacks (G4, G9).
-		hasEarlierVersion := k.findUnsettled(p.purgeTs) != nil || len(k.committed) > 0 && k.committed[0].CommitTs <= max(p.purgeTs, k.base.GetFloorTs())
+		hasEarlierVersion := k.findUnresolved(p.purgeTs) != nil || len(k.committed) > 0 && k.committed[0].CommitTs <= max(p.purgeTs, k.base.GetFloorTs())
 		pending.isFolded, pending.generation = k.isLoaded && !hasEarlierVersion && !k.chunks.isSpilling(), k.generation
 		if pending.writeCount = k.startedWrites; k.isDirty {
 			pending.writeCount++
@@ -163,7 +163,7 @@ func (p *purger) rewriteChunks() {
 		if p.collector.records.compactChunks(s, entry, lastRunNumber); k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
 			return true
 		}
-		k.watchKey(&s.task)
+		k.addWaiter(&s.task)
 		return false
 	})
 }

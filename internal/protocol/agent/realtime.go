@@ -69,7 +69,7 @@ func (r *commitRequest) waitForBarriers(commitTs hlc.Timestamp) bool {
 		return true
 	}
 	a.countPath(pathBarrierWait)
-	r.hasWaited, a.shardWatchers = true, append(a.shardWatchers, &r.task)
+	r.hasWaited, a.shardWaiters = true, append(a.shardWaiters, &r.task)
 	if timeoutAt := r.arrivedAt + time.Duration(pin.BarrierTimeoutMs)*time.Millisecond; timeoutAt > a.now {
 		a.wakeTaskAt(&r.task, timeoutAt)
 	} else {

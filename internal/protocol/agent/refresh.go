@@ -24,10 +24,10 @@ type refresh struct {
 	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
 	// have committed before the requests arrived.
 	newestCommitTs hlc.Timestamp
-	// The refresh is in key.watchedRefreshes while it has watchers.
-	watchers      []*task
+	// The refresh is in key.awaitedRefreshes while it has waiters.
+	waiters       []*task
 	inlineAwaited [1]*version
-	inlineWatcher [1]*task
+	inlineWaiter  [1]*task
 }
 
 // awaitVersions starts the refresh of each version of k that overlaps footprint, may commit at or
@@ -68,7 +68,7 @@ func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSki
 
 func (r *keyRequest) addRefresh(k *keyState) *refresh {
 	added := &refresh{key: k, timestamp: r.refreshTs}
-	added.awaited, added.watchers = added.inlineAwaited[:0], added.inlineWatcher[:0]
+	added.awaited, added.waiters = added.inlineAwaited[:0], added.inlineWaiter[:0]
 	r.refreshes = append(r.refreshes, added)
 	return added
 }
@@ -106,8 +106,8 @@ func (r *keyRequest) waitForRefresh() bool {
 			if r.agent.isStatusUnreachable(v.attempt) {
 				r.agent.countPath(pathStatusUnreachable)
 				r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
-			} else if f.watchers = append(f.watchers, &r.task); len(f.watchers) == 1 {
-				f.key.watchedRefreshes = append(f.key.watchedRefreshes, f)
+			} else if f.waiters = append(f.waiters, &r.task); len(f.waiters) == 1 {
+				f.key.awaitedRefreshes = append(f.key.awaitedRefreshes, f)
 			}
 			return false
 		}
@@ -131,11 +131,11 @@ func (a *Agent) skipUnreachableVersions(f *refresh) {
 // advanceRefreshes wakes the requests whose refresh of k is complete, and those that wait for a late
 // answer, so that they name its shard or fail.
 func (a *Agent) advanceRefreshes(k *keyState) {
-	k.watchedRefreshes = slices.DeleteFunc(k.watchedRefreshes, func(f *refresh) bool {
+	k.awaitedRefreshes = slices.DeleteFunc(k.awaitedRefreshes, func(f *refresh) bool {
 		if v := f.findAwaited(); v != nil && !v.attempt.hasLateQuery() {
 			return false
 		}
-		a.wakeTasks(&f.watchers)
+		a.wakeTasks(&f.waiters)
 		return true
 	})
 }

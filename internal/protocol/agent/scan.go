@@ -95,7 +95,7 @@ func (s *scan) waitForKey(key string) *keyState {
 		s.pins[key] = k
 	}
 	if !k.isLoaded {
-		k.watchKey(&s.task)
+		k.addWaiter(&s.task)
 		return nil
 	}
 	return k

@@ -140,7 +140,7 @@ func (r *idExpiry) makeProgress() {
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
 	case a.storedShard.ImportHorizonMs < r.horizonMs:
 		a.proposedShard.ImportHorizonMs, a.isShardDirty = max(a.proposedShard.ImportHorizonMs, r.horizonMs), true
-		a.shardWatchers = append(a.shardWatchers, &r.task)
+		a.shardWaiters = append(a.shardWaiters, &r.task)
 	case a.waitForOwnershipCheck(&r.task):
 		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
 	}

@@ -27,7 +27,7 @@ func (r *outcomeWait) makeProgress() {
 		r.pendingKeys = slices.AppendSeq([]*keyState{}, a.activeKeys.iterateValues())
 	}
 	for ; len(r.pendingKeys) > 0; r.pendingKeys = r.pendingKeys[1:] {
-		if v := r.pendingKeys[0].findUnsettled(r.snapshotTs); v != nil {
+		if v := r.pendingKeys[0].findUnresolved(r.snapshotTs); v != nil {
 			r.hasWaited = true
 			r.waitForKey(v.key, v.attempt)
 			return
@@ -38,10 +38,10 @@ func (r *outcomeWait) makeProgress() {
 	}
 }
 
-// findUnsettled returns a version with a prepareTs at or below timestamp that is not durably resolved, or nil.
-func (k *keyState) findUnsettled(timestamp hlc.Timestamp) *version {
-	if index := slices.IndexFunc(k.unsettled, func(v *version) bool { return v.stored.PrepareTs <= timestamp }); index >= 0 {
-		return k.unsettled[index]
+// findUnresolved returns a version with a prepareTs at or below timestamp that is not durably resolved, or nil.
+func (k *keyState) findUnresolved(timestamp hlc.Timestamp) *version {
+	if index := slices.IndexFunc(k.unresolved, func(v *version) bool { return v.stored.PrepareTs <= timestamp }); index >= 0 {
+		return k.unresolved[index]
 	}
 	return nil
 }

@@ -96,7 +96,7 @@ func (r *pinRequest) makeProgress() {
 		isStored = !hasPin(a.storedShard, snapshotTs)
 	}
 	if !isStored {
-		a.shardWatchers = append(a.shardWatchers, &r.task)
+		a.shardWaiters = append(a.shardWaiters, &r.task)
 	} else if a.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
 	}

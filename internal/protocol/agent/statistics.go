@@ -76,9 +76,9 @@ func (a *Agent) GetStatistics() Statistics {
 }
 
 func (a *Agent) addKeyStatistics(statistics *Statistics, k *keyState) {
-	statistics.TentativeVersions += len(k.unsettled)
+	statistics.TentativeVersions += len(k.unresolved)
 	for _, v := range k.committed {
-		if !slices.Contains(k.unsettled, v) {
+		if !slices.Contains(k.unresolved, v) {
 			statistics.TentativeVersions++
 		}
 	}

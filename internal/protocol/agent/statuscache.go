@@ -23,7 +23,7 @@ type statusState struct {
 	// isCommittable reports that this agent wrote storeVersion, and that the ID was not below
 	// idHorizon at the ownership check that followed (C6).
 	isCommittable bool
-	watchers      []*task
+	waiters       []*task
 	// ballot is that of the attempt with the latest vote, or nil (C11).
 	ballot *ballot
 }
@@ -73,7 +73,7 @@ func (a *Agent) waitForStatus(t *task, status *statusState) bool {
 		a.loadStatus(status)
 	}
 	if status.isBusy {
-		status.watchers = append(status.watchers, t)
+		status.waiters = append(status.waiters, t)
 	}
 	return !status.isBusy
 }
@@ -102,7 +102,7 @@ func (a *Agent) loadStatus(status *statusState) {
 func (a *Agent) writeStatus(t *task, status *statusState, next *record.Status) {
 	next.Epoch = a.getEpoch()
 	horizonMs := a.storedShard.IdHorizonMs
-	status.isBusy, status.inFlightCommitTs, status.watchers = true, next.CommitTs, append(status.watchers, t)
+	status.isBusy, status.inFlightCommitTs, status.waiters = true, next.CommitTs, append(status.waiters, t)
 	a.encodeAndWriteRecord(record.GetStatusKey(status.id), status.storeVersion, next, func(result kv.Result) {
 		if status.inFlightCommitTs = 0; result.Mismatch {
 			a.countPath(pathStatusReloaded)
@@ -120,7 +120,7 @@ func (a *Agent) completeStatusOperation(status *statusState, version kv.Version,
 		a.learnOutcome(status.getAttempt(), status.record.CommitTs)
 		a.resolveWaitingShards(status)
 	}
-	a.wakeTasks(&status.watchers)
+	a.wakeTasks(&status.waiters)
 }
 
 // getAttempt returns the attempt in the record. That of an absent record is below all others.

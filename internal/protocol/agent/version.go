@@ -110,7 +110,7 @@ func (v *version) attachAttempt(attempt *attemptState) {
 	attempt.versions = append(attempt.versions, v)
 	v.key.undecided, v.key.undecidedMasks = append(v.key.undecided, v), append(v.key.undecidedMasks, v.Footprint.GetMask())
 	v.key.countVersion(v, 1)
-	v.key.unsettled = append(v.key.unsettled, v)
+	v.key.unresolved = append(v.key.unresolved, v)
 }
 
 // detachAttempt separates a version that a reload discards from its attempt.
