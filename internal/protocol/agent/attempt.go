@@ -114,7 +114,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	}
 	a.forwarder.retainOutcome(attempt, commitTs)
 	if commitTs != 0 && attempt.hasReplied {
-		addLatencySample(&a.locks.commitLatency, a.now-attempt.repliedAt, a.config.MinBlockerTimeout+attempt.timeoutExtension)
+		a.locks.observeCommitLatency(attempt)
 	}
 	for _, v := range attempt.versions {
 		prefetch.LoadObject(v.key)

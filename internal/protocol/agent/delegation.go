@@ -72,8 +72,7 @@ func (a *Agent) handleVote(vote *message.Vote) {
 	//mutation:C11.allShards replace int(vote.ShardCount) => 1
 	if len(b.shards) == int(vote.ShardCount) {
 		a.countPath(pathCommitDelegated)
-		a.locks.lastSequence++
-		a.acceptRequest(requestKey{id: a.locks.lastSequence, isDelegated: true}, &message.Message{Body: &message.Message_Commit{Commit: &b.commit}})
+		a.acceptRequest(requestKey{id: a.locks.allocateSequence(), isDelegated: true}, &message.Message{Body: &message.Message_Commit{Commit: &b.commit}})
 	}
 }
 

@@ -40,3 +40,18 @@ func (t *lockTable) getBlockerTimeout() time.Duration {
 func (t *lockTable) getStallTimeout() time.Duration {
 	return blockerTimeoutsPerStall * t.getBlockerTimeout()
 }
+
+// observeCommitLatency must be called when attempt, which has had its reply, is known to have committed.
+func (t *lockTable) observeCommitLatency(attempt *attemptState) {
+	addLatencySample(&t.commitLatency, t.now-attempt.repliedAt, t.config.MinBlockerTimeout+attempt.timeoutExtension)
+}
+
+// observeLiveWriter must be called for each message from writer (Q7).
+func (t *lockTable) observeLiveWriter(writer Address) {
+	t.suspectedWriters = removeElement(t.suspectedWriters, writer)
+}
+
+func (t *lockTable) allocateSequence() uint64 {
+	t.lastSequence++
+	return t.lastSequence
+}

@@ -13,8 +13,7 @@ func (r *prepareRequest) initializeLocks() {
 		own.startTimeUs = min(own.startTimeUs, earlier.reserver.StartTimeUs)
 		earlier.hasPrepare, earlier.waitedForBacklog = true, r.body.WaitedForBacklog
 	}
-	a.locks.lastSequence++
-	r.sequence = a.locks.lastSequence
+	r.sequence = a.locks.allocateSequence()
 	for index := range r.keys {
 		p := &r.keys[index]
 		p.priority, p.key, p.prepare = own, r.pins[index].key, p
