@@ -109,7 +109,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{continuity,hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
@@ -134,6 +134,7 @@ linters:
             - jubilee.example/jubilee/internal/base/eventloop$
             - jubilee.example/jubilee/internal/base/serverurl$
             - jubilee.example/jubilee/internal/base/tuning$
+            - jubilee.example/jubilee/internal/base/version$
             - jubilee.example/jubilee/internal/base/filelimit$
             - jubilee.example/jubilee/internal/base/wait$
             - jubilee.example/jubilee/internal/client/
