@@ -29,6 +29,8 @@ Commit 8b23ec4e, with `GOMAXPROCS=2`, at a load average of about 25. CPU time in
 About 180 tests of about 2 s or more have the call, as do `startCluster` of `placementtest` and the seeds of `TestRandomFaults` after the first. Some slow tests stay in the quick tier:
 the demo, two tests that kill real processes, 900 simulation seeds, 12 seeds of the store's simulation, the known failures, and a restore and an export.
 The checker's tests all stay, because that package may import nothing of the project.
+With a warm build cache on two cores, the quick tier took 189 s (289 CPU-seconds), as user 1000 of a user namespace, with priority over the host's other processes.
+Earlier selections, at normal priority, took 239 s, and 387 s at a load average of up to 170. In that run `lease`, which writes real state files, took 132 s, so eight more of its tests moved.
 CI does not enforce the duration of the quick tier, since that check would fail on a busy host.
 
 ## CI
@@ -37,7 +39,8 @@ Lint and compilation end first, because they take every core while cluster tests
 They share one executable through `TEST_JUBILEE_BINARY`; the README's command still builds its own. A failed step stops no other, and no step is retried.
 
 The first version took 772 s with a warm build cache, at a load average of up to 80. `storage` with the race detector took 712 s of that, so it now runs as two steps.
-They give one pattern to `-run` and to `-skip`, so that no test can fall between them.
+They give one pattern to `-run` and to `-skip`, so that no test can fall between them. That version took 720 s on 30 cores, with a warm cache, at a load average of up to 170.
+Neither an empty cache nor a small machine was measured.
 
 ## Tests that changed
 
@@ -49,6 +52,8 @@ They give one pattern to `-run` and to `-skip`, so that no test can fall between
 - **Five tests of `storage`** have virtual time, with unchanged bodies: `TestKnownFailure24MinorityWriteIsNeitherAcknowledgedNorShown`, `TestHeartbeatResponsesOfALaggingFollowerCauseFewAppends`,
   `TestPeerLossElectsWhileHeartbeatsArrive`, `TestLeadersLeaveAHotNodeAndReturnWhenItIsIdle` and `TestRebuildRateIsLimitedOnBothSides`. Each passed 15 of 15 runs, with and without the detector.
   A slow host no longer relaxes the bounds of the second and the last. Known failures 25 and 26 hung in virtual time and keep real time: `pauseNode` blocks goroutines on a mutex, which stops the virtual clock.
+- **`TestExhaustedBudgetRefusesNewWorkOnly`** failed once in CI, and then in 1 of 20,000 runs. The test was wrong: the budget is released when the agent's task ends, and the test could block that same task
+  just after its replies. It now first requires that the budget returns to zero.
 - **Tests that call `StartStandby`** are skipped on PostgreSQL before 17.5, unless `REQUIRE_STORE_SERVERS` is set. With release 15 in `PATH`, eight of them failed, because the adapter now refuses its synchronous standbys.
   `.ci/stores` runs them on release 18, with and without the race detector.
 

@@ -201,6 +201,8 @@ func TestExhaustedBudgetRefusesNewWorkOnly(t *testing.T) {
 		require.Equal(t, flushNumber, transporttest.Receive(t, f.replies).Clock, "one Flush serves all queued events")
 	}
 
+	// The task releases the budget when it ends, which is after the replies. An immediate blockLoop could delay that.
+	require.Eventually(t, func() bool { return f.budget[agent.CountIndex].Load() == 0 }, time.Minute, time.Millisecond)
 	a.blockLoop(t)
 	require.Zero(t, f.deliverOne(newRead(0, 2, string(make([]byte, testBudgetBytes)))))
 	require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newRead(0, 3, "k")))
