@@ -37,6 +37,7 @@ linters:
           allow:
             - jubilee.example/jubilee/internal/protocol/
             - jubilee.example/jubilee/internal/base/prefetch$
+            - jubilee.example/jubilee/internal/base/version$
             - jubilee.example/jubilee/kv$
           deny:
             - pkg: jubilee.example/jubilee
