@@ -9,15 +9,8 @@ import "slices"
 // blockedInterval is the latest period during which an assigned learner lacked the report of one voter, and no other.
 type blockedInterval struct{ startTick, endTick uint64 }
 
-// getAwaitedNode returns storagepb.ConfigurationNotice.AwaitedNode.
-func (r *replica) getAwaitedNode() NodeID {
-	if missing := r.listMissingReports(); r.raft == nil && !r.isVoter && len(missing) == 1 {
-		return missing[0]
-	}
-	return 0
-}
-
-func (r *replica) recordAwaitedNode(learner *replicaPeer, awaited NodeID) {
+func (m *movePlanner) recordAwaitedNode(learner *replicaPeer, awaited NodeID) {
+	r := m.replica
 	voter, tick, assigned := r.findPeer(awaited), r.incarnation.tickCount, r.getAssignedNodes()
 	if voter == nil || slices.Contains(assigned, awaited) || !slices.Contains(assigned, learner.session.peer) {
 		return
@@ -28,14 +21,15 @@ func (r *replica) recordAwaitedNode(learner *replicaPeer, awaited NodeID) {
 	voter.blockedInterval.endTick = tick
 }
 
-// isBlockingMove stays true for contactTicks after the learner's last complaint, so that the learner joins before peer votes again.
-func (r *replica) isBlockingMove(peer *replicaPeer) bool {
+// isBlockingMove stays true for contactTicks after the learner's last report, so that the learner joins before peer votes again.
+func (m *movePlanner) isBlockingMove(peer *replicaPeer) bool {
 	return peer != nil && peer.blockedInterval.endTick >= peer.blockedInterval.startTick+leavingTimeoutTicks &&
-		r.incarnation.tickCount <= peer.blockedInterval.endTick+contactTicks
+		m.replica.incarnation.tickCount <= peer.blockedInterval.endTick+contactTicks
 }
 
 // isReplacementSilent reports whether this leader is leaving, and has had no Raft message from an assigned learner for leavingTimeoutTicks.
-func (r *replica) isReplacementSilent() bool {
+func (m *movePlanner) isReplacementSilent() bool {
+	r := m.replica
 	assigned := r.getAssignedNodes()
 	return !slices.Contains(assigned, r.incarnation.config.NodeID) && slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool {
 		return !peer.isVoter && slices.Contains(assigned, peer.session.peer) &&

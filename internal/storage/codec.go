@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,20 +27,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type position = raftlog.Position
 
-func comparePositions(a, b position) int {
-	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
-}
-
 func getEntryPosition(entry *raftpb.Entry) position {
 	return position{Index: entry.GetIndex(), Term: entry.GetTerm()}
-}
-
-func encodePosition(p position) *storagepb.LogPosition {
-	return &storagepb.LogPosition{Index: p.Index, Term: p.Term}
-}
-
-func decodePosition(p *storagepb.LogPosition) position {
-	return position{Index: p.GetIndex(), Term: p.GetTerm()}
 }
 
 // encodeMessage returns the encoding of message.

@@ -48,25 +48,15 @@ func findMember(c *configuration, id NodeID) *storagepb.Member {
 	return nil
 }
 
-func isJoint(c *configuration) bool { return len(c.OutgoingVoters) > 0 }
-
-// hasTwoVoters reports whether every quorum of c consists of the same two nodes.
-func hasTwoVoters(c *configuration) bool { return len(c.Voters) == 2 && !isJoint(c) }
-
-// isVoter includes both sides of a joint configuration.
-func isVoter(c *configuration, id NodeID) bool {
-	return slices.Contains(c.Voters, id) || slices.Contains(c.OutgoingVoters, id)
-}
-
 // isFullVoter excludes a voter that is on only one side of a joint configuration. It cannot stand in for another one.
 func isFullVoter(c *configuration, id NodeID) bool {
-	return slices.Contains(c.Voters, id) && (!isJoint(c) || slices.Contains(c.OutgoingVoters, id))
+	return slices.Contains(c.Voters, id) && (!c.IsJoint() || slices.Contains(c.OutgoingVoters, id))
 }
 
 // splitMembers returns the members for which isVoter is true, and the others.
 func splitMembers(c *configuration) (voters, learners []NodeID) {
 	for _, member := range c.Members {
-		if isVoter(c, member.Node) {
+		if c.IsVoter(member.Node) {
 			voters = append(voters, member.Node)
 		} else {
 			learners = append(learners, member.Node)
@@ -89,7 +79,7 @@ func newConfState(c *configuration) *raftpb.ConfState {
 func describeConfiguration(c *configuration) Configuration {
 	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId}
 	described.Voters, described.Learners = splitMembers(c)
-	described.IsStable = c.Generation == 0 || (!isJoint(c) && len(c.Voters) == replicaCount && len(described.Learners) == 0)
+	described.IsStable = c.Generation == 0 || (!c.IsJoint() && len(c.Voters) == replicaCount && len(described.Learners) == 0)
 	if c.Generation > 0 {
 		described.Encoded = encodeConfiguration(c)
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -91,8 +90,8 @@ func (inc *incarnation) markCopiedReplicas() error {
 	var updates []raftlog.Update
 	for shard, r := range inc.replicas {
 		//mutation:copy.incompleteRecord false 3 of 4
-		if record, hasRecord := inc.syncRecords.records[shard]; isCopy && (!hasRecord || record.isIncomplete) && r.log.last.Index > 0 {
-			r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
+		if record, hasRecord := inc.syncRecords.records[shard]; isCopy && (!hasRecord || record.IsIncomplete) && r.log.last.Index > 0 {
+			r.recovery.CopiedHistoryID = new(r.configuration.HistoryId)
 			updates = append(updates, raftlog.Update{Group: uint64(shard), Metadata: r.encodeMetadata()})
 		}
 	}
@@ -105,31 +104,4 @@ func (inc *incarnation) markCopiedReplicas() error {
 		_ = d.fs.Remove(d.getPath(birthTimeName)) // A failure, as on a full disk, loses only the detection.
 	}
 	return nil
-}
-
-// isUnconfirmedCopy reports whether the replica's files are copies, and it has neither caught up nor entered a later history.
-func (r *replica) isUnconfirmedCopy() bool {
-	id := r.recovery.copiedHistoryID
-	return id != nil && *id == r.configuration.HistoryId && !r.recovery.isCaughtUp
-}
-
-// confirmCopy follows the catch-up of a replica, and removes its stored mark.
-func (r *replica) confirmCopy() {
-	if r.recovery.copiedHistoryID != nil {
-		r.recovery.copiedHistoryID = nil
-		r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
-	}
-}
-
-// reliesOnCopy reports whether a voter has lost its data, and could have committed an entry with voters that run on copies.
-// It requires the reports of all voters.
-func (r *replica) reliesOnCopy(voters []NodeID) bool {
-	originals := slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool {
-		if peer := r.findPeer(id); peer != nil {
-			return peer.report.GetIsUnconfirmedCopy()
-		}
-		return r.isUnconfirmedCopy()
-	})
-	latest := r.getLatestVoterLog()
-	return r.countLostVoters(voters, latest) > 0 && len(voters)-len(originals)+r.countLostVoters(originals, latest) > len(voters)/2
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
@@ -214,11 +215,11 @@ func TestSyncRecordFromBeforeACatchUpDoesNotConfirmACopy(t *testing.T) {
 }
 
 func TestSyncRecordStaysCompleteWhileItsLogPositionDoesNotDecrease(t *testing.T) {
-	f := &syncRecordFile{records: map[uint32]syncRecord{0: {last: position{Term: 1, Index: 5}}}}
-	f.setRecord(0, syncRecord{term: 2, last: position{Term: 1, Index: 5}, isIncomplete: true})
-	require.False(t, f.records[0].isIncomplete)
+	f := &syncRecordFile{records: map[uint32]recovery.SyncRecord{0: {Last: position{Term: 1, Index: 5}}}}
+	f.setRecord(0, recovery.SyncRecord{Term: 2, Last: position{Term: 1, Index: 5}, IsIncomplete: true})
+	require.False(t, f.records[0].IsIncomplete)
 	for _, index := range []uint64{4, 6} {
-		f.setRecord(0, syncRecord{term: 2, last: position{Term: 1, Index: index}, isIncomplete: true})
-		require.True(t, f.records[0].isIncomplete)
+		f.setRecord(0, recovery.SyncRecord{Term: 2, Last: position{Term: 1, Index: index}, IsIncomplete: true})
+		require.True(t, f.records[0].IsIncomplete)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 // DataEvidence is what a node knows of earlier writes, apart from the logs of its replicas.
@@ -39,7 +41,7 @@ func (inc *incarnation) findDataTraces() error {
 		inc.dataTraces = append(inc.dataTraces, fmt.Sprintf(format, arguments...))
 	}
 	//mutation:evidence.syncRecords false predicate
-	if slices.ContainsFunc(slices.Collect(maps.Values(f.records)), func(record syncRecord) bool { return record.last != position{} }) {
+	if slices.ContainsFunc(slices.Collect(maps.Values(f.records)), func(record recovery.SyncRecord) bool { return record.Last != position{} }) {
 		addTrace("sync records")
 	}
 	//mutation:evidence.otherDirectory false
@@ -53,7 +55,7 @@ func (inc *incarnation) findDataTraces() error {
 	}
 	if slices.ContainsFunc(replicas, func(r *replica) bool {
 		//mutation:evidence.floor false 1 of 2
-		return r.recovery.rollbackFloor != position{} || r.recovery.rebuildFloor != position{}
+		return r.recovery.RollbackFloor != position{} || r.recovery.RebuildFloor != position{}
 	}) {
 		addTrace("a stored position of lost entries")
 	}

@@ -21,7 +21,8 @@ const (
 
 // canDemote reports whether the timeout of a silent or blocking voter has expired, and the other follower has answered since then.
 // Every quorum of the next configuration needs that follower, and the silent voter may return and commit the change.
-func (r *replica) canDemote(id NodeID, isLeaving bool) bool {
+func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
+	r := m.replica
 	peer, config := r.findPeer(id), r.incarnation.config
 	if peer == nil {
 		return false
@@ -31,7 +32,7 @@ func (r *replica) canDemote(id NodeID, isLeaving bool) bool {
 	if isLeaving {
 		expiryTick = min(expiryTick, raftTick+leavingTimeoutTicks)
 	}
-	if isLeaving && r.isBlockingMove(peer) {
+	if isLeaving && m.isBlockingMove(peer) {
 		expiryTick = min(expiryTick, peer.blockedInterval.startTick+leavingTimeoutTicks)
 	}
 	return slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other != peer && other.isVoter && other.receiveTick > expiryTick })
@@ -39,33 +40,12 @@ func (r *replica) canDemote(id NodeID, isLeaving bool) bool {
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is
 // cut, that voter must keep its vote, to elect a successor should the leader fail.
-func (r *replica) reportLiveCandidate(candidate *replicaPeer) {
+func (m *movePlanner) reportLiveCandidate(candidate *replicaPeer) {
+	r := m.replica
 	if leader := r.findPeer(r.leader); leader != nil && leader != candidate {
 		frame := leader.session.getFrame(messageOverheadBytes)
 		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: r.shard, Configuration: r.configuration, LiveNode: candidate.session.peer})
 	}
-}
-
-// isRecoveringVoterOfTwo reports whether the replica is one of two voters, and has not caught up.
-func (r *replica) isRecoveringVoterOfTwo() bool {
-	return !r.recovery.isCaughtUp && r.isVoter && hasTwoVoters(r.configuration)
-}
-
-// findOtherVoter requires that the replica is one of two voters.
-func (r *replica) findOtherVoter() *replicaPeer {
-	return r.peers[slices.IndexFunc(r.peers, func(peer *replicaPeer) bool { return peer.isVoter })]
-}
-
-// needsLearnerReports guards two voters that have both restarted. Both disks may be old copies, and only a learner
-// would then know a later generation or entry. They give up on its report after a timeout if both disks are proved current.
-func (r *replica) needsLearnerReports() bool {
-	if !r.isRecoveringVoterOfTwo() {
-		return false
-	}
-	other := r.findOtherVoter()
-	report := r.getReport(other)
-	areDisksCurrent := r.recovery.isDiskCurrent && !r.isIncomplete() && (report == nil || (report.IsDiskCurrent && !report.IsIncomplete))
-	return !report.GetIsCaughtUp() && (!areDisksCurrent || r.incarnation.tickCount <= other.startTick+contactTicks)
 }
 
 // holdUncommittedAppend reports whether an append must wait, because it would give the learner of two voters an entry that one of them
@@ -74,7 +54,7 @@ func (r *replica) needsLearnerReports() bool {
 func (r *replica) holdUncommittedAppend(peer *replicaPeer, message *raftpb.Message) bool {
 	voters := r.configuration.Voters
 	//mutation:learner.uncommittedEntries replace commitIndex => synced.Index
-	//mutation:learner.jointDemotion replace len(voters) != 2 => !hasTwoVoters(r.configuration)
+	//mutation:learner.jointDemotion replace len(voters) != 2 => !r.configuration.HasTwoVoters()
 	if len(voters) != 2 || slices.Contains(voters, peer.session.peer) || message.GetIndex()+uint64(len(message.Entries)) <= r.commitIndex {
 		return false
 	}

@@ -140,13 +140,13 @@ func TestReturnDuringJointDemotionDoesNotMarkARebootedVoterAsLost(t *testing.T) 
 				s.register.isClientPaused, follower.syncLatency = true, time.Second
 				r := leader.getReplica()
 				s.partitionNodes(s.nodes[2:3], s.nodes)
-				s.runUntil("the configuration is joint", progressTimeout, func() bool { return isJoint(r.configuration) })
+				s.runUntil("the configuration is joint", progressTimeout, func() bool { return r.configuration.IsJoint() })
 				s.network.blockedLinks = nil
 				s.runForDuration(50 * time.Millisecond)
 				leader.runStep(func() {
 					leader.submitOperation(kv.Operation{Kind: kv.CompareAndSwap, Key: "other", Value: []byte{1}}, func(kv.Result) {})
 				})
-				s.runUntil("the demotion is committed", progressTimeout, func() bool { return hasTwoVoters(r.configuration) })
+				s.runUntil("the demotion is committed", progressTimeout, func() bool { return r.configuration.HasTwoVoters() })
 				s.crashNodes(follower)
 				s.runForDuration(2 * time.Second)
 				s.replaceDisk(leader, -1)

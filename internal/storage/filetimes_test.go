@@ -56,7 +56,7 @@ func isCopyAfterChange(t *testing.T, change fileChange) (isCopy bool) {
 	}))
 	c.startNodes(nodeB)
 	require.NoError(t, c.getNode(nodeB).runInControlTask(t.Context(), func(inc *incarnation) error {
-		isCopy = inc.replicas[0].isUnconfirmedCopy()
+		isCopy = inc.replicas[0].recovery.IsUnconfirmedCopy(inc.replicas[0].describeLog())
 		return nil
 	}))
 	return isCopy

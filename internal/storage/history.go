@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -17,9 +18,6 @@ import (
 //   - A voter keeps a log without an entry of the history only while no other disk has started the history in its place.
 //
 // journal/bug-accept-loss-original-disk.md has the argument.
-
-// minForcedGenerationStep exceeds the number of configurations, terms and placement tables that the lost replicas can have used alone.
-const minForcedGenerationStep = 1 << 20
 
 // ForcedConfiguration is the argument of Node.ForceConfiguration.
 type ForcedConfiguration struct {
@@ -83,7 +81,7 @@ func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
 		return errors.New("the node has no data of the shard")
 	}
 	slices.Sort(voters)
-	next := &configuration{Position: encodePosition(r.log.last), ParentHistoryId: r.getLogHistoryID(), Voters: voters}
+	next := &configuration{Position: storagepb.EncodePosition(r.log.last), ParentHistoryId: r.describeLog().GetHistoryID(), Voters: voters}
 	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
 }
 
@@ -92,7 +90,7 @@ func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
 	if r == nil || !r.recovery.isAwaitingBootstrap {
 		return errors.New("the node has no replica that awaits a bootstrap")
 	}
-	next := &configuration{Voters: r.configuration.Voters, BootstrapIncarnations: r.listIncarnations()}
+	next := &configuration{Voters: r.configuration.Voters, BootstrapIncarnations: r.recovery.listIncarnations()}
 	if request.IsNewCluster && r.configuration.Generation == 0 {
 		next.Generation, next.Members = 1, r.configuration.Members
 		r.spreadConfiguration(next)
@@ -107,7 +105,7 @@ func (r *replica) startHistory(next *configuration, expectedGeneration uint64, r
 	if knownGeneration != expectedGeneration {
 		return fmt.Errorf("generation is %d, expected %d", knownGeneration, expectedGeneration)
 	}
-	next.Generation = max(max(knownGeneration, r.log.term)+minForcedGenerationStep, uint64(max(requestTime.UnixMicro(), 0)))
+	next.Generation = max(max(knownGeneration, r.log.term)+recovery.MinHistoryStep, uint64(max(requestTime.UnixMicro(), 0)))
 	next.HistoryId, next.PlacementVersion = next.Generation, previous.PlacementVersion
 	for _, id := range next.Voters {
 		member := findMember(previous, id)
@@ -118,7 +116,7 @@ func (r *replica) startHistory(next *configuration, expectedGeneration uint64, r
 	}
 	inc.config.Logger.Warn("forced a configuration; writes that only the other replicas held are lost",
 		"shard_id", r.shard, "generation", next.Generation, "voters", next.Voters, "previous_voters", r.description.Voters)
-	r.recovery.rebuildFloor = position{} // This log is now complete by definition. It is stored with next.
+	r.recovery.RebuildFloor = position{} // This log is now complete by definition. It is stored with next.
 	r.spreadConfiguration(next)
 	return nil
 }
@@ -135,65 +133,22 @@ func (r *replica) spreadConfiguration(next *configuration) {
 	}
 }
 
-// mayStartEmpty limits a bootstrap to the incarnations that it names, so that it has no effect on a later loss.
-func (r *replica) mayStartEmpty() bool {
-	c, inc := r.configuration, r.incarnation
-	return slices.Contains(c.BootstrapIncarnations, inc.id) || (c.Generation == 0 && inc.config.MayStartEmpty())
-}
-
-// inheritsLog reports whether c starts a history from the logs of its two voters.
-func inheritsLog(c *configuration) bool {
-	return c.Generation == c.HistoryId && c.Position.GetIndex() > 0
-}
-
-// getLogHistoryID returns the history in which the last entry was written.
-func (r *replica) getLogHistoryID() uint64 {
-	if c := r.configuration; inheritsLog(c) && r.log.last.Term < c.HistoryId {
-		return c.ParentHistoryId
-	}
-	return r.configuration.HistoryId
-}
-
-// isAbandonedBy reports whether the replica must be deleted although next has it as a member, because next is of a
-// history that another disk of this node has started.
-func (r *replica) isAbandonedBy(next *configuration) bool {
-	switch c := r.configuration; {
-	case next.Generation <= c.Generation:
-		return false
-	case next.HistoryId == 0:
-		// Data directories before version 5 have forced configurations without an ID. Both voters stored one before a third member was added.
-		return next.Generation-c.Generation > minForcedGenerationStep/2 && len(next.Members) > 2
-	case r.log.last.Term > next.HistoryId:
-		return false
-	case next.Generation > next.HistoryId:
-		// The history has committed an entry. After a bootstrap, that needed only two of three voters.
-		return c.HistoryId != next.HistoryId || inheritsLog(c)
-	case inheritsLog(next):
-		return r.getLogHistoryID() != next.ParentHistoryId
-	default:
-		return !slices.Contains(next.BootstrapIncarnations, r.incarnation.id)
-	}
-}
-
 // isLogUnverified reports whether peer may have started the history with another disk of this node. Until verifyLog
 // excludes that, the replica accepts no Raft message, so peer has no acknowledgment from a replica that is then deleted.
 func (r *replica) isLogUnverified(peer *replicaPeer) bool {
-	c := r.configuration
-	return inheritsLog(c) && r.log.last.Term < c.HistoryId && peer.verifiedHistoryID != c.HistoryId
+	return r.describeLog().IsInherited() && peer.verifiedHistoryID != r.configuration.HistoryId
 }
 
 // verifyLog deletes the replica if peer has an entry of the history, and lacks the last committed entry of this log.
 // Raft resolves every other difference between the two logs. After a restart that entry is the last flushed one, which peer
 // may have truncated. It then reports the start of its log, and a match there implies one at every earlier index.
-func (r *replica) verifyLog(peer *replicaPeer, report *storagepb.StateReport) (isVerified bool) {
-	historyID, commitIndex, entry := r.configuration.HistoryId, r.getCommitIndex(), decodePosition(report.RequestedEntry)
+func (r *replica) verifyLog(peer *replicaPeer, report *storagepb.StateReport) {
+	historyID, commitIndex, entry := r.configuration.HistoryId, r.getCommitIndex(), report.RequestedEntry.DecodePosition()
 	switch term, err := r.log.Term(entry.Index); {
 	case entry.Index < commitIndex || (err != nil && entry.Index <= r.log.last.Index):
-		return false
 	case report.Last.GetTerm() > historyID && commitIndex > 0 && entry.Term != term:
 		r.startDeletion()
-		return false
+	default:
+		peer.verifiedHistoryID = historyID
 	}
-	peer.verifiedHistoryID = historyID
-	return true
 }

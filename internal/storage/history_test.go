@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
@@ -169,11 +170,11 @@ func TestPowerFailureDuringAcceptLossDeletesNoSurvivor(t *testing.T) {
 }
 
 func TestForcedConfigurationWithoutAHistoryIDReplacesAGivenUpDisk(t *testing.T) {
-	forced := &configuration{Generation: 5 + minForcedGenerationStep, Members: newInitialConfiguration([]NodeID{1, 2}).Members}
-	givenUp, survivor := &replica{configuration: &configuration{Generation: 7}}, &replica{configuration: forced}
-	require.False(t, givenUp.isAbandonedBy(forced), "it may be the second voter")
-	require.True(t, givenUp.isAbandonedBy(addLearner(forced, 3)))
-	require.False(t, survivor.isAbandonedBy(addLearner(forced, 3)))
+	forced := &configuration{Generation: 5 + recovery.MinHistoryStep, Members: newInitialConfiguration([]NodeID{1, 2}).Members}
+	givenUp, survivor := recovery.Log{Configuration: &configuration{Generation: 7}}, recovery.Log{Configuration: forced}
+	require.False(t, givenUp.IsAbandonedBy(forced, 1), "it may be the second voter")
+	require.True(t, givenUp.IsAbandonedBy(addLearner(forced, 3), 1))
+	require.False(t, survivor.IsAbandonedBy(addLearner(forced, 3), 1))
 }
 
 // Nodes 1 and 2 return with the disks and sync records of a demotion, while node 3 is down.

@@ -164,7 +164,7 @@ func (inc *incarnation) dispatchPayload(s *peerSession, frame *storagepb.Frame) 
 	}
 	for _, report := range frame.Reports {
 		if r := inc.replicas[report.Shard]; r != nil && !r.isSuperseded() {
-			r.handleReport(s.peer, report)
+			r.recovery.handleReport(s.peer, report)
 		}
 	}
 	for _, message := range frame.RaftMessages {

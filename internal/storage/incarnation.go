@@ -241,7 +241,7 @@ func (inc *incarnation) releaseDamagedState() {
 		return
 	}
 	replicas := slices.Collect(maps.Values(inc.replicas))
-	if slices.ContainsFunc(replicas, func(r *replica) bool { return !r.recovery.isCaughtUp }) {
+	if slices.ContainsFunc(replicas, func(r *replica) bool { return !r.recovery.IsCaughtUp }) {
 		return
 	}
 	inc.hasDamagedState = false

@@ -12,8 +12,16 @@ import (
 // missingCommitWarningTicks exceeds the time of several elections.
 const missingCommitWarningTicks = 10 * electionTicks
 
+// commitVerifier publishes the commits of one replica, and compares its log with those of Config.KnownCommits.
+type commitVerifier struct {
+	replica *replica
+	// missingCommitTickCount counts the consecutive ticks with no leader and without the known commit.
+	missingCommitTickCount uint64
+}
+
 // isBoundBy reports whether every leader of the replica's configuration must have commit. A later history has given it up.
-func (r *replica) isBoundBy(commit witness.Commit) bool {
+func (v *commitVerifier) isBoundBy(commit witness.Commit) bool {
+	r := v.replica
 	return commit.Index > 0 && len(r.peers) > 0 && commit.HistoryID == r.configuration.HistoryId && commit.Generation >= r.configuration.Generation
 }
 
@@ -33,27 +41,28 @@ func (l *replicaLog) hasOtherData(commit witness.Commit) bool {
 }
 
 // getKnownCommit keeps no copy, since an election can precede the first tick.
-func (r *replica) getKnownCommit() witness.Commit {
-	return r.incarnation.config.KnownCommits.GetLatestCommit(int(r.shard))
+func (v *commitVerifier) getKnownCommit() witness.Commit {
+	return v.replica.incarnation.config.KnownCommits.GetLatestCommit(int(v.replica.shard))
 }
 
-func (r *replica) lacksKnownCommit() bool {
-	known := r.getKnownCommit()
-	return r.isBoundBy(known) && (known.IsForked || r.log.lacksEntry(known))
+func (v *commitVerifier) lacksKnownCommit() bool {
+	known := v.getKnownCommit()
+	return v.isBoundBy(known) && (known.IsForked || v.replica.log.lacksEntry(known))
 }
 
 // endsBeforeKnownCommit is lacksKnownCommit for a candidate whose log ends at last.
-func (r *replica) endsBeforeKnownCommit(last position) bool {
-	known := r.getKnownCommit()
-	return r.isBoundBy(known) && (known.IsForked || last.Index < known.Index || last.Term < known.Term)
+func (v *commitVerifier) endsBeforeKnownCommit(last position) bool {
+	known := v.getKnownCommit()
+	return v.isBoundBy(known) && (known.IsForked || last.Index < known.Index || last.Term < known.Term)
 }
 
 // exchangeKnownCommits runs on every tick.
-func (r *replica) exchangeKnownCommits() {
+func (v *commitVerifier) exchangeKnownCommits() {
+	r := v.replica
 	inc, shard := r.incarnation, int(r.shard)
 	if r.leadership != nil && inc.tickCount%heartbeatTicks == 0 {
 		//mutation:knownCommit.publish skip
-		r.publishCommit()
+		v.publishCommit()
 	}
 	latest, earlierCommits := inc.config.KnownCommits.TakeEarlierCommits(shard)
 	isMissing := func(commit witness.Commit) bool { return r.log.lacksEntry(commit) || r.log.hasOtherData(commit) }
@@ -66,20 +75,22 @@ func (r *replica) exchangeKnownCommits() {
 		latest.IsForked = true
 		inc.config.KnownCommits.AddCommit(shard, latest)
 	}
-	if r.leadership != nil && r.lacksKnownCommit() {
+	if r.leadership != nil && v.lacksKnownCommit() {
 		//mutation:knownCommit.stepDown skip
 		r.stepDown()
 	}
-	if r.missingCommitTickCount++; r.raft == nil || r.leader != 0 || !r.lacksKnownCommit() {
-		r.missingCommitTickCount = 0
-	} else if r.missingCommitTickCount == missingCommitWarningTicks {
+	v.missingCommitTickCount++
+	if r.raft == nil || r.leader != 0 || !v.lacksKnownCommit() {
+		v.missingCommitTickCount = 0
+	} else if v.missingCommitTickCount == missingCommitWarningTicks {
 		inc.config.Logger.Warn("the shard has no leader, and this replica lacks a commit that another node knows; `jubilee status` names the remedy",
 			"shard_id", r.shard, "commit_term", latest.Term, "commit_index", latest.Index, "last_index", r.log.last.Index, "is_forked", latest.IsForked)
 	}
 }
 
 // publishCommit requires that the replica leads.
-func (r *replica) publishCommit() {
+func (v *commitVerifier) publishCommit() {
+	r := v.replica
 	inc := r.incarnation
 	served := inc.node.GetServedPosition(int(r.shard))
 	if served.Term != r.leadership.term || served.Incarnation != inc.id {

@@ -63,7 +63,7 @@ func TestKnownCommitExposesAMemorySnapshot(t *testing.T) {
 		c.rollBackNodeBAfterGossip()
 		require.NoError(t, c.getNode(nodeB).runInControlTask(t.Context(), func(inc *incarnation) error {
 			inc.replicas[0].startRaft() // A resumed process skips the recovery.
-			inc.replicas[0].updateCaughtUp()
+			inc.replicas[0].recovery.updateCaughtUp()
 			return nil
 		}))
 		require.Empty(t, c.listServedValues())

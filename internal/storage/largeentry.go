@@ -74,11 +74,11 @@ func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
 	if last == peer.deliveredPosition {
 		// A probing leader repeats its append at each heartbeat, also while the follower syncs it.
 		encoded.Index, encoded.LogTerm, encoded.Entries = last.Index, last.Term, nil
-		r.attachSample(encoded)
+		r.conflicts.attachSample(encoded)
 		peer.session.addMessage(encoded, true)
 		return
 	}
-	r.attachSample(encoded)
+	r.conflicts.attachSample(encoded)
 	peer.hasLargeAppend = true
 	build := func() (*storagepb.Frame, error) {
 		entries, err := r.loadEntries(message.Entries)

@@ -68,7 +68,7 @@ func TestLateReplicaOfABootstrapJoinsWithTheReportedTerm(t *testing.T) {
 	runScenarioWithSeeds(t, func(s *simulation, nodes []*simulatedNode) {
 		late := s.delayLastReplica(s.eraseAndBootstrapShard(nodes))
 		s.runUntil("the late replica has joined", progressTimeout, func() bool { return late.getReplica() != nil && late.getReplica().raft != nil })
-		if r := late.getReplica(); slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return r.getReport(peer).GetLast().GetIndex() > 0 }) {
+		if r := late.getReplica(); slices.ContainsFunc(r.peers, func(peer *replicaPeer) bool { return r.recovery.getReport(peer).GetLast().GetIndex() > 0 }) {
 			require.Greater(s.t, r.log.term, r.configuration.HistoryId)
 		}
 		s.waitUntilConverged()

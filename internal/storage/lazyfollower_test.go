@@ -16,6 +16,7 @@ func newBusyReplica(self NodeID, network Network) *replica {
 	inc := &incarnation{id: 1, config: &Config{NodeID: self, Network: network, Tuning: tuning.Values{LazyFollowerDelay: time.Second}}}
 	inc.balancer.acceptsLeaders = true
 	r := &replica{log: &replicaLog{}, incarnation: inc, partition: &partition{isBusy: true}, configuration: &configuration{}}
+	r.conflicts.replica = r
 	for _, id := range []NodeID{(self + 1) % 3, (self + 2) % 3} {
 		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &peerSession{incarnation: inc, peer: id, isHealthy: true, peerLoad: nodeLoad{acceptsLeaders: true}}})
 	}

@@ -73,7 +73,7 @@ func (r *replica) updateLeadership() {
 		r.stepDown()
 	case l == nil && isLeader:
 		r.leadership = &leadership{term: status.GetTerm(), startTick: tick}
-		r.ledTerm = status.GetTerm()
+		r.conflicts.ledTerm = status.GetTerm()
 	case l == nil || l.successor == 0:
 	case l.isTransferStarted && status.LeadTransferee == 0:
 		l.successor = 0 // Raft has abandoned the transfer.
@@ -203,7 +203,7 @@ func (r *replica) isDiskStalled() bool {
 // any replica of the node catches up, a leader's messages would queue behind that traffic.
 func (r *replica) balanceLeadership() {
 	tick := r.incarnation.tickCount
-	if r.isLagging || r.isVoter && (r.leader != 0 && !r.recovery.isCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag) {
+	if r.isLagging || r.isVoter && (r.leader != 0 && !r.recovery.IsCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag) {
 		r.incarnation.catchUpTick, r.isLagging = tick, false
 	}
 	switch {

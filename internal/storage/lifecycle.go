@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -54,6 +55,7 @@ func newForeignShardError(shard uint64, self NodeID) error {
 // one if the node is a member of latest, the later of known and the stored configuration. It is safe for concurrent use.
 func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, cacheBytes int) (r *replica, latest *configuration, err error) {
 	r = &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, cacheBytes: cacheBytes}
+	r.recovery.replica, r.conflicts.replica, r.knownCommits.replica, r.moves.replica = r, r, r, r
 	group, metadata := uint64(r.shard), &storagepb.ReplicaMetadata{}
 	logState, isStored := inc.log.GetState(group)
 	if err := metadata.UnmarshalVT(logState.Metadata); err != nil {
@@ -63,8 +65,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if err != nil {
 		return nil, nil, err
 	}
-	r.configuration, r.proposed, r.recovery.rebuildFloor = metadata.Committed, metadata.Proposed, decodePosition(metadata.RebuildFloor)
-	r.recovery.rollbackFloor, r.authoredTerm = decodePosition(metadata.RollbackFloor), metadata.AuthoredTerm
+	r.configuration, r.proposed, r.conflicts.authoredTerm = metadata.Committed, metadata.Proposed, metadata.AuthoredTerm
 	latest = selectLatest(known, selectLatest(metadata.Committed, state.Configuration))
 	initial := newInitialConfiguration(inc.config.Replicas[r.shard])
 	switch {
@@ -87,10 +88,8 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if err != nil {
 		return nil, nil, err
 	}
-	if metadata.IsUnconfirmedCopy {
-		r.recovery.copiedHistoryID = new(r.configuration.HistoryId)
-	}
-	applied := decodePosition(state.Applied)
+	r.recovery.State = recovery.DecodeState(metadata, r.configuration.HistoryId)
+	applied := state.Applied.DecodePosition()
 	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {
 		return nil, nil, err
 	}
@@ -137,9 +136,9 @@ func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
 			r.stepDown()
 		}
 		r.publishStatus()
-	case r.requiresRetention(hosted.configuration):
+	case r.log.last != r.retainedLast && r.describeLog().MayHaveAbandonedEntries(hosted.configuration):
 		inc.stop(errRetentionRequired)
-	case self == nil || self.JoinGeneration != r.joinGeneration || r.isAbandonedBy(hosted.configuration):
+	case self == nil || self.JoinGeneration != r.joinGeneration || r.describeLog().IsAbandonedBy(hosted.configuration, inc.id):
 		r.startDeletion()
 	case hosted.configuration.Generation > r.configuration.Generation:
 		r.switchConfiguration(hosted.configuration)
@@ -160,7 +159,7 @@ func (inc *incarnation) startCreation(hosted *hostedShard) {
 				inc.config.Logger.Info("created a replica", "shard_id", shard, "generation", r.configuration.Generation)
 				inc.attachReplica(r)
 				inc.startWorker(r.applier.runTasks)
-				r.advanceRecovery()
+				r.recovery.advanceRecovery()
 				r.markDirty()
 			}
 			inc.reconcileReplica(hosted)

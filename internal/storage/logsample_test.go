@@ -101,11 +101,11 @@ func TestForkedEntriesAreNotSkippedAsDuplicates(t *testing.T) {
 			message := encodeRaftMessage(0, &raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), Term: new(entry.GetTerm() + 1), LogTerm: entry.Term, Index: new(entry.GetIndex() - 1), Entries: []*raftpb.Entry{entry},
 			})
-			sender.attachSample(message)
+			sender.conflicts.attachSample(message)
 			resumed.handleRaftMessage(resumed.peers[0], message)
 		},
 		"snapshot": func(sender, resumed *replica, entry *raftpb.Entry) {
-			chunk := &storagepb.SnapshotChunk{Term: entry.GetTerm() + 1, State: &storagepb.ShardState{Applied: encodePosition(getEntryPosition(entry))}}
+			chunk := &storagepb.SnapshotChunk{Term: entry.GetTerm() + 1, State: &storagepb.ShardState{Applied: storagepb.EncodePosition(getEntryPosition(entry))}}
 			sender.sendChunk(sender.peers[0], &outgoingChunk{chunk: chunk})
 			resumed.handleSnapshotChunk(resumed.peers[0], chunk)
 		},

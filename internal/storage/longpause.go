@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 // A restore that advances the clock looks like a pause as long as the snapshot is old. docs/recovery.md has the argument.
@@ -46,13 +48,13 @@ func (inc *incarnation) detectLongPause(now time.Time) error {
 
 // applyRecordsBeforePause lets two paused voters of a demotion resume even if they have no file of sync records that vouches.
 // The incarnation keeps the records, since it may be paused before its first log write.
-func (inc *incarnation) applyRecordsBeforePause(records map[uint32]syncRecord) {
+func (inc *incarnation) applyRecordsBeforePause(records map[uint32]recovery.SyncRecord) {
 	for shard, r := range inc.replicas {
 		loaded, isLoaded := inc.syncRecords.records[shard]
 		record, exists := records[shard]
-		//mutation:origin.pause replace record.revokeProof() => record
-		if exists && (!isLoaded || loaded == record.revokeProof()) && comparePositions(r.log.last, record.last) >= 0 {
-			r.verifyDisk(record)
+		//mutation:origin.pause replace record.RevokeProof() => record
+		if exists && (!isLoaded || loaded == record.RevokeProof()) && !r.log.last.IsBefore(record.Last) {
+			r.recovery.VerifyDisk(r.describeLog(), record)
 			inc.syncRecords.setRecord(shard, record)
 		}
 	}

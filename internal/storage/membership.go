@@ -46,8 +46,8 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 		s.sendNotice(hosted)
 	case !notice.IsReportRequest || (peer != nil && r.isSuperseded()):
 	case peer != nil && !peer.isLost:
-		r.recordAwaitedNode(peer, notice.AwaitedNode)
-		r.sendReport(peer, notice)
+		r.moves.recordAwaitedNode(peer, notice.AwaitedNode)
+		r.recovery.sendReport(peer, notice)
 	case findMember(hosted.configuration, inc.config.NodeID) == nil:
 		frame := s.getFrame(messageOverheadBytes)
 		frame.Reports = append(frame.Reports, &storagepb.StateReport{Shard: notice.Shard, Generation: hosted.configuration.Generation})
@@ -111,12 +111,12 @@ func (r *replica) recordProposedConfiguration(update *raftlog.Update) {
 }
 
 func (r *replica) encodeMetadata() []byte {
-	return encodeMessage(&storagepb.ReplicaMetadata{
-		Committed: r.configuration, Proposed: r.proposed, AuthoredTerm: r.authoredTerm, TruncatedSample: r.log.truncatedSample,
-		RebuildFloor: encodePosition(r.recovery.rebuildFloor), RollbackFloor: encodePosition(r.recovery.rollbackFloor),
-		IsUnconfirmedCopy: r.isUnconfirmedCopy(),
-	})
+	metadata := r.recovery.EncodeMetadata(r.describeLog())
+	metadata.Proposed, metadata.AuthoredTerm, metadata.TruncatedSample = r.proposed, r.conflicts.authoredTerm, r.log.truncatedSample
+	return encodeMessage(metadata)
 }
+
+func (r *replica) writeMetadata() { r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()}) }
 
 // adoptProposedConfiguration switches to a configuration that Raft has handed out as committed. It returns false if
 // the replica has been deleted, or must wait for the control task to do so.
@@ -147,7 +147,7 @@ func (r *replica) switchConfiguration(next *configuration) {
 	r.setConfiguration(next)
 	r.publishServedPosition(nil)
 	r.recovery.isQuorumIncomplete, r.recovery.isAwaitingBootstrap = false, false
-	r.writeUpdate(raftlog.Update{Metadata: r.encodeMetadata()})
+	r.writeMetadata()
 	if r.leadership != nil {
 		r.incarnation.config.Logger.Info("shard configuration changed", "shard_id", r.shard, "generation", next.Generation,
 			"voters", next.Voters, "outgoing_voters", next.OutgoingVoters, "learners", r.description.Learners)
@@ -172,7 +172,7 @@ func (r *replica) setConfiguration(next *configuration) {
 		if peer == nil || peer.joinGeneration != member.JoinGeneration {
 			peer = &replicaPeer{session: inc.getSession(member.Node), joinGeneration: member.JoinGeneration, startTick: inc.tickCount}
 		}
-		peer.isVoter = isVoter(next, member.Node)
+		peer.isVoter = next.IsVoter(member.Node)
 		peers = append(peers, peer)
 	}
 	for _, peer := range r.peers {
@@ -181,17 +181,17 @@ func (r *replica) setConfiguration(next *configuration) {
 		}
 	}
 	r.configuration, r.description, r.log.configuration = next, describeConfiguration(next), next
-	r.peers, r.isVoter = peers, isVoter(next, inc.config.NodeID)
+	r.peers, r.isVoter = peers, next.IsVoter(inc.config.NodeID)
 }
 
 // reconfigureRaft passes through other configurations unless next directly follows previous. That is
 // harmless on a follower.
 func (r *replica) reconfigureRaft(previous, next *configuration) {
-	if isJoint(previous) {
+	if previous.IsJoint() {
 		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
 	}
 	baseVoters := next.Voters
-	if isJoint(next) {
+	if next.IsJoint() {
 		baseVoters = next.OutgoingVoters
 	}
 	for _, id := range subtractNodes(baseVoters, previous.Voters) {
@@ -207,7 +207,7 @@ func (r *replica) reconfigureRaft(previous, next *configuration) {
 			r.changeRaftMember(raftpb.ConfChangeRemoveNode, member.Node)
 		}
 	}
-	if !isJoint(next) {
+	if !next.IsJoint() {
 		return
 	}
 	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
@@ -244,7 +244,7 @@ func (r *replica) raiseTerm(term uint64) {
 // of three voters is both others, which is stricter. With other voters it would be weaker.
 func (r *replica) resetProgress(peer *replicaPeer) {
 	c, id := r.configuration, peer.session.peer
-	if isJoint(c) || (peer.isVoter && len(c.Voters) != replicaCount) {
+	if c.IsJoint() || (peer.isVoter && len(c.Voters) != replicaCount) {
 		r.stepDown()
 		return
 	}

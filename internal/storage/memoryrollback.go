@@ -1,12 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sort"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -24,22 +25,24 @@ func (l *replicaLog) findTermEnd(term uint64) (end position, isFound bool) {
 	return end, end.Term == term
 }
 
-// newCommonSample returns storagepb.StateReport.CommonSample, or nil.
-func (r *replica) newCommonSample(peerLast position) *storagepb.LogSample {
-	end, isFound := r.log.findTermEnd(peerLast.Term)
-	if !isFound {
-		return nil
+// completeReport adds the samples that answer request.
+func (d *conflictDetector) completeReport(report *recovery.Report, request *storagepb.ConfigurationNotice) {
+	report.LedTerm, report.LastSample = d.ledTerm, d.newSample(d.replica.log.last)
+	report.VerifiedSample = cmp.Or(request.LedTermSample, request.LastSample).GetPosition()
+	peerLast := request.LastSample.GetPosition().DecodePosition()
+	if end, isFound := d.replica.log.findTermEnd(peerLast.Term); isFound {
+		report.CommonSample = d.newSample(position{Index: min(end.Index, peerLast.Index), Term: end.Term})
 	}
-	return r.newSample(position{Index: min(end.Index, peerLast.Index), Term: end.Term})
 }
 
 // findFurthestSample returns the last entry of term in this log or at the end of a reported one, or nil.
-func (r *replica) findFurthestSample(leader *replicaPeer, term uint64) (furthest *storagepb.LogSample) {
+func (d *conflictDetector) findFurthestSample(leader *replicaPeer, term uint64) (furthest *storagepb.LogSample) {
+	r := d.replica
 	if end, isFound := r.log.findTermEnd(term); isFound {
-		furthest = r.newSample(end)
+		furthest = d.newSample(end)
 	}
 	for _, peer := range r.peers {
-		sample := r.getReport(peer).GetLastSample()
+		sample := r.recovery.getReport(peer).GetLastSample()
 		if peer != leader && sample.GetPosition().GetTerm() == term && sample.Position.Index > furthest.GetPosition().GetIndex() {
 			furthest = sample
 		}
@@ -49,19 +52,20 @@ func (r *replica) findFurthestSample(leader *replicaPeer, term uint64) (furthest
 
 // requestSampleVerification reports whether a peer that has led has yet to verify its ledTermSample. That is selected once, so
 // that it does not follow a growing log.
-func (r *replica) requestSampleVerification() (isPending bool) {
+func (d *conflictDetector) requestSampleVerification() (isPending bool) {
+	r := d.replica
 	for _, peer := range r.peers {
-		report := r.getReport(peer)
+		report := r.recovery.getReport(peer)
 		if report.GetLedTerm() == 0 {
 			continue
 		}
 		isNewTerm := peer.ledTermSample.GetPosition().GetTerm() != report.LedTerm
 		if isNewTerm {
-			peer.ledTermSample = r.findFurthestSample(peer, report.LedTerm)
+			peer.ledTermSample = d.findFurthestSample(peer, report.LedTerm)
 		}
-		if peer.ledTermSample != nil && decodePosition(peer.ledTermSample.Position) != decodePosition(report.VerifiedSample) {
+		if peer.ledTermSample != nil && peer.ledTermSample.Position.DecodePosition() != report.VerifiedSample.DecodePosition() {
 			if isPending = true; isNewTerm {
-				r.requestReport(peer.session)
+				r.recovery.requestReport(peer.session)
 			}
 		}
 	}
@@ -70,8 +74,8 @@ func (r *replica) requestSampleVerification() (isPending bool) {
 
 // hasForgottenEntry reports whether a sample through end, which conflicts at conflictIndex or 0, has an entry that this
 // incarnation has appended and does not remember.
-func (r *replica) hasForgottenEntry(end position, conflictIndex uint64) bool {
-	return r.ledTerm != 0 && end.Term == r.ledTerm && r.log.last.Term == r.ledTerm && (conflictIndex != 0 || end.Index > r.log.last.Index)
+func (d *conflictDetector) hasForgottenEntry(end position, conflictIndex uint64) bool {
+	return d.ledTerm != 0 && end.Term == d.ledTerm && d.replica.log.last.Term == d.ledTerm && (conflictIndex != 0 || end.Index > d.replica.log.last.Index)
 }
 
 // recordRollback makes the next incarnation treat each log with a conflict as an old copy. After errMemoryRollback all logs are,
@@ -82,14 +86,14 @@ func (inc *incarnation) recordRollback() error {
 	for shard, r := range inc.replicas {
 		switch {
 		case errors.Is(context.Cause(inc.lifetime), errMemoryRollback):
-			r.recovery.rollbackFloor = position{Term: max(r.log.term, r.configuration.HistoryId) + minForcedGenerationStep/2}
-		case r.conflict != nil:
-			r.recovery.rollbackFloor = slices.MaxFunc([]position{r.getRollbackFloor(), r.conflict.rollbackFloor}, comparePositions)
+			r.recovery.RecordMemoryRollback(r.describeLog())
+		case r.conflicts.conflict != nil:
+			r.recovery.RecordDiscardedEntries(r.describeLog(), r.conflicts.conflict.rollbackFloor)
 		default:
 			continue
 		}
-		inc.syncRecords.setRecord(shard, syncRecord{last: r.recovery.rollbackFloor, isDetectionOnly: true})
-		update, err := r.newRollbackUpdate()
+		inc.syncRecords.setRecord(shard, recovery.SyncRecord{Last: r.recovery.RollbackFloor, IsDetectionOnly: true})
+		update, err := r.conflicts.newRollbackUpdate()
 		if err != nil {
 			return err
 		}
@@ -103,9 +107,10 @@ func (inc *incarnation) recordRollback() error {
 }
 
 // newRollbackUpdate stores the rollbackFloor, and removes the entries of a conflict.
-func (r *replica) newRollbackUpdate() (update raftlog.Update, err error) {
-	if update.Group = r.log.group; r.conflict != nil {
-		keptIndex := max(r.conflict.matchedIndex, r.getKnownCommitIndex())
+func (d *conflictDetector) newRollbackUpdate() (update raftlog.Update, err error) {
+	r := d.replica
+	if update.Group = r.log.group; d.conflict != nil {
+		keptIndex := max(d.conflict.matchedIndex, d.getKnownCommitIndex())
 		switch state, _ := r.log.disk.GetState(update.Group); {
 		case state.LastIndex <= keptIndex:
 		case keptIndex <= state.Truncated.Index:
@@ -113,7 +118,7 @@ func (r *replica) newRollbackUpdate() (update raftlog.Update, err error) {
 		default: // An append replaces all later entries.
 			update.Entries, err = r.log.disk.ReadEntries(update.Group, keptIndex, keptIndex+1, 0)
 		}
-		if r.authoredTerm = 0; r.proposed.GetPosition().GetIndex() > keptIndex {
+		if d.authoredTerm = 0; r.proposed.GetPosition().GetIndex() > keptIndex {
 			r.proposed = nil // Another entry will have its position.
 		}
 	}

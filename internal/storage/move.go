@@ -3,62 +3,70 @@ package storage
 import (
 	"cmp"
 	"slices"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
+
+// movePlanner selects the configurations that a replica proposes while it leads.
+type movePlanner struct{ replica *replica }
 
 // advanceMove proposes the next configuration on the way to the assigned voters, one at a time. A ready
 // leader has committed an entry of its own term, as Raft requires before a change.
-func (r *replica) advanceMove() {
+func (m *movePlanner) advanceMove() {
+	r := m.replica
 	l := r.leadership
 	if !r.isReadyLeader() || l.isEvaluating || l.configurationIndex > r.log.applied.Index {
 		return
 	}
-	next := r.planConfiguration()
+	next := m.planConfiguration()
 	if next == nil {
 		return
 	}
 	p := l.newProposal(r.log.last.Index)
-	next.Position = encodePosition(position{Index: p.index, Term: l.term})
+	next.Position = storagepb.EncodePosition(position{Index: p.index, Term: l.term})
 	if r.raft.Propose(encodeConfiguration(next)) == nil {
 		l.proposals, l.configurationIndex = append(l.proposals, p), p.index
 	}
 }
 
 // planConfiguration returns the next configuration, or nil if there is nothing to do yet.
-func (r *replica) planConfiguration() *configuration {
+func (m *movePlanner) planConfiguration() *configuration {
+	r := m.replica
 	c, version := r.configuration, r.incarnation.placement.getVersion()
 	switch {
-	case isJoint(c) && slices.Contains(c.Voters, r.incarnation.config.NodeID):
+	case c.IsJoint() && slices.Contains(c.Voters, r.incarnation.config.NodeID):
 		return newSuccessor(c)
-	case isJoint(c):
+	case c.IsJoint():
 		if r.isHandoverAllowed() {
 			r.startHandover(r.findSuccessor())
 		}
 		return nil
 	case version < c.PlacementVersion:
-		return r.planVoterChange(c.Voters) // An old table moves nothing, but nodes still fail and return.
+		return m.planVoterChange(c.Voters) // An old table moves nothing, but nodes still fail and return.
 	}
 	assigned := r.getAssignedNodes()
-	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !isVoter(c, id) || r.canDemote(id, false) }) {
+	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !c.IsVoter(id) || m.canDemote(id, false) }) {
 		return nil
 	}
-	next := cmp.Or(r.planVoterChange(assigned), r.planLearnerChange(assigned))
+	next := cmp.Or(m.planVoterChange(assigned), m.planLearnerChange(assigned))
 	if next != nil {
 		next.PlacementVersion = version
-	} else if r.isReplacementSilent() && r.isHandoverAllowed() {
+	} else if m.isReplacementSilent() && r.isHandoverAllowed() {
 		r.planHandover(r.findSuccessor())
 	}
 	return next
 }
 
 // planVoterChange promotes a learner, demotes a voter, or both. All voters of the result are current.
-func (r *replica) planVoterChange(assigned []NodeID) *configuration {
+func (m *movePlanner) planVoterChange(assigned []NodeID) *configuration {
+	r := m.replica
 	c := r.configuration
 	var candidates [][]NodeID
 	learners, unassigned := r.description.Learners, subtractNodes(c.Voters, assigned)
 	if len(c.Voters) < replicaCount {
 		// Any third voter is better than none.
 		for _, id := range slices.Concat(assigned, learners) {
-			if slices.Contains(learners, id) && !r.isBlockingMove(r.findPeer(id)) {
+			if slices.Contains(learners, id) && !m.isBlockingMove(r.findPeer(id)) {
 				candidates = append(candidates, append(slices.Clone(c.Voters), id))
 			}
 		}
@@ -72,25 +80,26 @@ func (r *replica) planVoterChange(assigned []NodeID) *configuration {
 			}
 		}
 		for _, id := range c.Voters {
-			if r.canDemote(id, slices.Contains(unassigned, id)) {
+			if m.canDemote(id, slices.Contains(unassigned, id)) {
 				candidates = append(candidates, subtractNodes(c.Voters, []NodeID{id}))
 			}
 		}
 	}
-	if index := slices.IndexFunc(candidates, r.areCurrent); index >= 0 {
+	if index := slices.IndexFunc(candidates, m.areCurrent); index >= 0 {
 		return enterJoint(c, candidates[index])
 	}
 	return nil
 }
 
 // planLearnerChange adds an assigned node, or removes a learner whose copy is no longer needed.
-func (r *replica) planLearnerChange(assigned []NodeID) *configuration {
+func (m *movePlanner) planLearnerChange(assigned []NodeID) *configuration {
+	r := m.replica
 	c := r.configuration
 	missing, unassigned := r.listAssignedNonMembers(), subtractNodes(r.description.Learners, assigned)
 	if len(missing) > 0 && len(c.Members) < maxMemberCount {
 		return addLearner(c, missing[0])
 	}
-	hasFullRedundancy := len(c.Voters) == replicaCount && r.areCurrent(c.Voters)
+	hasFullRedundancy := len(c.Voters) == replicaCount && m.areCurrent(c.Voters)
 	if len(unassigned) == 0 || (!hasFullRedundancy && len(missing) == 0) {
 		return nil
 	}
@@ -100,7 +109,8 @@ func (r *replica) planLearnerChange(assigned []NodeID) *configuration {
 }
 
 // areCurrent reports whether all nodes are live, near the end of the log, and have synced the current configuration.
-func (r *replica) areCurrent(nodes []NodeID) bool {
+func (m *movePlanner) areCurrent(nodes []NodeID) bool {
+	r := m.replica
 	// The position of a forced configuration may be beyond the log of the leader that was elected under it.
 	index := max(min(r.configuration.Position.GetIndex(), r.log.applied.Index), 1)
 	return !slices.ContainsFunc(nodes, func(id NodeID) bool {

@@ -17,6 +17,7 @@ import (
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/stallfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
@@ -168,7 +169,7 @@ func (n *Node) canRebuild() bool {
 func (n *Node) superviseIncarnations(current *incarnation, err error) {
 	defer close(n.closed)
 	delayTicks := minReopenDelayTicks
-	var recordsBeforePause map[uint32]syncRecord
+	var recordsBeforePause map[uint32]recovery.SyncRecord
 	for {
 		if err == nil {
 			if n.diskError.Swap(nil) != nil {

@@ -19,6 +19,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 )
@@ -144,16 +145,15 @@ func (d *OfflineDirectory) loadReplicas(path string, nodeID NodeID) error {
 		if metadata.IsDeleted {
 			continue
 		}
-		if r.log, err = openReplicaLog(d.files.log, group, decodePosition(state.Applied)); err != nil {
+		if r.log, err = openReplicaLog(d.files.log, group, state.Applied.DecodePosition()); err != nil {
 			return err
 		}
 		r.configuration = cmp.Or(metadata.Committed, &configuration{})
-		r.proposed, r.isVoter = metadata.Proposed, isVoter(r.configuration, nodeID)
-		r.recovery.rebuildFloor = decodePosition(metadata.RebuildFloor)
-		r.recovery.rollbackFloor = decodePosition(metadata.RollbackFloor)
+		r.proposed, r.isVoter = metadata.Proposed, r.configuration.IsVoter(nodeID)
+		r.recovery.State = recovery.DecodeState(metadata, r.configuration.HistoryId)
 		if r.log.last.Index > 0 {
 			d.Replicas = append(d.Replicas, &OfflineReplica{
-				Path: path, Shard: int(group), HistoryID: r.getLogHistoryID(), nodeID: nodeID, stored: r,
+				Path: path, Shard: int(group), HistoryID: r.describeLog().GetHistoryID(), nodeID: nodeID, stored: r,
 			})
 		}
 	}
@@ -176,7 +176,7 @@ func (d *OfflineDirectory) Close() (err error) {
 func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica, isComplete bool) {
 	selected, latest := replicas[0], replicas[0].stored.configuration
 	for _, r := range replicas {
-		if comparePositions(r.stored.log.last, selected.stored.log.last) > 0 {
+		if selected.stored.log.last.IsBefore(r.stored.log.last) {
 			selected = r
 		}
 		latest = selectLatest(latest, r.stored.configuration)
@@ -200,9 +200,10 @@ func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica,
 func intersectsEveryQuorum(replicas []*OfflineReplica, c *configuration) bool {
 	intactVoters := map[NodeID]bool{}
 	for _, r := range replicas { // Generation 0 is not stored. Its three replicas are all voters.
-		//mutation:offline.lostData replace r.stored.hasLostData() => false
+		//mutation:offline.lostData false
+		hasLostData := r.stored.recovery.HasLostData(r.stored.describeLog())
 		//mutation:offline.formerVoter replace slices.Contains(c.Voters, r.nodeID) => true
-		if (c.Generation == 0 || slices.Contains(c.Voters, r.nodeID)) && !r.stored.hasLostData() {
+		if (c.Generation == 0 || slices.Contains(c.Voters, r.nodeID)) && !hasLostData {
 			intactVoters[r.nodeID] = true
 		}
 	}

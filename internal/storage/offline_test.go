@@ -16,7 +16,7 @@ func TestOfflineSelectionIsCompleteOnlyWithAnIntactVoterOfEveryQuorum(t *testing
 		return &OfflineReplica{nodeID: nodeID, stored: stored}
 	}
 	rebuilding := newReplica(1, 1, 2)
-	rebuilding.stored.recovery.rebuildFloor = position{Term: 1, Index: 9}
+	rebuilding.stored.recovery.RebuildFloor = position{Term: 1, Index: 9}
 	for name, test := range map[string]struct {
 		older, newer *OfflineReplica
 		isComplete   bool

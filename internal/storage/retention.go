@@ -24,20 +24,6 @@ const historyIDsName = "history-ids.json"
 // errRetentionRequired ends an incarnation whose disk has not failed.
 var errRetentionRequired = errors.New("a later history replaces data of this directory")
 
-// requiresRetention reports whether next starts a history that may lack entries of this log, and no retained copy has them.
-func (r *replica) requiresRetention(next *configuration) bool {
-	switch last := r.log.last; {
-	case last.Index == 0 || last == r.retainedLast:
-		return false
-	case next.HistoryId == 0:
-		return r.isAbandonedBy(next)
-	case next.HistoryId <= r.configuration.HistoryId || last.Term > next.HistoryId:
-		return false
-	default:
-		return !inheritsLog(next) || r.getLogHistoryID() != next.ParentHistoryId || comparePositions(last, decodePosition(next.Position)) > 0
-	}
-}
-
 // retainDirectory runs while the disk is closed. After an error, the next incarnation requires the copy again.
 func (n *Node) retainDirectory() error {
 	d := n.directory

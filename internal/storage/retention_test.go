@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 // restoreRetainedCopy acts as the operator, while the node is down.
@@ -81,7 +82,7 @@ func TestSurvivorIsKeptIfTheLeaderHasTruncatedItsFlushedEntry(t *testing.T) {
 			if voters[1].getStatus().LastTerm > voters[0].getStatus().LastTerm {
 				voters[0], voters[1] = voters[1], voters[0]
 			}
-			return voters[0].getStatus().LastTerm > minForcedGenerationStep
+			return voters[0].getStatus().LastTerm > recovery.MinHistoryStep
 		})
 		require.NoError(s.t, voters[0].applier.store.Flush())
 		voters[0].runStep(func() {

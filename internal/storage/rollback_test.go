@@ -137,7 +137,7 @@ func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
 		require.Less(t, readClock().Sub(snapshotTime), minLongPause)
 		inc.events.pushItem(func() {
 			inc.replicas[0].startRaft()
-			inc.replicas[0].updateCaughtUp()
+			inc.replicas[0].recovery.updateCaughtUp()
 		})
 		c.expectStaleValue("memory-snapshot-skips-recovery")
 	})

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
 // simulatedFaults receive all nodes in random order. A fault lasts until a later one replaces or removes it.
@@ -225,7 +227,7 @@ func (s *simulation) rollBackToOutage(nodes []*simulatedNode) {
 // forgetHistoryAfter lets the oracles accept the loss of what survivor lacks. Other disks still have generation.
 func (s *simulation) forgetHistoryAfter(survivor *replica, generation uint64) {
 	h := &s.history
-	if comparePositions(survivor.log.last, h.applied) < 0 {
+	if survivor.log.last.IsBefore(h.applied) {
 		s.forgetWrites()
 	}
 	generation = max(generation, survivor.configuration.Generation)
@@ -273,7 +275,7 @@ func (s *simulation) acceptLossIfBlocked(mayLoseWrites bool) {
 func (s *simulation) acceptLoss(mayLoseWrites bool) {
 	survivors := slices.DeleteFunc(slices.Clone(s.nodes), func(node *simulatedNode) bool { return node.getReplica() == nil })
 	slices.SortStableFunc(survivors, func(a, b *simulatedNode) int {
-		return comparePositions(b.getReplica().log.last, a.getReplica().log.last)
+		return raftlog.ComparePositions(b.getReplica().log.last, a.getReplica().log.last)
 	})
 	if mayLoseWrites {
 		s.forgetWrites()

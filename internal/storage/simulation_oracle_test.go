@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -151,7 +152,7 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	}
 	h.latest = selectLatest(h.latest, r.configuration)
 	// The survivors of a forced configuration may reuse the indexes of the disks that it gave up.
-	if r.configuration.Generation+minForcedGenerationStep/2 < h.latest.Generation {
+	if r.configuration.Generation+recovery.MinHistoryStep/2 < h.latest.Generation {
 		return
 	}
 	if expected := loadOrStore(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {
@@ -163,7 +164,7 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	if applied := r.log.applied; loadOrStore(h.appliedTerms, applied.Index, applied.Term) != applied.Term {
 		s.failRun("node %d applied entry %+v, expected term %d", node.id, applied, h.appliedTerms[applied.Index])
 	}
-	if comparePositions(r.log.applied, h.applied) > 0 {
+	if h.applied.IsBefore(r.log.applied) {
 		h.applied = r.log.applied
 	}
 	if l := r.leadership; l != nil && loadOrStore(h.leaders, l.term, node.id) != node.id {
@@ -173,12 +174,12 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 
 // checkDurability requires that two nodes have synced what the replica has applied.
 func (s *simulation) checkDurability(id NodeID, r *replica) {
-	if comparePositions(r.synced, s.history.syncedPositions[id]) > 0 {
+	if s.history.syncedPositions[id].IsBefore(r.synced) {
 		s.history.syncedPositions[id] = r.synced
 	}
 	copyCount := 0
 	for _, synced := range s.history.syncedPositions {
-		if comparePositions(synced, r.log.applied) >= 0 {
+		if !synced.IsBefore(r.log.applied) {
 			copyCount++
 		}
 	}
@@ -193,7 +194,7 @@ func (s *simulation) hasRecovered(node *simulatedNode) bool {
 	if findMember(s.history.latest, node.id) == nil {
 		return node.incarnation != nil && r == nil
 	}
-	return r != nil && r.recovery.isCaughtUp && r.configuration.Generation == s.history.latest.Generation
+	return r != nil && r.recovery.IsCaughtUp && r.configuration.Generation == s.history.latest.Generation
 }
 
 func (n *simulatedNode) describeStatus() string {
@@ -203,6 +204,6 @@ func (n *simulatedNode) describeStatus() string {
 	}
 	status, c := n.getStatus(), r.configuration
 	return fmt.Sprintf("node %d: %s, term %d, last %v, applied %d, floor %v, generation %d, voters %v, outgoing %v, learners %v, waiting for %v, incomplete %t",
-		n.id, status.Role, status.Term, r.log.last, status.AppliedIndex, r.recovery.floor, c.Generation, c.Voters, c.OutgoingVoters,
+		n.id, status.Role, status.Term, r.log.last, status.AppliedIndex, r.recovery.Floor, c.Generation, c.Voters, c.OutgoingVoters,
 		r.description.Learners, status.WaitingFor, status.IsIncomplete)
 }

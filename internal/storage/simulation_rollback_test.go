@@ -100,7 +100,7 @@ func (n *simulatedNode) takeMemorySnapshot() (resumeProcess func()) {
 		n.simulation.history.resumedProcess, n.simulation.history.minTerms[n.incarnation] = n.incarnation, 0
 		n.runStep(func() {
 			n.getReplica().startRaft()
-			n.getReplica().updateCaughtUp()
+			n.getReplica().recovery.updateCaughtUp()
 		})
 	}
 }

@@ -31,9 +31,9 @@ func (r *replica) getRole() Role {
 	switch {
 	case r.leadership != nil:
 		return RoleLeader
-	case !hasFullVote && len(r.configuration.Voters) == replicaCount && (!isJoint(r.configuration) || len(r.configuration.OutgoingVoters) == replicaCount):
+	case !hasFullVote && len(r.configuration.Voters) == replicaCount && (!r.configuration.IsJoint() || len(r.configuration.OutgoingVoters) == replicaCount):
 		return RoleLearner
-	case !hasFullVote || !r.recovery.isCaughtUp:
+	case !hasFullVote || !r.recovery.IsCaughtUp:
 		return RoleRecovering
 	default:
 		return RoleFollower

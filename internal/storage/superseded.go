@@ -50,6 +50,6 @@ func (r *replica) newSupersededStatus() ShardStatus {
 	return ShardStatus{
 		Shard: int(r.shard), Role: RoleRecovering, Term: r.log.term, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: true, IsQuorumIncomplete: true,
 		Configuration: r.description, SupersedingConfiguration: new(describeConfiguration(r.hosted.configuration)),
-		LacksKnownCommit: r.lacksKnownCommit(),
+		LacksKnownCommit: r.knownCommits.lacksKnownCommit(),
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/witness"
 )
 
@@ -45,7 +47,7 @@ func (s *simulation) undoHistory(nodes []*simulatedNode) {
 	}
 
 	source := slices.MaxFunc(hosts, func(a, b lostHost) int {
-		return comparePositions(a.node.getReplica().log.last, b.node.getReplica().log.last)
+		return raftlog.ComparePositions(a.node.getReplica().log.last, b.node.getReplica().log.last)
 	}).node
 	others := slices.DeleteFunc(voters, func(node *simulatedNode) bool { return node == source })
 	s.forgetWrites()
@@ -67,7 +69,7 @@ func TestSupersededLeaderStopsServingAndKeepsItsLog(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
 		voters := s.selectConvergedVoters(slices.Clone(s.nodes))
 		later := newInitialConfiguration([]NodeID{1, 2, 3})
-		later.Generation, later.HistoryId = 2*minForcedGenerationStep, 2*minForcedGenerationStep
+		later.Generation, later.HistoryId = 2*recovery.MinHistoryStep, 2*recovery.MinHistoryStep
 		s.placement = Placement{Version: 1, Shards: []Assignment{{Replicas: later.Voters, Configuration: encodeConfiguration(later)}}}
 		index := slices.IndexFunc(voters, func(node *simulatedNode) bool { return node.getStatus().Role == RoleFollower })
 		s.deliverPlacement(voters[index : index+1])
@@ -88,7 +90,7 @@ func TestSupersededReplicaReportsThatItLacksAKnownCommit(t *testing.T) {
 		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(witness.NewTable(1)))
 		c.rollBackNodeBAfterGossip()
 		later := newInitialConfiguration(c.ids)
-		later.Generation, later.HistoryId = 2*minForcedGenerationStep, 2*minForcedGenerationStep
+		later.Generation, later.HistoryId = 2*recovery.MinHistoryStep, 2*recovery.MinHistoryStep
 		require.NoError(t, c.getNode(nodeB).SetPlacement(Placement{Version: 1, Shards: []Assignment{{Replicas: later.Voters, Configuration: encodeConfiguration(later)}}}))
 		advanceClock(t, electionTimeout)
 		status := c.machines[nodeB].getShardStatus(0)

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 func (n *simulatedNode) listRuntimeFiles() []string {
@@ -24,7 +26,7 @@ func TestSyncRecordsProveADiskCurrentOnlyDuringADemotion(t *testing.T) {
 		requireRecord := func(isDetectionOnly bool) {
 			records := s.nodes[0].incarnation.syncRecords.readRecords()
 			require.Len(s.t, records, 1)
-			require.Equal(s.t, isDetectionOnly, records[0].isDetectionOnly)
+			require.Equal(s.t, isDetectionOnly, records[0].IsDetectionOnly)
 		}
 		s.waitUntilConverged()
 		requireRecord(true)
@@ -95,11 +97,11 @@ func TestSyncRecordThatCannotBeUpdatedIsDeletedOrFailsTheWrite(t *testing.T) {
 			}
 			return nil
 		}))
-		f := &syncRecordFile{config: &Config{RuntimeFS: fs, Logger: slog.New(slog.DiscardHandler)}, path: "/records", records: map[uint32]syncRecord{}}
-		f.setRecord(0, syncRecord{term: 1})
+		f := &syncRecordFile{config: &Config{RuntimeFS: fs, Logger: slog.New(slog.DiscardHandler)}, path: "/records", records: map[uint32]recovery.SyncRecord{}}
+		f.setRecord(0, recovery.SyncRecord{Term: 1})
 		require.NoError(t, f.saveRecords())
 		isFailing = true
-		f.setRecord(0, syncRecord{term: 2})
+		f.setRecord(0, recovery.SyncRecord{Term: 2})
 		if err := f.saveRecords(); canRemove {
 			_, statErr := fs.Stat("/records")
 			require.NoError(t, err)
@@ -126,19 +128,6 @@ func TestRollbackOfBothVotersDuringADemotionIsReported(t *testing.T) {
 	})
 }
 
-// The copies lack only a term, whose first entry the third replica may hold.
-func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
-	last := position{Term: 3, Index: 10}
-	for record, expected := range map[syncRecord]bool{
-		{2, 3, last, 0, false, false}: true, {2, 4, last, 0, false, false}: false, {3, 3, last, 0, false, false}: false, {}: false,
-		{2, 3, last, 0, true, false}: false, {2, 2, position{Term: 2, Index: 9}, 0, false, false}: false,
-	} {
-		r := &replica{configuration: &configuration{Generation: 2}, log: &replicaLog{term: 3, last: last}}
-		r.verifyDisk(record)
-		require.Equal(t, expected, r.recovery.isDiskCurrent, "record %+v", record)
-	}
-}
-
 // Node 2 is an old copy, and has joined Raft with the report of node 1. Node 1 is rolled back before node 2 has caught up.
 func TestVoterThatIsCatchingUpDoesNotTakeItsFloorFromAnOldCopy(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
@@ -155,7 +144,7 @@ func TestVoterThatIsCatchingUpDoesNotTakeItsFloorFromAnOldCopy(t *testing.T) {
 		s.runForDuration(5 * time.Second)
 		s.restartNodes(s.nodes[0])
 		s.requireNoLeader()
-		require.False(s.t, slices.ContainsFunc(s.nodes[:2], func(node *simulatedNode) bool { return node.getReplica().recovery.isCaughtUp }))
+		require.False(s.t, slices.ContainsFunc(s.nodes[:2], func(node *simulatedNode) bool { return node.getReplica().recovery.IsCaughtUp }))
 		s.forgetWrites() // Node 3 has not received them.
 	})
 }
@@ -190,7 +179,7 @@ func TestCurrentDiskKeepsItsSyncRecordDuringRecovery(t *testing.T) {
 		s.runUntil("node 2 joins", progressTimeout, func() bool { return s.nodes[1].getReplica().raft != nil })
 		s.crashNodes(s.nodes[0])
 		s.runForDuration(time.Second)
-		require.False(s.t, s.nodes[1].getReplica().recovery.isCaughtUp)
+		require.False(s.t, s.nodes[1].getReplica().recovery.IsCaughtUp)
 		s.restartNodes(s.nodes[:2]...)
 		s.waitForWrite(5 * time.Second)
 	})
@@ -219,7 +208,7 @@ func TestUpgradeIgnoresSyncRecordsOfARevertedUpgrade(t *testing.T) {
 			require.NotEmpty(s.t, node.listRuntimeFiles())
 			node.disk.Restore(node.images[0])
 			s.restartWithFormatVersion(FormatVersion-1, node)
-			require.Zero(s.t, node.getReplica().recovery.rebuildFloor)
+			require.Zero(s.t, node.getReplica().recovery.RebuildFloor)
 			s.crashNodes(node)
 			node.disk.Restore(current) // The oracle does not permit the loss of a revert.
 		}
@@ -233,7 +222,7 @@ func (s *simulation) crashWithVersion4Records() {
 	s.crashNodes(s.nodes...)
 	for _, f := range files {
 		record := f.records[0]
-		body, err := binary.Append(nil, binary.LittleEndian, []uint64{1, 0, record.generation, record.term, record.last.Term, record.last.Index})
+		body, err := binary.Append(nil, binary.LittleEndian, []uint64{1, 0, record.Generation, record.Term, record.Last.Term, record.Last.Index})
 		require.NoError(s.t, err)
 		checksum := binary.LittleEndian.AppendUint64(nil, xxhash.Sum64String("/data")^xxhash.Sum64(body))
 		require.NoError(s.t, writeFile(f.config.RuntimeFS, f.path, slices.Concat(checksum, body)))

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 // A sync record vouches for a disk only if it cannot have gone back in time with that disk. Any record can prove a disk old,
@@ -58,16 +60,8 @@ func (f *syncRecordFile) checkOrigin(directory *dataDirectory) error {
 	return nil
 }
 
-// revokeProof returns a record that can prove a disk old, but neither proves it current nor overrides the detection of copies.
-func (record syncRecord) revokeProof() syncRecord {
-	//mutation:origin.copy after record.isIncomplete = false
-	//mutation:origin.image after record.isDetectionOnly = false
-	record.isDetectionOnly, record.isIncomplete = true, true
-	return record
-}
-
 // revokeRestorableProofs applies revokeProof to records, which were read from the file, unless checkOrigin succeeds.
-func (f *syncRecordFile) revokeRestorableProofs(records map[uint32]syncRecord, directory *dataDirectory) {
+func (f *syncRecordFile) revokeRestorableProofs(records map[uint32]recovery.SyncRecord, directory *dataDirectory) {
 	logger := f.config.Logger
 	if !f.isSimulated() && !isInMemory(f.config.RuntimeDirectory) {
 		logger.Warn("the runtime directory is not on tmpfs or ramfs; a restart of two replicas will wait for the third",
@@ -76,8 +70,8 @@ func (f *syncRecordFile) revokeRestorableProofs(records map[uint32]syncRecord, d
 	if err := f.checkOrigin(directory); err != nil && len(records) > 0 {
 		logger.Info("the sync records do not prove that the disk is current", "path", f.path, "reason", err)
 		for shard, record := range records {
-			//mutation:origin.detection replace record => syncRecord{term: record.term}
-			records[shard] = record.revokeProof()
+			//mutation:origin.detection replace record => recovery.SyncRecord{Term: record.Term}
+			records[shard] = record.RevokeProof()
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 // createDirectoryOn skips the test unless a usual temporary directory is on the requested kind of file system.
@@ -151,7 +152,7 @@ func TestSyncRecordOnTheFileSystemOfACopiedDataDirectoryDoesNotVouch(t *testing.
 	require.NoError(t, os.Mkdir(directory.path, 0o700))
 	f := newSyncRecordFile(&Config{RuntimeDirectory: volume, RuntimeFS: vfs.Default})
 	defer f.closeFile()
-	f.setRecord(0, syncRecord{term: 1})
+	f.setRecord(0, recovery.SyncRecord{Term: 1})
 	require.NoError(t, f.saveRecords())
 	require.NoError(t, f.checkOrigin(directory))
 	require.NoError(t, directory.recordCopy())

@@ -50,7 +50,7 @@ func (inc *incarnation) isIdle() bool {
 	for _, r := range inc.replicas {
 		leader := r.findPeer(r.leader)
 		isFollowing := leader != nil && inc.tickCount <= leader.receiveTick+2*heartbeatTicks
-		if !r.recovery.isCaughtUp || (!isFollowing && !r.isReadyLeader()) {
+		if !r.recovery.IsCaughtUp || (!isFollowing && !r.isReadyLeader()) {
 			return false
 		}
 	}

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/recovery"
 )
 
 func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
 	leader := &replicaPeer{session: &peerSession{peer: 2}, receiveTick: 98}
-	follower := &replica{leader: 2, peers: []*replicaPeer{leader}, recovery: recovery{isCaughtUp: true}}
+	follower := &replica{leader: 2, peers: []*replicaPeer{leader}, recovery: recoveryDriver{State: recovery.State{IsCaughtUp: true}}}
 	inc := &incarnation{tickCount: 100, replicas: map[uint32]*replica{0: follower}}
 	require.True(t, inc.isIdle())
 	inc.meter.operationRate = 2 * maxIdleOperationRate

@@ -28,11 +28,6 @@ var (
 	ErrClosed = errors.New("raft log is closed")
 )
 
-// Position identifies one Raft entry.
-type Position struct {
-	Index, Term uint64
-}
-
 // Update changes one group, which it creates if necessary. Its fields apply in the order of their
 // declaration, and a zero field changes nothing.
 type Update struct {

@@ -1,9 +1,19 @@
 package main
 
+const recoveryPackage = storagePackage + "/recovery"
+
 // recoveryMutations break the rules of "Old disks", "A node that stays down" and "Commits that other nodes know" in docs/recovery.md.
 var recoveryMutations = []mutation{
 	{name: "bootstrap.lateReplica", detector: "TestLateReplicaOfABootstrapVotesWhenTheLeaderFails", testPackage: storagePackage},
 	{name: "bootstrap.lateIncarnation", detector: "TestReplicaThatIsErasedAfterABootstrapDoesNotJoinAsALateOne", testPackage: storagePackage},
+	{name: "decision.reports", detector: "TestEveryDecisionKeepsTheCommittedEntries", testPackage: recoveryPackage},
+	{name: "decision.term", detector: "TestEveryDecisionKeepsTheCommittedEntries", testPackage: recoveryPackage},
+	{name: "decision.floor", detector: "TestEveryDecisionKeepsTheCommittedEntries", testPackage: recoveryPackage},
+	{name: "decision.incomplete", detector: "TestEveryDecisionKeepsTheCommittedEntries", testPackage: recoveryPackage},
+	{name: "decision.rollbackFloor", detector: "TestEveryDecisionKeepsTheCommittedEntries", testPackage: recoveryPackage},
+	{name: "decision.copies", detector: "TestEveryDecisionKeepsTheCommittedEntries", testPackage: recoveryPackage},
+	{name: "decision.lostCommit", detector: "TestAnnouncedCommitHaltsOnlyIfItNeededTheReporterOrTheReplica", testPackage: recoveryPackage},
+	{name: "decision.recordedCommit", detector: "TestRecordedCommitBeyondAllLogsHalts", testPackage: recoveryPackage},
 	{name: "learner.uncommittedEntries", detector: "TestSimulationOfOneLostDiskBesideALearner", testPackage: storagePackage},
 	{name: "learner.jointDemotion", detector: "TestReturnDuringJointDemotionDoesNotMarkARebootedVoterAsLost", testPackage: storagePackage},
 	{name: "copy.hardLink", detector: "TestHardLinkBackupIsACopyOnceTheOriginalHasRun", testPackage: storagePackage},

@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+func newScenario(voters []uint64, faults ...fault) scenario {
+	s := scenario{configuration: newConfiguration(uint64(len(faults)), voters, nil)}
+	for index, memberFault := range faults {
+		s.members = append(s.members, newMemberFacts(s.configuration, uint64(index+1), memberFault, 3))
+	}
+	return s
+}
+
+func TestRecordedCommitBeyondAllLogsHalts(t *testing.T) {
+	for recordedIndex, expected := range map[uint64]Action{2: Join, 3: HaltLostQuorum} {
+		for _, faults := range [][]fault{{recordedLoss, oldImage, oldImage}, {oldImage, recordedLoss, oldImage}} {
+			s := newScenario([]uint64{1, 2, 3}, faults...)
+			s.members[slices.Index(faults, recordedLoss)].report.LostCommitIndex = recordedIndex
+			require.Equal(t, expected, DecideRecovery(s.newInput()).Action, "faults %v", faults)
+		}
+	}
+}
+
+// Among five, the other three voters may have committed the entry after they reported.
+func TestAnnouncedCommitHaltsOnlyIfItNeededTheReporterOrTheReplica(t *testing.T) {
+	for expected, s := range map[Action]scenario{
+		HaltLostQuorum: newScenario([]uint64{1, 2, 3}, restart, noFault, noFault),
+		Join:           newScenario([]uint64{1, 2, 3, 4, 5}, restart, noFault, noFault, noFault, noFault),
+	} {
+		s.members[1].report.AnnouncedCommit = storagepb.EncodePosition(newPosition(4))
+		require.Equal(t, expected, DecideRecovery(s.newInput()).Action)
+	}
+}

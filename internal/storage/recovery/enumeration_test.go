@@ -1,0 +1,223 @@
+package recovery
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// The enumeration starts from what really happened to each member, derives the reports, and compares each decision
+// with those facts. It shares no code with the decision. Entry N of the log has term N.
+
+// fault is what has happened to a member since it last acknowledged an entry.
+type fault string
+
+const (
+	noFault      fault = "running"
+	restart      fault = "restarted"
+	noAnswer     fault = "silent"
+	currentCopy  fault = "current copy"
+	emptyDisk    fault = "empty"
+	partialDisk  fault = "partly rebuilt"
+	recordedLoss fault = "old with a sync record"
+	oldCopy      fault = "old copy"
+	oldImage     fault = "old image"
+)
+
+// configurationIndex is the entry of the configuration, which every member has acknowledged.
+const configurationIndex = 1
+
+type memberFacts struct {
+	fault             fault
+	acknowledgedIndex uint64
+	// report is nil for noAnswer.
+	report *Report
+}
+
+func (m memberFacts) String() string {
+	return fmt.Sprintf("(%s after %d)", m.fault, m.acknowledgedIndex)
+}
+
+func newPosition(index uint64) Position { return Position{Index: index, Term: index} }
+
+// newMemberFacts builds the report with the production State, from the disk that memberFault leaves.
+func newMemberFacts(c *storagepb.Configuration, node uint64, memberFault fault, index uint64) memberFacts {
+	state, lastIndex := State{IsCaughtUp: memberFault == noFault}, index-1
+	switch memberFault {
+	case noAnswer:
+		return memberFacts{fault: memberFault, acknowledgedIndex: index}
+	case noFault, restart, currentCopy:
+		lastIndex = index
+	case emptyDisk:
+		lastIndex = 0
+	}
+	log := Log{Configuration: c, IsVoter: c.IsVoter(node), Term: lastIndex, Last: newPosition(lastIndex)}
+	switch memberFault {
+	case currentCopy, oldCopy:
+		state.CopiedHistoryID = &c.HistoryId
+	case partialDisk:
+		state.RebuildFloor = newPosition(index)
+	case recordedLoss:
+		state.VerifyDisk(log, SyncRecord{Generation: c.Generation, Term: index, Last: newPosition(index)})
+	}
+	report := state.NewReport(log)
+	report.Incarnations = slices.Repeat([]uint64{1}, len(c.Members))
+	return memberFacts{fault: memberFault, acknowledgedIndex: index, report: report}
+}
+
+// scenario holds the facts of the members of a configuration. Member N has index N-1, and member 1 recovers.
+type scenario struct {
+	configuration *storagepb.Configuration
+	members       []memberFacts
+}
+
+func newConfiguration(memberCount uint64, voters, outgoingVoters []uint64) *storagepb.Configuration {
+	c := &storagepb.Configuration{
+		Generation: 1, Voters: voters, OutgoingVoters: outgoingVoters,
+		Position: storagepb.EncodePosition(newPosition(configurationIndex)),
+	}
+	for index := range memberCount {
+		c.Members = append(c.Members, &storagepb.Member{Node: index + 1})
+	}
+	return c
+}
+
+// listScenarios yields every combination of faults and acknowledged indexes through maxIndex. It reuses the slice.
+func listScenarios(c *storagepb.Configuration, maxIndex uint64) iter.Seq[scenario] {
+	options := make([][]memberFacts, len(c.Members))
+	for member := range options {
+		faults := []fault{restart, currentCopy, emptyDisk, partialDisk, recordedLoss, oldCopy, oldImage}
+		if member > 0 {
+			faults = append(faults, noFault, noAnswer)
+		}
+		for _, memberFault := range faults {
+			for index := uint64(configurationIndex + 1); index <= maxIndex; index++ {
+				options[member] = append(options[member], newMemberFacts(c, uint64(member+1), memberFault, index))
+			}
+		}
+	}
+	return func(yield func(scenario) bool) {
+		s := scenario{configuration: c, members: make([]memberFacts, len(options))}
+		for number := 0; ; number++ {
+			remainder := number
+			for member, facts := range options {
+				s.members[member], remainder = facts[remainder%len(facts)], remainder/len(facts)
+			}
+			if remainder > 0 || !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+func (s scenario) newInput() *Input {
+	input := &Input{
+		Configuration: s.configuration, Node: 1, Local: s.members[0].report, Peers: make([]Peer, len(s.members)-1),
+		HasLearnerTimeoutExpired: true, IsPlacementConfirmed: true,
+	}
+	for index, member := range s.members[1:] {
+		input.Peers[index] = Peer{Node: uint64(index + 2), Report: member.report}
+	}
+	return input
+}
+
+// findCommitIndex returns the last entry that a majority of either side has acknowledged.
+func (s scenario) findCommitIndex() (commitIndex uint64) {
+	for _, voters := range [][]uint64{s.configuration.Voters, s.configuration.OutgoingVoters} {
+		indexes := make([]uint64, 0, 8)
+		for _, node := range voters {
+			indexes = append(indexes, s.members[node-1].acknowledgedIndex)
+		}
+		if slices.Sort(indexes); len(indexes) > 0 {
+			commitIndex = max(commitIndex, indexes[(len(indexes)-1)/2])
+		}
+	}
+	return commitIndex
+}
+
+// countVoters returns how many voters have one of faults.
+func (s scenario) countVoters(faults ...fault) (voterCount int) {
+	for index, member := range s.members {
+		if s.configuration.IsVoter(uint64(index+1)) && slices.Contains(faults, member.fault) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// isProtected states the fault model: a minority of the replicas may lose data in any way, and any number may lose it
+// in a way that they notice. An old copy counts as noticed beside an empty disk.
+func (s scenario) isProtected(replicaCount int) bool {
+	lossCount := s.countVoters(emptyDisk, partialDisk, recordedLoss, oldCopy, oldImage)
+	areCopiesNoticed := s.countVoters(oldCopy) == 0 || s.countVoters(emptyDisk, partialDisk) > 0
+	return lossCount <= replicaCount/2 || (s.countVoters(oldImage) == 0 && areCopiesNoticed)
+}
+
+// mustResume holds if every member answers, and no more disks are suspect than the replica count tolerates.
+func (s scenario) mustResume(replicaCount int) bool {
+	isExempt := func(member memberFacts) bool {
+		// A leader of two voters sends a learner only committed entries.
+		isImpossible := len(s.configuration.Voters) == 2 && member == s.members[2] && member.acknowledgedIndex > s.findCommitIndex()
+		return member.fault == noAnswer || (isImpossible && !s.configuration.IsVoter(3))
+	}
+	return !slices.ContainsFunc(s.members, isExempt) &&
+		s.countVoters(currentCopy, emptyDisk, partialDisk, recordedLoss, oldCopy, oldImage) <= replicaCount/2
+}
+
+var enumeratedConfigurations = map[string]struct {
+	replicaCount           int
+	memberCount, maxIndex  uint64
+	voters, outgoingVoters []uint64
+}{
+	"three voters":        {3, 3, 4, []uint64{1, 2, 3}, nil},
+	"two voters of three": {3, 3, 4, []uint64{1, 2}, nil},
+	"demotion":            {3, 3, 4, []uint64{1, 2}, []uint64{1, 2, 3}},
+	"own promotion":       {3, 3, 4, []uint64{1, 2, 3}, []uint64{2, 3}},
+	"move":                {3, 4, 3, []uint64{1, 2, 4}, []uint64{1, 2, 3}},
+	"own removal":         {3, 4, 3, []uint64{2, 3, 4}, []uint64{1, 2, 3}},
+	"learner of three":    {3, 4, 3, []uint64{2, 3, 4}, nil},
+	"learner of two":      {3, 3, 4, []uint64{2, 3}, nil},
+	"five voters":         {5, 5, 3, []uint64{1, 2, 3, 4, 5}, nil},
+	"four voters of five": {5, 4, 4, []uint64{1, 2, 3, 4}, nil},
+}
+
+func TestEveryDecisionKeepsTheCommittedEntries(t *testing.T) {
+	for name, test := range enumeratedConfigurations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			actionCounts := map[Action]int{}
+			for s := range listScenarios(newConfiguration(test.memberCount, test.voters, test.outgoingVoters), test.maxIndex) {
+				decision := DecideRecovery(s.newInput())
+				actionCounts[decision.Action]++
+				if problem := s.checkDecision(decision, test.replicaCount); problem != "" {
+					t.Fatalf("%s: members %v, decision %+v", problem, s.members, decision)
+				}
+			}
+			t.Logf("decisions by action: %v", actionCounts)
+			require.Len(t, actionCounts, 3, "expected Wait, Join and HaltLostQuorum")
+		})
+	}
+}
+
+// checkDecision returns the violated property, or an empty string.
+func (s scenario) checkDecision(decision Decision, replicaCount int) string {
+	// Raft itself refuses a candidate whose log ends before the local one.
+	minElectedIndex := max(decision.Floor.Index, s.members[0].report.Last.Index)
+	switch commitIndex := s.findCommitIndex(); {
+	case decision.Action != Join && s.mustResume(replicaCount):
+		return "the replica does not resume"
+	case decision.Action != Join || !s.isProtected(replicaCount):
+		return ""
+	case minElectedIndex < commitIndex:
+		return "the replica can vote for a log without a committed entry"
+	case decision.Term < commitIndex:
+		return "the replica can follow a deposed leader"
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,88 @@
+package recovery
+
+import "slices"
+
+// listVoterSets returns both sides of the configuration. A majority of either one is a quorum of this generation,
+// the previous one or the next one.
+func (in *Input) listVoterSets() [][]uint64 {
+	return [][]uint64{in.Configuration.Voters, in.Configuration.OutgoingVoters}
+}
+
+func (in *Input) countVoters(voters []uint64, isSelected func(*Report) bool) (selectedCount int) {
+	for _, node := range voters {
+		if isSelected(in.findReport(node)) {
+			selectedCount++
+		}
+	}
+	return selectedCount
+}
+
+// hasQuorum reports whether the selected voters can commit an entry by themselves. Otherwise the remaining voters
+// intersect every quorum.
+func (in *Input) hasQuorum(voters []uint64, isSelected func(*Report) bool) bool {
+	return in.countVoters(voters, isSelected) > len(voters)/2
+}
+
+// hasLostEntries reports whether the sender knows that it has lost entries, which may be beyond covered.
+func hasLostEntries(report *Report, covered Position) bool {
+	//mutation:decision.incomplete false 1 of 2
+	//mutation:decision.rollbackFloor false 2 of 2
+	return report.GetIsIncomplete() || covered.IsBefore(report.GetRollbackFloor().DecodePosition())
+}
+
+// mayHaveLostCommit reports whether the reports allow a commit that no voter's log has.
+func (in *Input) mayHaveLostCommit(highestTerm uint64) bool {
+	latest := in.findLatestVoterLog()
+	isLost := func(report *Report) bool { return hasLostEntries(report, latest) }
+	//mutation:decision.copies false 2 of 2
+	mayBeLost := func(report *Report) bool { return isLost(report) || report.GetIsUnconfirmedCopy() }
+	// Copies alone are what remains after a move of all data directories.
+	hasLostQuorum := func(voters []uint64) bool {
+		return in.countVoters(voters, isLost) > 0 && in.hasQuorum(voters, mayBeLost)
+	}
+	// Each report is later than a recorded commit, because its sender has accepted the incarnation that read the record.
+	hasLostRecordedCommit := func(report *Report) bool { return report.GetLostCommitIndex() > latest.Index }
+	// A history raises the term by at least MinHistoryStep, and State.RecordMemoryRollback by half of that.
+	hasLostLaterHistory := in.Local.RollbackFloor.GetTerm() > highestTerm+MinHistoryStep*3/4
+	//mutation:decision.recordedCommit false 2,3 of 4
+	return slices.ContainsFunc(in.listVoterSets(), hasLostQuorum) ||
+		hasLostRecordedCommit(in.Local) || in.hasOtherVoter(hasLostRecordedCommit) || hasLostLaterHistory
+}
+
+// findLostCommit returns a commit that a peer knows and that no voter's log reaches, or zero. Reports are not
+// simultaneous, so it considers only commits that cannot be later than the reports of all their quorum.
+func (in *Input) findLostCommit(floor Position) Position {
+	if in.isRecoveringVoterOfTwo() {
+		// A learner of two voters receives only committed entries, but may not know that after its restart.
+		getCommitted := (*Report).GetLast
+		if isCurrent(in.Local) || in.hasOtherVoter(isCurrent) {
+			getCommitted = (*Report).GetApplied
+		}
+		for _, peer := range in.Peers {
+			if committed := getCommitted(peer.Report).DecodePosition(); floor.SelectLater(in.findLatestVoterLog()).IsBefore(committed) {
+				return committed
+			}
+		}
+	}
+	c := in.Configuration
+	if !in.isLocalVoter() || c.IsJoint() || in.HasJoined {
+		return Position{}
+	}
+	for _, peer := range in.Peers {
+		announced := peer.Report.GetAnnouncedCommit().DecodePosition()
+		isThirdVoter := func(report *Report) bool { return report != in.Local && report != peer.Report }
+		if announced.Term >= c.HistoryId && announced.Index > in.findLatestVoterLog().Index && !in.hasQuorum(c.Voters, isThirdVoter) {
+			return announced
+		}
+	}
+	return Position{}
+}
+
+// IsVoteIndispensable reports whether the voters that have their data are no quorum, so that no leader can be elected
+// to rebuild the local replica unless that votes.
+func (in *Input) IsVoteIndispensable() bool {
+	hasItsData := func(report *Report) bool { return !hasLostEntries(report, Position{}) }
+	return slices.ContainsFunc(in.listVoterSets(), func(voters []uint64) bool {
+		return slices.Contains(voters, in.Node) && !in.hasQuorum(voters, hasItsData)
+	})
+}

@@ -1,0 +1,2 @@
+// Package storagepb has the messages that storage nodes exchange and store.
+package storagepb
