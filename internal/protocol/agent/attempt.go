@@ -92,7 +92,8 @@ func (s *attemptState) markReplied(now time.Duration) {
 
 func (a *Agent) handleResolve(resolve *message.Resolve) {
 	attempt := resolve.GetAttempt().Decode()
-	if a.learnOutcome(attempt, resolve.GetCommitTs()); !resolve.GetKeepsReservations() {
+	a.learnOutcome(attempt, resolve.GetCommitTs())
+	if !resolve.GetKeepsReservations() {
 		for _, ended := range a.locks.reservations[attempt.ID] {
 			ended.isInterrupted = resolve.GetIsInterrupted()
 		}

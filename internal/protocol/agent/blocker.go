@@ -51,11 +51,13 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 // addBlocker notes that l waits, for holder unless that is nil. A younger holder inherits the priority of l if
 // passesPriority is set, and is otherwise wounded. It may fail the request.
 func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bool, wait *lockWait) {
-	if l.awaitedHolder = holder; !wait.isBlocked || holder.hasLateQuery() {
+	l.awaitedHolder = holder
+	if !wait.isBlocked || holder.hasLateQuery() {
 		r.setBlocker(l.key, holder)
 		r.isLockWait = !holder.hasLateQuery()
 	}
-	if wait.isBlocked = true; holder == nil || r.isEnded {
+	wait.isBlocked = true
+	if holder == nil || r.isEnded {
 		return
 	}
 	switch held := (priority{holder.startTimeUs, holder.ID}); {

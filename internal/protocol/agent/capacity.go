@@ -23,7 +23,8 @@ func (p *prepareKey) setCapacityState(state capacityState) {
 	if p.capacityState == capacityAwaited {
 		p.key.capacityWaiters.removeLock(&p.lock)
 	}
-	if p.capacityState = state; state == capacityAwaited {
+	p.capacityState = state
+	if state == capacityAwaited {
 		p.key.capacityWaiters.insertLock(&p.lock)
 	}
 }
@@ -39,12 +40,14 @@ func (r *prepareRequest) waitForCapacity() bool {
 			continue
 		}
 		r.agent.countPath(pathRecordFull)
-		if r.enqueueLocks(); r.isEnded {
+		r.enqueueLocks()
+		if r.isEnded {
 			return false
 		}
 		r.hasWaited = true
 		key.setCapacityState(capacityAwaited)
-		if r.setBlocker(k, nil); isFirst && len(k.undecided) > 0 { // Otherwise the versions wait for a pre-image (S2).
+		r.setBlocker(k, nil)
+		if isFirst && len(k.undecided) > 0 { // Otherwise the versions wait for a pre-image (S2).
 			r.setBlocker(k, k.undecided[0].attempt)
 			r.superviseBlocker(k.undecided[0].attempt)
 		}
@@ -94,7 +97,8 @@ func (a *Agent) offerCapacity(k *keyState) {
 		waiter := k.capacityWaiters[0].prepare
 		waiter.setCapacityState(capacityOffered)
 		a.wakeTask(&waiter.request.task)
-		if versionCount, versionBytes = versionCount+1, versionBytes+waiter.sizeBytes; versionCount > a.getVersionLimit(k) || versionBytes > maxVersionBytes {
+		versionCount, versionBytes = versionCount+1, versionBytes+waiter.sizeBytes
+		if versionCount > a.getVersionLimit(k) || versionBytes > maxVersionBytes {
 			return
 		}
 	}

@@ -69,7 +69,8 @@ func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) 
 		}
 	}
 	for _, entry := range data.Entries {
-		if state.SetEntry(entry); restored != nil {
+		state.SetEntry(entry)
+		if restored != nil {
 			//mutation:L2.overlay skip
 			restored.overlay.setEntry(entry)
 		}
@@ -106,7 +107,8 @@ func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	c := k.chunks
 	for _, name := range footprint.ListNames() {
 		entry := state.GetEntryOrDeletion(name)
-		if c.overlay.setEntry(entry); c.isSpilling() {
+		c.overlay.setEntry(entry)
+		if c.isSpilling() {
 			//mutation:L1.nextOverlay skip
 			c.nextOverlay.setEntry(entry)
 		}

@@ -45,7 +45,8 @@ func (c *collector) startCollector() {
 func (c *collector) collectGarbage() {
 	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
 	c.scheduleAfter(c.config.CollectInterval-c.now%c.config.CollectInterval, c.collectGarbage)
-	if c.shard.isShardDirty = true; c.isScanned() { // The shard record also stores the progress of the scans.
+	c.shard.isShardDirty = true // The shard record also stores the progress of the scans.
+	if c.isScanned() {
 		c.proposeResolvedState()
 	}
 	//mutation:G12.forward skip
@@ -95,7 +96,8 @@ func (c *collector) proposeResolvedState() {
 		resolvedTs = max(previousTs, unresolvedVersions[c.config.MaxUnresolvedVersions].PrepareTs-1)
 		unresolvedVersions = slices.DeleteFunc(unresolvedVersions, func(unresolved *record.UnresolvedVersion) bool { return unresolved.PrepareTs > resolvedTs })
 	}
-	if unresolvedVersions = append(unresolvedVersions, marked.entries...); len(unresolvedVersions) > 0 {
+	unresolvedVersions = append(unresolvedVersions, marked.entries...)
+	if len(unresolvedVersions) > 0 {
 		c.countPath(pathUnresolvedVersionsListed)
 	}
 	c.shard.proposedShard.ResolvedState = &record.ResolvedState{ResolvedTs: resolvedTs, UnresolvedVersions: unresolvedVersions}

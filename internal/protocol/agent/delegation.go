@@ -62,7 +62,8 @@ func (a *Agent) handleVote(vote *message.Vote) {
 	if slices.Contains(b.shards, vote.Shard) {
 		return
 	}
-	if b.shards = append(b.shards, vote.Shard); vote.HasWaiters && int(vote.Shard) != a.config.Shard {
+	b.shards = append(b.shards, vote.Shard)
+	if vote.HasWaiters && int(vote.Shard) != a.config.Shard {
 		b.waitingShards = append(b.waitingShards, vote.Shard)
 	}
 	//mutation:C11.minCommitTs replace max(b.commit.MinCommitTs, vote.MinCommitTs) => 0

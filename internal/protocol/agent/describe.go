@@ -32,7 +32,8 @@ func (a *Agent) DescribeKey(key string) (description KeyDescription) {
 		return description
 	}
 	addBlocker := func(blocker KeyBlocker) {
-		if description.BlockerCount++; len(description.Blockers) < maxReportedBlockers {
+		description.BlockerCount++
+		if len(description.Blockers) < maxReportedBlockers {
 			description.Blockers = append(description.Blockers, blocker)
 		}
 	}

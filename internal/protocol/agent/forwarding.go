@@ -67,7 +67,8 @@ func (f *outcomeForwarder) retireFirstOutcome() {
 	if first := f.recentOutcomes[0]; !f.isOutcomeSettled(first) && len(f.oldOutcomes) < maxOldOutcomes {
 		f.oldOutcomes = append(f.oldOutcomes, first)
 	}
-	if f.recentOutcomes = f.recentOutcomes[1:]; len(f.recentOutcomes) == 0 {
+	f.recentOutcomes = f.recentOutcomes[1:]
+	if len(f.recentOutcomes) == 0 {
 		f.recentOutcomes = nil
 	}
 }
@@ -78,7 +79,8 @@ func (f *outcomeForwarder) forwardOutcomes() {
 		return
 	}
 	shardsByAttempt := f.findUnresolvedAttempts()
-	if f.oldOutcomes = slices.DeleteFunc(f.oldOutcomes, f.isOutcomeSettled); len(f.oldOutcomes) == 0 {
+	f.oldOutcomes = slices.DeleteFunc(f.oldOutcomes, f.isOutcomeSettled)
+	if len(f.oldOutcomes) == 0 {
 		f.oldOutcomes = nil
 	}
 	for len(f.recentOutcomes) > 0 && f.now-f.recentOutcomes[0].learnedAt >= f.config.OutcomeRetention {
@@ -99,7 +101,8 @@ func (f *outcomeForwarder) findUnresolvedAttempts() map[record.Attempt][]int {
 	shardsByAttempt := map[record.Attempt][]int{}
 	for shardCount, entryCount := 0, 0; shardCount < f.config.ShardCount && shardCount+entryCount < maxForwardingSteps; shardCount++ {
 		shard := (f.forwardingCursor + 1) % f.config.ShardCount
-		if f.forwardingCursor = shard; shard != f.config.Shard {
+		f.forwardingCursor = shard
+		if shard != f.config.Shard {
 			resolvedState := f.environment.GetResolvedState(shard)
 			f.cycleSettledTs = min(f.cycleSettledTs, resolvedState.GetResolvedTs())
 			for _, entry := range resolvedState.GetUnresolvedVersions() {

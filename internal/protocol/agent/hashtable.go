@@ -55,7 +55,8 @@ func (t *hashTable[T]) findValue(hash uint64, hasKey func(*T) bool) *T {
 			break
 		}
 		if slot.hash == hash {
-			if prefetch.LoadObject(slot.value); hasKey(slot.value) {
+			prefetch.LoadObject(slot.value)
+			if hasKey(slot.value) {
 				return slot.value
 			}
 		}
@@ -65,7 +66,8 @@ func (t *hashTable[T]) findValue(hash uint64, hasKey func(*T) bool) *T {
 
 // addValue adds value, whose key must not be in t.
 func (t *hashTable[T]) addValue(hash uint64, value *T) {
-	if t.length++; 2*t.length > len(t.slots) {
+	t.length++
+	if 2*t.length > len(t.slots) {
 		t.resizeSlots(max(2*len(t.slots), minHashSlots))
 	}
 	t.fillSlot(hashSlot[T]{hash, value})
@@ -96,7 +98,8 @@ func (t *hashTable[T]) removeValue(hash uint64, value *T) {
 		}
 	}
 	t.slots[free] = hashSlot[T]{}
-	if t.length--; len(t.slots) > minShrunkHashSlots && 32*t.length < len(t.slots) {
+	t.length--
+	if len(t.slots) > minShrunkHashSlots && 32*t.length < len(t.slots) {
 		t.resizeSlots(len(t.slots) / 2)
 	}
 }

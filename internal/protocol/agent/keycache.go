@@ -224,7 +224,8 @@ func (a *Agent) updateResidency(k *keyState) {
 
 func (c *keyCache) addIdleKey(k *keyState) {
 	state := k.base.GetItem()
-	if k.idleList = &c.idlePlainKeys; state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0 {
+	k.idleList = &c.idlePlainKeys
+	if state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0 {
 		k.idleList = &c.idleMapKeys
 	}
 	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
@@ -287,7 +288,8 @@ func (c *keyCache) queueTrim(k *keyState) {
 // trimHistories forgets the states older than HistoryRetention, and returns its next deadline.
 func (c *keyCache) trimHistories() time.Duration {
 	return c.trimQueue.popDue(c.now, c.config.HistoryRetention, func(k *keyState) {
-		if k.isTrimQueued = false; k.base.TrimHistory(c.now - c.config.HistoryRetention) {
+		k.isTrimQueued = false
+		if k.base.TrimHistory(c.now - c.config.HistoryRetention) {
 			c.queueTrim(k)
 		}
 	})

@@ -75,7 +75,8 @@ func (r *keyRequest) setBlocker(k *keyState, blocker *attemptState) {
 func (r *keyRequest) unpinKeys() {
 	r.releaseReserve()
 	for _, pin := range r.pins {
-		if pin.key.pinCount--; !pin.key.isLoadStarted {
+		pin.key.pinCount--
+		if !pin.key.isLoadStarted {
 			r.agent.abandonLoad(pin.key)
 		}
 	}

@@ -12,7 +12,8 @@ type committedHolders struct {
 }
 
 func (h *committedHolders) findAttempt(id record.ID) (attempt record.Attempt, isFound bool) {
-	if attempt, isFound = h.current[id]; !isFound {
+	attempt, isFound = h.current[id]
+	if !isFound {
 		attempt, isFound = h.previous[id]
 	}
 	return attempt, isFound

@@ -22,7 +22,8 @@ func (t *lockTable) expireLease(expired *reservation) {
 	isSuspected := slices.Contains(t.suspectedWriters, expired.writer)
 	previousExpiry := k.load.leaseExpiredAt
 	expired.isInterrupted = true
-	if t.releaseReservation(expired); expired.isOneShot() {
+	t.releaseReservation(expired)
+	if expired.isOneShot() {
 		k.load.leaseExpiredAt = t.now
 		t.releaseOneShotReads(k, previousExpiry)
 	}

@@ -54,7 +54,8 @@ func (l *ringList[T]) pushFront(position *listPosition, value *T) {
 
 // reserveEntry counts one more value. It moves the entries of a full ring to one that is at most half full.
 func (l *ringList[T]) reserveEntry() {
-	if l.length++; int(l.end-l.start) < len(l.ring) {
+	l.length++
+	if int(l.end-l.start) < len(l.ring) {
 		return
 	}
 	previous := *l
@@ -69,7 +70,8 @@ func (l *ringList[T]) reserveEntry() {
 
 func (l *ringList[T]) removeValue(position listPosition) {
 	*l.getEntry(position) = listEntry[T]{}
-	if l.length--; l.length == 0 {
+	l.length--
+	if l.length == 0 {
 		l.start, l.end = 0, 0
 		return
 	}

@@ -79,7 +79,8 @@ func (c *keyCache) isChargeEnded(k *keyState) bool {
 func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
 	a, k := l.agent, l.key
 	l.sizeBytes += len(encoded) + entryOverheadBytes*len(entries)
-	if k.decodedBytes = max(k.decodedBytes, l.sizeBytes); a.chargeLoad(k, l.sizeBytes) {
+	k.decodedBytes = max(k.decodedBytes, l.sizeBytes)
+	if a.chargeLoad(k, l.sizeBytes) {
 		return true
 	}
 	a.releaseCharges(func(charged *keyState) bool { return charged == k })
@@ -119,7 +120,8 @@ func (a *Agent) startLoad(k *keyState) {
 func (r *keyRequest) startLoads(loadedCount int) {
 	a, unloaded := r.agent, r.pins[loadedCount:]
 	if budget := a.config.LoadBudget; budget != nil {
-		if r.requestReserve(); r.refuseLoads() {
+		r.requestReserve()
+		if r.refuseLoads() {
 			return
 		}
 		const initialDivisor = 4

@@ -92,10 +92,12 @@ func (l *lock) enqueueLock() {
 			if !l.conflictsWith(younger) {
 				continue
 			}
-			if younger.isPreempted = younger.isGranted(); younger.isPreempted {
+			younger.isPreempted = younger.isGranted()
+			if younger.isPreempted {
 				continue
 			}
-			if younger.resetPredecessor(); younger.isUpdate() {
+			younger.resetPredecessor()
+			if younger.isUpdate() {
 				break // The later locks keep valid predecessors, and count l through this one.
 			}
 		}
@@ -103,7 +105,8 @@ func (l *lock) enqueueLock() {
 	k.pinCount++
 	k.locks.insertLock(l)
 	l.isQueued = true
-	if l.updateIndexes(); l.predecessor == nil { // A Prepare has just searched for it.
+	l.updateIndexes()
+	if l.predecessor == nil { // A Prepare has just searched for it.
 		l.markCandidate()
 	}
 }
@@ -182,7 +185,8 @@ func (l *lock) findPredecessor() *lock {
 		return l.predecessor
 	}
 	if indexes := &l.key.indexes; l.prepare != nil {
-		if l.predecessor = l.findOvertakingLimit(); l.predecessor == nil {
+		l.predecessor = l.findOvertakingLimit()
+		if l.predecessor == nil {
 			l.predecessor = indexes[protectedLocks].findBlockingLock(l)
 		}
 	} else if l.predecessor = indexes[reservationLocks].findBlockingLock(l); l.predecessor == nil {

@@ -24,7 +24,8 @@ func (s *lockList) insertLock(l *lock) { *s = slices.Insert(*s, s.countOlderLock
 // removeLock moves the shorter side, since most locks leave at one of the ends.
 func (s *lockList) removeLock(l *lock) {
 	locks, index := *s, s.countOlderLocks(l)
-	if index += slices.Index(locks[index:], l); index >= len(locks)/2 {
+	index += slices.Index(locks[index:], l)
+	if index >= len(locks)/2 {
 		*s = slices.Delete(locks, index, index+1)
 		return
 	}
@@ -60,7 +61,8 @@ func isWidePart(part *item.Footprint) bool {
 func (x lockIndex) updateGroups(l *lock, update func(*lockList, *lock)) {
 	updateGroup := func(group lockGroup) {
 		locks := x[group]
-		if update(&locks, l); len(locks) > 0 {
+		update(&locks, l)
+		if len(locks) > 0 {
 			x[group] = locks
 		} else {
 			delete(x, group)
@@ -144,7 +146,8 @@ func (l *lock) updateIndexes() {
 			}
 			index.updateGroups(l, (*lockList).insertLock)
 		default:
-			if index.updateGroups(l, (*lockList).removeLock); len(*index) == 0 {
+			index.updateGroups(l, (*lockList).removeLock)
+			if len(*index) == 0 {
 				*index = nil // A map does not shrink.
 			}
 		}

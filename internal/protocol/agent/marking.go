@@ -51,12 +51,14 @@ func (c *collector) startMarking(resolvedTs hlc.Timestamp, markedAttemptCount in
 			if !hasRoom || !v.isStored || v.stored.IsMarked || v.stored.PrepareTs > resolvedTs || !v.attempt.hasLateQuery() {
 				continue
 			}
-			if c.intentLog.listKey(k); !k.hasPendingIntent() {
+			c.intentLog.listKey(k)
+			if !k.hasPendingIntent() {
 				m.versions, attempts[v.attempt] = append(m.versions, v), true
 			}
 		}
 	}
-	if m.runner = m; len(m.versions) > 0 {
+	m.runner = m
+	if len(m.versions) > 0 {
 		c.wakeTask(&m.task)
 	}
 }

@@ -111,7 +111,8 @@ func (w *preImageWrite) makeProgress() {
 	w.isEnded = true
 	a.writeRecord(record.GetPreImageKey(w.snapshotTs, k.key), 0, w.value, func(kv.Result) {
 		a.countPath(pathPreImageStored)
-		if k.isPreserving, k.preservedTs = false, w.snapshotTs; a.findKey(k.key) == k {
+		k.isPreserving, k.preservedTs = false, w.snapshotTs
+		if a.findKey(k.key) == k {
 			a.markChanged(k)
 		}
 		if !hasPin(a.storedShard, w.snapshotTs) {
@@ -122,12 +123,14 @@ func (w *preImageWrite) makeProgress() {
 
 // collectPreImages deletes the pre-images of released snapshots (S6).
 func (c *preImageCollector) collectPreImages() {
-	if c.isPreImageScanDue = c.preImageScan != nil; c.isPreImageScanDue {
+	c.isPreImageScanDue = c.preImageScan != nil
+	if c.isPreImageScanDue {
 		return
 	}
 	c.hasSkippedPreImage = false
 	c.preImageScan = c.scanner.newScan(record.PreImageKeyPrefix, record.PreImageKeyEnd, c.visitPreImage, func() {
-		if c.preImageScan = nil; c.isPreImageScanDue {
+		c.preImageScan = nil
+		if c.isPreImageScanDue {
 			c.collectPreImages()
 		}
 	})

@@ -54,7 +54,8 @@ func (r *prepareRequest) waitForLocks() bool {
 		}
 	}
 	if wait.isBlocked {
-		if r.enqueueLocks(); !r.isEnded {
+		r.enqueueLocks()
+		if !r.isEnded {
 			r.reportWait(wait)
 		}
 		return false
@@ -66,7 +67,8 @@ func (r *prepareRequest) waitForLocks() bool {
 	for index := range r.keys {
 		p := &r.keys[index]
 		r.agent.locks.extendOvertakingBatches(&p.lock)
-		if r.agent.locks.markOvertakenLocks(&p.lock); p.isQueued && p.isUpdatePrepare() {
+		r.agent.locks.markOvertakenLocks(&p.lock)
+		if p.isQueued && p.isUpdatePrepare() {
 			p.key.prepareLoad.grantCount++
 		}
 	}
@@ -89,7 +91,8 @@ func (r *prepareRequest) enqueueLocks() {
 		if p.key.prepareLoad == nil && p.isUpdate() {
 			p.key.prepareLoad = &queueLoad{}
 		}
-		if p.enqueueLock(); p.capacityState == capacityAwaited {
+		p.enqueueLock()
+		if p.capacityState == capacityAwaited {
 			p.setCapacityState(capacityUnclaimed)
 		}
 	}

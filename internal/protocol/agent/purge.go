@@ -137,7 +137,8 @@ func (p *purger) unpinIfRewritten(pending *purgedKey) bool {
 		// A version at or below floorTs may have replaced an earlier one, whose deletions the base then lacks (G4, G9).
 		hasEarlierVersion := k.findUnresolved(p.purgeTs) != nil || len(k.committed) > 0 && k.committed[0].CommitTs <= max(p.purgeTs, k.base.GetFloorTs())
 		pending.isFolded, pending.generation = k.isLoaded && !hasEarlierVersion && !k.chunks.isSpilling(), k.generation
-		if pending.writeCount = k.startedWrites; k.isDirty {
+		pending.writeCount = k.startedWrites
+		if k.isDirty {
 			pending.writeCount++
 		}
 	}
@@ -160,7 +161,8 @@ func (p *purger) rewriteChunks() {
 		if !k.needsChunk(id) || id.Epoch == p.shard.getEpoch() && id.SerialNumber > lastRunNumber {
 			return true
 		}
-		if p.collector.records.compactChunks(s, entry, lastRunNumber); k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
+		p.collector.records.compactChunks(s, entry, lastRunNumber)
+		if k.chunks != nil && !k.chunks.isSpilling() && containsChunk(k.chunks.runs, id) {
 			return true
 		}
 		k.addWaiter(&s.task)

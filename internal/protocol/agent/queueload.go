@@ -103,7 +103,8 @@ func (q *queueLoad) observeRelease(l *lock, now time.Duration) {
 	if l.reservation.reserver.WasParked {
 		q.backlogServedAt = now
 	}
-	if q.grantCount++; q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
+	q.grantCount++
+	if q.grantCount <= minMeasuredGrants { // A mean would keep the effect of one stall for long.
 		q.holdTime = min(cmp.Or(q.holdTime, never), now-grantedAt)
 	} else {
 		addLatencySample(&q.holdTime, now-grantedAt, 2*q.holdTime+time.Millisecond)
@@ -162,7 +163,8 @@ func (q *queueLoad) observeLength(locks []*lock, isCounted func(*lock) bool, now
 	isLong := time.Duration(length)*q.holdTime >= minGrowthIntervals*interval || q.shedCount > 0
 	q.sampledAt, q.sampledLength, q.sampledGrantCount, q.shedCount = now, length, q.grantCount, 0
 	q.stalledCount, q.stalledTime = 0, 0
-	if q.growth = min(max(0, q.growth+growth), minGrowthIntervals); isLong && q.growth == minGrowthIntervals {
+	q.growth = min(max(0, q.growth+growth), minGrowthIntervals)
+	if isLong && q.growth == minGrowthIntervals {
 		q.overloadEndsAt = now + recoveryIntervals*interval
 	}
 }
@@ -187,7 +189,8 @@ func (q *queueLoad) getRetryAfterUs(now time.Duration) uint32 {
 
 // isExaminationDue counts a change of the key, and reports whether the changes since the last examination of its lockCount locks justify another.
 func (q *queueLoad) isExaminationDue(lockCount int) bool {
-	if q.changeCount++; q.changeCount*locksExaminedPerChange < lockCount {
+	q.changeCount++
+	if q.changeCount*locksExaminedPerChange < lockCount {
 		return false
 	}
 	q.changeCount = 0
@@ -240,10 +243,12 @@ func (a *lockAdmission) refuseExcessLocks(k *keyState) {
 		return
 	}
 	for index, l := range k.locks {
-		if l.depth = 0; l.isGranted() || l.findPredecessor() == nil {
+		l.depth = 0
+		if l.isGranted() || l.findPredecessor() == nil {
 			continue
 		}
-		if l.depth = l.predecessor.depth; l.needsExclusiveGrant() {
+		l.depth = l.predecessor.depth
+		if l.needsExclusiveGrant() {
 			l.depth++
 		}
 		if l.reservation != nil && a.shouldRefuseLock(l, index) {

@@ -85,7 +85,8 @@ func (r *readRequest) waitForReservation() bool {
 	if wait.isBlocked && !r.hasWaited {
 		a.countPath(pathReservationWait)
 	}
-	if r.reportWait(wait); !wait.isBlocked {
+	r.reportWait(wait)
+	if !wait.isBlocked {
 		a.locks.grantReservation(own)
 	}
 	return !wait.isBlocked
@@ -234,7 +235,8 @@ func (t *lockTable) releaseReservation(released *reservation) {
 		t.wakeTask(&released.reader.task)
 	}
 	released.reader, released.locks = nil, nil
-	if t.reservations[released.id] = removeElement(t.reservations[released.id], released); len(t.reservations[released.id]) == 0 {
+	t.reservations[released.id] = removeElement(t.reservations[released.id], released)
+	if len(t.reservations[released.id]) == 0 {
 		delete(t.reservations, released.id)
 	}
 }

@@ -49,7 +49,8 @@ func (r *scanner) newScan(start, end string, visit func(*scan, kv.Entry) bool, d
 func (s *scan) readPage() {
 	s.scanner.store.scanPage(s.request, func(page kv.ScanResult) {
 		s.unvisited, s.hasPage, s.hasMore = append([]kv.Entry(nil), page.Entries...), true, page.HasMore
-		if s.entries = page.Entries; page.HasMore {
+		s.entries = page.Entries
+		if page.HasMore {
 			s.request.Start = page.Entries[len(page.Entries)-1].Key + "\x00"
 		}
 		s.scanner.wakeTask(&s.task)
@@ -66,7 +67,8 @@ func (s *scan) makeProgress() {
 			remaining = append(remaining, entry)
 		}
 	}
-	if s.unvisited = remaining; len(remaining) > 0 || s.deletionCount > 0 || s.scanner.err != nil {
+	s.unvisited = remaining
+	if len(remaining) > 0 || s.deletionCount > 0 || s.scanner.err != nil {
 		return
 	}
 	for _, k := range s.pins { // The order has no effect.

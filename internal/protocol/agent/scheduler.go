@@ -81,7 +81,8 @@ func (a *Agent) runTasks() {
 		runCount := 0
 		for ; runCount < min(len(a.runnableTasks), remainingCount); runCount++ {
 			t := a.runnableTasks[runCount]
-			if t.isRunnable = false; !t.isEnded && a.err == nil {
+			t.isRunnable = false
+			if !t.isEnded && a.err == nil {
 				t.runner.makeProgress()
 			}
 		}
@@ -137,10 +138,12 @@ func (q *delayQueue[T]) popDue(now, delay time.Duration, visit func(*T)) time.Du
 	for remaining := len(q.entries); remaining > 0 && q.entries[0].pushedAt+delay <= now; remaining-- {
 		value := q.entries[0].value
 		q.entries[0] = delayEntry[T]{}
-		if q.entries = q.entries[1:]; len(q.entries) > prefetchDistance {
+		q.entries = q.entries[1:]
+		if len(q.entries) > prefetchDistance {
 			prefetch.LoadObject(q.entries[prefetchDistance].value)
 		}
-		if q.poppedCount++; value != nil {
+		q.poppedCount++
+		if value != nil {
 			visit(value)
 		}
 	}

@@ -26,12 +26,14 @@ func (r *idScan) makeProgress() {
 	}
 	if r.phase == snapshotListing {
 		// From here on, each ID that can commit at or below snapshotTs has a record in the store.
-		if a.clock.Observe(snapshotTs); a.waitForCeiling(&r.task, snapshotTs) {
+		a.clock.Observe(snapshotTs)
+		if a.waitForCeiling(&r.task, snapshotTs) {
 			r.startListing()
 		}
 		return
 	}
-	if r.pendingIDs = slices.DeleteFunc(r.pendingIDs, r.resolvePendingID); len(r.pendingIDs) == 0 && a.waitForOwnershipCheck(&r.task) {
+	r.pendingIDs = slices.DeleteFunc(r.pendingIDs, r.resolvePendingID)
+	if len(r.pendingIDs) == 0 && a.waitForOwnershipCheck(&r.task) {
 		r.reply.IdHorizonMs = max(r.reply.IdHorizonMs, a.proposedShard.IdHorizonMs) // G7 may have deleted records meanwhile.
 		r.finishWithReply(a.wrapSnapshotReply(r.reply))
 	}
@@ -103,7 +105,8 @@ type idRestore struct {
 func (r *idRestore) releaseResources() {}
 
 func (r *idRestore) makeProgress() {
-	if r.decidedIDs = slices.DeleteFunc(r.decidedIDs, r.storeRecord); len(r.decidedIDs) == 0 && r.agent.waitForOwnershipCheck(&r.task) {
+	r.decidedIDs = slices.DeleteFunc(r.decidedIDs, r.storeRecord)
+	if len(r.decidedIDs) == 0 && r.agent.waitForOwnershipCheck(&r.task) {
 		r.finishWithReply(r.agent.wrapSnapshotReply(&message.SnapshotReply{}))
 	}
 }

@@ -65,7 +65,8 @@ func (r *pinRequest) releaseResources() {}
 func (r *pinRequest) makeProgress() {
 	a, snapshotTs := r.agent, r.body.SnapshotTs
 	if !r.isProposed {
-		if r.isProposed = true; !r.proposeChange() {
+		r.isProposed = true
+		if !r.proposeChange() {
 			return
 		}
 	}

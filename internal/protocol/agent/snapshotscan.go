@@ -164,7 +164,8 @@ func (r *snapshotScan) addPreImages(page kv.ScanResult) {
 		switch {
 		case len(entries) > 0 && entries[0].Key == storeKey:
 			r.agent.countPath(pathPreImageRead)
-			if row.item, hasProgress = new(record.Item), true; !r.agent.decodeRecord(storeKey, entries[0].Value, row.item) {
+			row.item, hasProgress = new(record.Item), true
+			if !r.agent.decodeRecord(storeKey, entries[0].Value, row.item) {
 				return
 			}
 		case len(entries) == 0 && page.HasMore && hasProgress:

@@ -68,7 +68,8 @@ func (a *Agent) GetStatistics() Statistics {
 		if attempt == nil || !attempt.hasReplied || len(attempt.versions) == 0 {
 			continue
 		}
-		if statistics.UndecidedAttempts++; a.now-attempt.repliedAt >= statistics.OldestUndecidedAge {
+		statistics.UndecidedAttempts++
+		if a.now-attempt.repliedAt >= statistics.OldestUndecidedAge {
 			statistics.OldestUndecided, statistics.OldestUndecidedAge = attempt.Attempt, a.now-attempt.repliedAt
 		}
 	}

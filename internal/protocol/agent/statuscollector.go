@@ -67,7 +67,8 @@ func (c *statusCollector) collectStatusRecords() {
 	s.request.Limit, c.isStatusScanRunning = c.config.getSmallPageSize(), true
 	s.request.IsRelaxed = true // Every idle shard repeats this scan. A later one visits a record that it omits (G8).
 	s.finishPage = func(entries []kv.Entry) {
-		if c.statusCursor = end; s.hasMore {
+		c.statusCursor = end
+		if s.hasMore {
 			//mutation:G7.pacing replace c.getStatusPause(entries) => 0
 			c.statusCursor, s.pageInterval = s.request.Start, c.getStatusPause(entries)
 		}

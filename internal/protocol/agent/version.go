@@ -177,7 +177,8 @@ func (a *Agent) foldVersions(k *keyState) {
 		return
 	}
 	a.compactVersions(k)
-	if a.foldUnblockedVersions(k); len(k.committed) > 0 && a.dropOverwrittenOperations(k) {
+	a.foldUnblockedVersions(k)
+	if len(k.committed) > 0 && a.dropOverwrittenOperations(k) {
 		a.foldUnblockedVersions(k)
 	}
 	if len(k.committed) >= maxQuietBacklog {
