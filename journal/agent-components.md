@@ -32,4 +32,4 @@ The 67 methods of the embedded types are still promoted to `Agent`, and other co
 - The traces and path counts of 15 seeds in each of the 21 profile selections are identical before and after. The first comparison differed in every profile. The guess that protobuf's text format
   caused this was wrong: the first line of a trace prints three function addresses, which must be masked.
 - All 463 mutations fail with the same test, or the same first seed and violation, as before.
-- Timings on the overloaded machine were useless: seven pairs of `BenchmarkHotPut` had ratios from 0.85 to 1.43, with the median 0.96. Valgrind counted 0.3% to 0.4% more instructions for it, without garbage collection, and the allocations are equal. Cache misses were not measured.
+- Timings on the overloaded machine were useless: seven pairs of `BenchmarkHotPut` had ratios from 0.85 to 1.43, with the median 0.96. Valgrind counted 0.3% to 0.4% more instructions for it and 0.5% for `BenchmarkCards`, without garbage collection, and the allocations are equal. Cache misses were not measured.
