@@ -77,9 +77,9 @@ func (r *replica) offerChangedKeys() (isPending bool) {
 		case r.log.disk.CountLaterSegments(r.log.group, progress.Match+1)*inc.config.LogSegmentBytes <= inc.config.LogRetentionBytes/farBacklogDivisor:
 			peer.wasOfferedChanges = false
 		case !peer.wasOfferedChanges && progress.Match+maxSuccessorLag < r.log.applied.Index:
-			if isPending = true; inc.activeTransferCount < maxOptionalTransfers {
+			if isPending = true; inc.snapshotSender.activeCount < maxOptionalTransfers {
 				peer.wasOfferedChanges = true
-				r.runTransfer(peer, r.leadership.term, true)
+				inc.snapshotSender.runTransfer(r, peer, r.leadership.term, true)
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func TestSnapshotToAHungDiskReleasesItsSlotAndFiles(t *testing.T) {
 		resume := c.stallTables(nodeC, errorfs.OpCreate)
 		c.startNode(nodeC, newDisk())
 		getTransferCount := func() (count uint64) {
-			c.runOnReplica(nodeA, func(r *replica) { count = r.incarnation.activeTransferCount })
+			c.runOnReplica(nodeA, func(r *replica) { count = r.incarnation.snapshotSender.activeCount })
 			return count
 		}
 		c.waitUntil("the transfer starts", func() bool { return getTransferCount() > 0 })

@@ -99,8 +99,7 @@ type incarnation struct {
 	// shouldRetainDamagedState means that a replica has recovered without the data of some peer.
 	shouldRetainDamagedState bool
 	isBootstrapWaitLogged    bool
-	// transferCount numbers the outgoing snapshots, of which activeTransferCount are in progress.
-	transferCount, activeTransferCount uint64
+	snapshotSender           snapshotSender
 	// closeDeadlineTick is zero until the node is being closed.
 	closeDeadlineTick uint64
 }

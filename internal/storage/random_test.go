@@ -90,7 +90,7 @@ func startOptionalTransfers(node *Node) {
 		for _, r := range inc.replicas {
 			for _, peer := range r.peers {
 				if progress, isLive := r.getProgress(peer); isLive && peer.transfer == nil && progress.Match > 0 && progress.Match < r.log.applied.Index {
-					r.runTransfer(peer, r.leadership.term, true)
+					r.incarnation.snapshotSender.runTransfer(r, peer, r.leadership.term, true)
 				}
 			}
 		}

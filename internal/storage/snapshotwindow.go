@@ -39,6 +39,13 @@ func isFinalAck(ack *storagepb.SnapshotAck) bool {
 // acknowledgment, which for the first and the last chunk is their own, or nil if the transfer is canceled.
 func (w *chunkWindow) deliverChunk(ctx context.Context, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
 	inc, roundNumber := w.replica.incarnation, w.transfer.roundNumber
+	maxChunkCount := 1 << min(roundNumber, maxWindowDoublingCount)
+	if w.transfer.isBlocking.Load() {
+		chunk.IsUrgent = true
+		if chunk.SequenceNumber > sizeSequenceNumber { // The receiver has reserved the space.
+			maxChunkCount = 1 << maxWindowDoublingCount
+		}
+	}
 	outgoing := &outgoingChunk{chunk: chunk, sizeBytes: chunk.SizeVT()}
 	var delay time.Duration
 	if !chunk.IsUrgent {
@@ -53,7 +60,7 @@ func (w *chunkWindow) deliverChunk(ctx context.Context, chunk *storagepb.Snapsho
 	w.queueChunk(outgoing)
 	// The follower drops a chunk that overtakes a large or a lost one.
 	mustDrain := chunk.SequenceNumber == 0 || chunk.IsLast || outgoing.sizeBytes > inc.config.LargeValueBytes
-	for len(w.chunks) > 0 && (mustDrain || len(w.chunks) >= 1<<min(roundNumber, maxWindowDoublingCount) || w.totalBytes >= maxWindowBytes) {
+	for len(w.chunks) > 0 && (mustDrain || len(w.chunks) >= maxChunkCount || w.totalBytes >= maxWindowBytes) {
 		wasResent := w.awaitOldestChunk(ctx)
 		if mustDrain = mustDrain || wasResent; isFinalAck(w.lastAck) {
 			break

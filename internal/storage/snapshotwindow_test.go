@@ -72,7 +72,9 @@ func TestOptionalTransferIsNotRestartedByTheTruncationOfTheLog(t *testing.T) {
 					return false
 				})
 				c.overwriteKeys(1, writeCount/2)
-				c.runOnReplica(nodeA, func(r *replica) { r.runTransfer(r.findPeer(nodeC), r.leadership.term, true) })
+				c.runOnReplica(nodeA, func(r *replica) {
+					r.incarnation.snapshotSender.runTransfer(r, r.findPeer(nodeC), r.leadership.term, true)
+				})
 				c.overwriteKeys(1, writeCount/2)
 				advanceClock(t, quietPeriod)
 				require.EqualValues(t, 1, transferCount.Load())

@@ -155,7 +155,7 @@ func (n *Node) HashReplica(shard int) (appliedIndex, hash uint64, err error) {
 		return 0, 0, newUnavailableError(shard, "this node has no open replica")
 	}
 	digest := xxhash.New()
-	err = r.readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
+	err = r.applier.readSnapshot(func(chunk *storagepb.SnapshotChunk) bool {
 		appliedIndex = chunk.State.GetApplied().GetIndex()
 		for _, record := range chunk.Records {
 			_, _ = digest.Write(binary.AppendUvarint(encodeMessage(record), uint64(record.SizeVT())))

@@ -7,4 +7,7 @@ var placementMutations = []mutation{
 	{name: "leaders.avoidedRecipient", detector: "TestHotNodeMovesNoLeaderToAnAvoidedNode", testPackage: storagePackage},
 	{name: "leaders.avoidedSuccessor", detector: "TestSuccessorOfALeaderIsNotAnAvoidedNode", testPackage: storagePackage},
 	{name: "leaders.campaignOrder", detector: "TestSuccessorOfALeaderIsNotAnAvoidedNode", testPackage: storagePackage},
+	{name: "blocking.rateLimit", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
+	{name: "blocking.onlyWithoutMajority", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
+	{name: "blocking.priority", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
 }
