@@ -36,7 +36,7 @@ func (c *cluster) requirePromptResumption(shard int) {
 		status := c.machines[nodeA].getShardStatus(shard)
 		return status.IsReadyLeader && status.Configuration.HistoryID > 0 && status.Term > status.Configuration.HistoryID
 	})
-	require.Less(c.t, time.Since(startTime), 10*time.Second)
+	require.Less(c.t, time.Since(startTime), time.Second, "one chunk takes 2 s at the rate limit")
 	require.Positive(c.t, c.machines[nodeC].getShardStatus(shard).AppliedIndex, "the shard serves only from two disks")
 }
 

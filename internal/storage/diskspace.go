@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/space"
 )
 
 const (
@@ -11,8 +13,6 @@ const (
 	reserveName = "reserve"
 	// The reserve is created once the free space is minFreeReserveCount times its size.
 	minFreeReserveCount = 4
-	// A merge leaves mergeMarginSegmentCount log segments free, for the log and the flushes.
-	mergeMarginSegmentCount = 4
 	// Space is low below 1/lowSpaceDivisor of LogRetentionBytes.
 	lowSpaceDivisor = 2
 	// directoryPollTicks is the interval between two checks of the data directory.
@@ -29,7 +29,8 @@ func (inc *incarnation) pollDirectory() error {
 			return err
 		}
 		inc.node.advanceBirthTime()
-		if inc.updateFreeBytes() && !hasReserve && inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {
+		freeBytes := inc.space.MeasureFreeBytes()
+		if freeBytes != space.UnknownBytes && !hasReserve && freeBytes >= minFreeReserveCount*inc.config.LogSegmentBytes {
 			_ = directory.createReserve(inc.config.LogSegmentBytes) // Not every file system can preallocate.
 			hasReserve = true
 		}
@@ -37,22 +38,14 @@ func (inc *incarnation) pollDirectory() error {
 	return nil
 }
 
-// updateFreeBytes has no effect if the file system does not report its usage.
-func (inc *incarnation) updateFreeBytes() (isKnown bool) {
-	usage, err := inc.config.FS.GetDiskUsage(inc.node.directory.getPath(stateName))
-	if isKnown = err == nil && usage.TotalBytes > 0; isKnown {
-		inc.freeBytes.Store(int64(usage.AvailBytes))
-	}
-	return isKnown
-}
-
 func (inc *incarnation) isSpaceLow() bool {
-	return inc.freeBytes.Load() < inc.config.LogRetentionBytes/lowSpaceDivisor
+	return inc.space.GetFreeBytes() < inc.config.LogRetentionBytes/lowSpaceDivisor
 }
 
 // releaseReserveIfFull precedes the first write of an incarnation.
 func (inc *incarnation) releaseReserveIfFull() error {
-	if !inc.updateFreeBytes() || inc.freeBytes.Load() >= minFreeReserveCount*inc.config.LogSegmentBytes {
+	freeBytes := inc.space.MeasureFreeBytes()
+	if freeBytes >= minFreeReserveCount*inc.config.LogSegmentBytes {
 		return nil
 	}
 	return inc.config.FS.RemoveAll(inc.node.directory.getPath(stateName, reserveName))

@@ -25,9 +25,9 @@ func (inc *incarnation) openFiles() (err error) {
 	inc.engine, err = engine.Open(engine.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "engine"), IndexCacheBytes: config.getMaxIndexBytes(),
 		MaxOpenFiles: filelimit.GetMaxOpenTables(), PurgeInterval: config.PurgeInterval, Logger: config.Logger, OnFailure: inc.stop,
-		MergeMarginBytes: mergeMarginSegmentCount * config.LogSegmentBytes,
-		IsRecovering:     func() bool { return !config.mergesDuringRecovery && inc.node.isRecovering() },
-		MinDirectBytes:   minDirectDataRatio * min(memlimit.GetBudgetBytes(), math.MaxInt64/minDirectDataRatio),
+		Space:          inc.space,
+		IsRecovering:   func() bool { return !config.mergesDuringRecovery && inc.node.isRecovering() },
+		MinDirectBytes: minDirectDataRatio * min(memlimit.GetBudgetBytes(), math.MaxInt64/minDirectDataRatio),
 	})
 	if errors.Is(err, engine.ErrUnsupportedFormat) {
 		return fmt.Errorf("%w: %w", errIncompatible, err)

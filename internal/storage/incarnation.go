@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/space"
 )
 
 // Raft timing, in ticks.
@@ -49,9 +49,7 @@ type incarnation struct {
 	controlFrameCount atomic.Int64
 	unsyncedBytes     atomic.Int64
 	maxUnsyncedBytes  int64
-	// freeBytes is the free space of the disk at the last poll, or math.MaxInt64 if that is unknown.
-	freeBytes     atomic.Int64
-	snapshotSpace snapshotSpace
+	space             *space.Allocator
 	// hasUnverifiedFiles means that the start has skipped table files, and that the first scrub has not ended.
 	hasUnverifiedFiles atomic.Bool
 	// syncRecords and logUpdates belong to the log writer.
@@ -116,7 +114,10 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
 	}
 	inc.balancer.incarnation, inc.balancer.startTime = inc, time.Now()
-	inc.freeBytes.Store(math.MaxInt64)
+	inc.space = space.NewAllocator(space.Options{
+		FS: node.config.FS, Directory: node.directory.getPath(stateName), SegmentBytes: node.config.LogSegmentBytes,
+		GetMergeStepBytes: func() int64 { return inc.engine.GetMaxMergeStepBytes() },
+	})
 	inc.lifetime, inc.stop = context.WithCancelCause(context.Background())
 	inc.createTasks(node.config.Loop)
 	if err := inc.openDisk(); err != nil {

@@ -95,6 +95,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	}
 	r.log.placeholderData, r.log.truncatedSample = inc.config.getPlaceholderData(), metadata.TruncatedSample
 	r.applier = &applier{replica: r, store: store, initialVoters: initial.Voters, configuration: state.Configuration, tasks: newMailbox[func() error]()}
+	r.applier.admission = snapshotAdmission{config: inc.config, reservation: inc.space.NewReservation()}
 	r.applier.appliedIndex.Store(applied.Index)
 	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index
 	return r, latest, nil

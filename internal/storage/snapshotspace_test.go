@@ -122,10 +122,11 @@ func TestSnapshotThatDoesNotFitWaitsWithoutTraffic(t *testing.T) {
 				require.Zero(t, c.getStatus(nodeC).DiskFailureCount)
 				require.LessOrEqual(t, recordCount.Load(), int64(4), "the first two chunks")
 				require.Contains(t, c.getStatus(nodeC).SnapshotError, "shard 0 waits for disk space")
-				require.Equal(t, []uint32{0}, c.getNode(nodeC).ListOversizedShards())
+				require.Empty(t, c.getStatus(nodeC).ShardBytes)
+				require.Less(t, c.getStatus(nodeC).ReservableBytes, c.getStatus(nodeA).ShardBytes[0])
 				c.setFreeBytes(nodeC, 280<<10)
 				c.requireEqualReplicas()
-				require.Empty(t, c.getNode(nodeC).ListOversizedShards())
+				require.Positive(t, c.getStatus(nodeC).ShardBytes[0])
 			})
 		})
 	}

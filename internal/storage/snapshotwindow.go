@@ -40,6 +40,7 @@ func isFinalAck(ack *storagepb.SnapshotAck) bool {
 func (w *chunkWindow) deliverChunk(ctx context.Context, chunk *storagepb.SnapshotChunk) *storagepb.SnapshotAck {
 	inc, roundNumber := w.replica.incarnation, w.transfer.roundNumber
 	maxChunkCount := 1 << min(roundNumber, maxWindowDoublingCount)
+	//mutation:blocking.rateLimit false
 	if w.transfer.isBlocking.Load() {
 		chunk.IsUrgent = true
 		if chunk.SequenceNumber > sizeSequenceNumber { // The receiver has reserved the space.

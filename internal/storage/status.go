@@ -92,6 +92,10 @@ type Status struct {
 	RecurringDiskError string
 	// SnapshotError describes a snapshot that waits for disk space, if any does.
 	SnapshotError string
+	// ReservableBytes is the disk space that further snapshots can reserve.
+	ReservableBytes int64
+	// ShardBytes has the size of each replica that has data or a reservation, and does not wait for disk space.
+	ShardBytes map[uint32]int64
 	// HasUnverifiedFiles means that some table files have not been verified since the disk was opened.
 	HasUnverifiedFiles bool
 	// LogBytes and EngineBytes are the disk space in use. LogBytes counts whole segments.
@@ -137,7 +141,7 @@ func (n *Node) GetStatus() Status {
 	if current := n.current.Load(); current != nil {
 		status.LogBytes = int64(current.log.GetUsage().SegmentCount) * n.config.LogSegmentBytes
 		status.EngineBytes, status.HasUnverifiedFiles = current.engine.GetDiskBytes(), current.hasUnverifiedFiles.Load()
-		status.SnapshotError = current.describeSnapshotWait()
+		n.addSpaceStatus(&status, current.space)
 	}
 	return status
 }

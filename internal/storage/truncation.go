@@ -81,7 +81,7 @@ func (r *replica) startFlush() {
 // Otherwise they would keep all segments that the other shards have written since.
 func (r *replica) rewriteUnappliedEntries() {
 	inc := r.incarnation
-	if sizeBytes := inc.log.GetGroupBytes(r.log.group); sizeBytes < inc.freeBytes.Load()/2 {
+	if sizeBytes := inc.log.GetGroupBytes(r.log.group); sizeBytes < inc.space.GetFreeBytes()/2 {
 		r.nextCopyBytes = inc.totalAppendedBytes + sizeBytes
 		r.writeUpdate(raftlog.Update{})
 		r.partition.queuedWrites[len(r.partition.queuedWrites)-1].shouldRelocate = true

@@ -29,7 +29,7 @@ type nodeRecord struct {
 	isInService      bool
 	hasAnswered      bool
 	recoveringShards []uint32
-	oversizedShards  []uint32
+	space            *topologypb.SpaceReport
 	awaitedSince     map[topology.NodeID]time.Duration
 	// changedAt is the start of the current period in or out of service.
 	changedAt, nextProbeAt time.Duration
@@ -188,7 +188,7 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 	for _, node := range message.Report.AwaitedNodes {
 		awaitedSince[node] = cmp.Or(record.awaitedSince[node], m.now)
 	}
-	record.awaitedSince, record.oversizedShards = awaitedSince, message.Report.OversizedShards
+	record.awaitedSince, record.space = awaitedSince, message.Report.Space
 	probeInterval := m.getProbeInterval()
 	if len(record.recoveringShards) > 0 || len(message.Report.NewHistories) > 0 {
 		probeInterval = min(probeInterval, suspectProbeInterval)
@@ -239,7 +239,7 @@ func (m *monitor) getObservation() Observation {
 		if duration >= replyTimeout { // Until then, a node that has returned may not have answered this controller.
 			duration += record.inheritedOutage
 		}
-		health := Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards, OversizedShards: record.oversizedShards}
+		health := Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards, Space: record.space}
 		if len(record.awaitedSince) > 0 {
 			health.WaitDurations = map[topology.NodeID]time.Duration{}
 		}

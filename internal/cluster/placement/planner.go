@@ -32,8 +32,8 @@ type Health struct {
 	RecoveringShards []uint32
 	// WaitDurations says for how long those replicas have lacked the answer of each node.
 	WaitDurations map[topology.NodeID]time.Duration
-	// OversizedShards is topologypb.Report.OversizedShards.
-	OversizedShards []uint32
+	// Space is nil if the node reports none. Every shard then counts as fitting.
+	Space *topologypb.SpaceReport
 }
 
 // Observation is what the controller knows of the cluster.
@@ -65,6 +65,8 @@ type nodeState struct {
 	Health
 	// replicaCount counts desired replicas, and holdingCount also those that are moving away.
 	replicaCount, holdingCount, incomingCount int
+	// plannedShards lists the desired replicas for which the node has allocated no disk space yet.
+	plannedShards []int
 	// sharedCounts maps each Raft peer to the number of shards in common.
 	sharedCounts map[*nodeState]int
 	// isReserved marks the successor of a leaving node, which receives only that node's replicas, and those that have no other target.
@@ -76,23 +78,17 @@ func (n *nodeState) isRetained() bool { return n.State == topologypb.Node_ACTIVE
 
 func (n *nodeState) canReceive() bool { return n.isRetained() && n.IsInService && !n.isReserved }
 
-// canGrow reports whether the node can receive replicas, and has refused none for lack of disk space.
-func (n *nodeState) canGrow() bool { return n.canReceive() && len(n.OversizedShards) == 0 }
-
-func (n *nodeState) lacksSpaceFor(shard int) bool {
-	return slices.Contains(n.OversizedShards, uint32(shard))
-}
-
 func (n *nodeState) isVoting(shard int) bool {
 	return n.IsInService && !slices.Contains(n.RecoveringShards, uint32(shard))
 }
 
 // planner edits a copy of the table.
 type planner struct {
-	table     *topologypb.Table
-	nodes     []*nodeState
-	nodesByID map[topology.NodeID]*nodeState
-	replicas  [][topology.ReplicaCount]*nodeState // By shard: the desired replicas, after the reserved moves.
+	table      *topologypb.Table
+	nodes      []*nodeState
+	nodesByID  map[topology.NodeID]*nodeState
+	replicas   [][topology.ReplicaCount]*nodeState // By shard: the desired replicas, after the reserved moves.
+	shardBytes map[uint32]int64
 
 	freeMoveCount, meanReplicaCount, capacity int
 	stabilityPeriod                           time.Duration
@@ -213,14 +209,14 @@ func (p *planner) updateDeaths() {
 }
 
 func (p *planner) countReplicas() {
-	p.freeMoveCount = int(p.table.Settings.GetMaxMoves())
+	p.freeMoveCount, p.shardBytes = int(p.table.Settings.GetMaxMoves()), measureShards(p.nodes)
 	for index, shard := range p.table.Shards {
 		p.addReplicas(index, 1)
 		// A move of a shard without a quorum transfers nothing, and must not delay other moves.
 		if shard.Move != nil && p.hasQuorum(index) {
 			target := p.nodesByID[shard.Move.Target]
 			target.incomingCount++
-			if !target.lacksSpaceFor(index) { // A refused move delays only the moves to its own target.
+			if p.hasSpace(target, index) { // A refused move delays only the moves to its own target.
 				p.freeMoveCount--
 			}
 		}
@@ -242,6 +238,7 @@ func (p *planner) countReplicas() {
 func (p *planner) addReplicas(shard, sign int) {
 	for _, node := range p.replicas[shard] {
 		node.replicaCount += sign
+		node.setPlanned(shard, sign > 0)
 		for _, peer := range p.replicas[shard] {
 			if peer != node {
 				node.sharedCounts[peer] += sign
@@ -345,10 +342,10 @@ func (p *planner) redirectMoves() {
 		}
 		source, target := p.nodesByID[shard.Move.Source], p.nodesByID[shard.Move.Target]
 		position := slices.IndexFunc(p.replicas[index][:], func(node *nodeState) bool { return !node.isRetained() && !node.IsInService && p.hasFailed(node) })
-		isUrgent, needsOtherTarget, isTargetValid := position >= 0, source.lacksSpaceFor(index), false
+		isUrgent, needsOtherTarget, isTargetValid := position >= 0, !p.hasSpace(source, index), false
 		if !isUrgent {
 			isTargetValid = !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService)
-			if isTargetValid && !target.lacksSpaceFor(index) {
+			if isTargetValid && p.hasSpace(target, index) {
 				continue
 			}
 			needsOtherTarget = needsOtherTarget || isTargetValid && !source.isRetained()
@@ -358,7 +355,10 @@ func (p *planner) redirectMoves() {
 		if needsOtherTarget || slices.Contains(shard.Replicas, source.Id) || !source.IsInService || source.IsDead {
 			move.target = p.chooseReplacement(index, position)
 		}
-		if move.target == nil || isTargetValid && move.target.lacksSpaceFor(index) {
+		if move.target == nil || isTargetValid && !p.hasSpace(move.target, index) {
+			if isTargetValid {
+				p.notePendingWork("no node has disk space for the %d MiB of shard %d", p.shardBytes[uint32(index)]>>20, index)
+			}
 			continue
 		}
 		if move.target.IsInService && (move.target == source || isUrgent || move.target.incomingCount < maxIncomingMoves) {

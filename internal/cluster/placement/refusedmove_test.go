@@ -15,7 +15,8 @@ func TestRefusedMoveDoesNotBlockOtherRebuilds(t *testing.T) {
 	require.NoError(t, m.tryChange(newSettingsChange(&topologypb.Change_SetSettings{MaxMoves: new(uint32(1))})))
 	require.NotContains(t, m.current.GetShards(4), 0)
 	m.setInService(3, false)
-	m.health[4] = Health{IsInService: true, OversizedShards: []uint32{0}}
+	m.health[1] = Health{IsInService: true, Space: &topologypb.SpaceReport{ReservableBytes: 1000, ShardBytes: map[uint32]int64{0: 200}}}
+	m.health[4] = Health{IsInService: true, Space: &topologypb.SpaceReport{ReservableBytes: 100}}
 	table := m.current.GetTable()
 	for step := range 200 {
 		for id, health := range m.health {

@@ -41,17 +41,17 @@ func (p *planner) evacuateReplica(shard, position int) (isThrottled bool) {
 
 // chooseReplacement returns the target for a replica that must leave its node, or nil. Only that node's successor may be
 // out of service. The successors of other nodes come last, but are not excluded: their reservations may depend on this move.
-// A node that has refused the shard is the last resort, because the shard may have shrunk, and only a new offer corrects its report.
+// A node without the disk space is the last resort, because a snapshot omits the replaced values that the size includes.
 func (p *planner) chooseReplacement(shard, position int) *nodeState {
-	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && !successor.lacksSpaceFor(shard) && !slices.Contains(p.replicas[shard][:], successor) {
+	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && p.hasSpace(successor, shard) && !slices.Contains(p.replicas[shard][:], successor) {
 		return successor
 	}
-	for _, hasRefused := range []bool{false, true} {
-		if target := p.chooseTarget(shard, position, func(node *nodeState) bool { return node.canReceive() && node.lacksSpaceFor(shard) == hasRefused }); target != nil {
+	for _, hasSpace := range []bool{true, false} {
+		if target := p.chooseTarget(shard, position, func(node *nodeState) bool { return node.canReceive() && p.hasSpace(node, shard) == hasSpace }); target != nil {
 			return target
 		}
 		if target := p.chooseTarget(shard, position, func(node *nodeState) bool {
-			return node.isReserved && node.IsInService && node.lacksSpaceFor(shard) == hasRefused
+			return node.isReserved && node.IsInService && p.hasSpace(node, shard) == hasSpace
 		}); target != nil {
 			return target
 		}
@@ -62,14 +62,14 @@ func (p *planner) chooseReplacement(shard, position int) *nodeState {
 // chooseTarget returns the best eligible node for the replica at position of shard, or nil. It ignores the
 // limits on concurrent moves: waiting for the best node saves a later move.
 func (p *planner) chooseTarget(shard, position int, isEligible func(*nodeState) bool) (best *nodeState) {
-	var bestCost [6]int
+	var bestCost [5]int
 	for _, target := range p.nodes {
 		if !isEligible(target) || slices.Contains(p.replicas[shard][:], target) {
 			continue
 		}
 		move := candidateMove{shard, position, target}
 		cost := [...]int{
-			len(target.OversizedShards), max(0, target.replicaCount+1-p.capacity), -p.getZoneGain(move), target.replicaCount, p.getPeerCost(move), target.incomingCount,
+			max(0, target.replicaCount+1-p.capacity), -p.getZoneGain(move), target.replicaCount, p.getPeerCost(move), target.incomingCount,
 		}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = target, cost
@@ -137,7 +137,7 @@ func (p *planner) findZoneSurplus(shard int) (position, maxOtherCount int) {
 func (p *planner) spreadOverZones() {
 	var zones []string
 	for _, node := range p.nodes {
-		if node.canGrow() && node.replicaCount < p.capacity && !slices.Contains(zones, node.Zone) {
+		if node.canReceive() && node.replicaCount < p.capacity && !slices.Contains(zones, node.Zone) {
 			zones = append(zones, node.Zone)
 		}
 	}
@@ -147,7 +147,8 @@ func (p *planner) spreadOverZones() {
 		if otherCount == 0 || p.table.Shards[shard].Move != nil || !p.isMovable(shard) || !slices.ContainsFunc(zones, hasFewerReplicas) {
 			continue
 		}
-		move := candidateMove{shard, position, p.chooseTarget(shard, position, (*nodeState).canGrow)}
+		isEligible := func(node *nodeState) bool { return node.canReceive() && p.hasSpace(node, shard) }
+		move := candidateMove{shard, position, p.chooseTarget(shard, position, isEligible)}
 		if move.target == nil || move.target.replicaCount >= p.capacity || p.getZoneGain(move) <= 0 {
 			continue
 		}
@@ -161,7 +162,7 @@ func (p *planner) spreadOverZones() {
 
 // balanceReplicas moves replicas to the nodes with the fewest, from nodes that have at least two more.
 func (p *planner) balanceReplicas() {
-	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canGrow() })
+	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodeState) bool { return !node.canReceive() })
 	compareLoad := func(a, b *nodeState) int {
 		return cmp.Or(cmp.Compare(a.replicaCount, b.replicaCount), cmp.Compare(a.Id, b.Id))
 	}
@@ -198,7 +199,7 @@ func (p *planner) chooseSourceNode(target *nodeState) (best candidateMove, isFou
 			if sourceNode.replicaCount < target.replicaCount+2 || slices.Contains(p.replicas[shard][:], target) || !p.isMovable(shard) {
 				continue
 			}
-			if sourceNode.Id == p.table.Shards[shard].Move.GetTarget() {
+			if sourceNode.Id == p.table.Shards[shard].Move.GetTarget() || !p.hasSpace(target, shard) {
 				continue
 			}
 			move := candidateMove{shard, position, target}

@@ -32,7 +32,7 @@ func TestChangeFinishesBesideANodeWithoutDiskSpace(t *testing.T) {
 						health.Duration += stepDuration
 						for index, shard := range table.Shards {
 							if shard.Move.GetTarget() == id && isFull && id == fullID {
-								health.OversizedShards = append(health.OversizedShards, uint32(index))
+								health.Space = &topologypb.SpaceReport{} // The disk fills after the move has started.
 							} else if shard.Move.GetTarget() == id {
 								convergences[index] = Convergence{Version: table.Version}
 							}
@@ -54,5 +54,47 @@ func TestChangeFinishesBesideANodeWithoutDiskSpace(t *testing.T) {
 			m.setInService(fullID, true)
 			runSteps(false)
 		})
+	}
+}
+
+// Shards have 1 to 100 bytes. Every second node has at most 150 bytes free, and reports a copy only once it has ended.
+func TestNoMoveStartsWithoutDiskSpace(t *testing.T) {
+	for seed := range uint64(50) {
+		m := newModel(t, seed, 12, 60, 3)
+		shardBytes, capacities := make([]int64, 60), map[topology.NodeID]int64{}
+		for shard := range shardBytes {
+			shardBytes[shard] = 1 + m.random.Int64N(100)
+		}
+		m.setInService(1, false)
+		require.NoError(t, m.tryChange(newStateChange(2, topologypb.Node_DRAINING)))
+		m.addNode("0", 0)
+		m.addNode("", 3)
+		for _, node := range m.current.GetNodes() {
+			capacities[node.ID] = []int64{m.random.Int64N(150), 1 << 20}[node.ID%2]
+			for _, shard := range m.current.GetShards(node.ID) {
+				capacities[node.ID] += shardBytes[shard]
+			}
+		}
+		for stepCount, isChanged := 0, true; isChanged || m.pendingWork != ""; stepCount++ {
+			require.Less(t, stepCount, 1000, "seed %d: %s", seed, m.pendingWork)
+			for id, health := range m.health {
+				health.Space = &topologypb.SpaceReport{ReservableBytes: capacities[id], ShardBytes: map[uint32]int64{}}
+				incomingBytes := int64(0)
+				for _, shard := range m.current.GetShards(id) {
+					move := m.current.GetTable().Shards[shard].Move
+					require.True(t, move == nil || len(move.AbandonedTargets) == 0, "seed %d: move %v was redirected", seed, move)
+					if move.GetTarget() == id {
+						incomingBytes += shardBytes[shard]
+						continue
+					}
+					health.Space.ShardBytes[uint32(shard)] = shardBytes[shard]
+					health.Space.ReservableBytes -= shardBytes[shard]
+				}
+				require.LessOrEqual(t, incomingBytes, health.Space.ReservableBytes, "seed %d, node %d", seed, id)
+				m.health[id] = health
+			}
+			isChanged = m.runStep()
+		}
+		require.Zero(t, m.countReplicas(1)+m.countReplicas(2)+m.countReplicas(3))
 	}
 }

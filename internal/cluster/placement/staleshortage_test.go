@@ -7,18 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
 
-// Only a new snapshot corrects a node's report that a shard does not fit.
+// A snapshot can be smaller than the reported size of its shard.
 func TestOnlyTargetGetsAnotherSnapshotAfterARefusal(t *testing.T) {
-	startsMove := func(oversizedShards ...uint32) bool {
+	startsMove := func(space *topologypb.SpaceReport) bool {
 		m := newModel(t, 1, 3, 1, 1)
 		m.setInService(1, false)
 		targetID := m.addNode("0", 0)
 		for range 200 {
 			for id, health := range m.health {
 				if health.Duration += stepDuration; id == targetID {
-					health.OversizedShards = oversizedShards
+					health.Space = space
 				}
 				m.health[id] = health
 			}
@@ -33,8 +34,8 @@ func TestOnlyTargetGetsAnotherSnapshotAfterARefusal(t *testing.T) {
 		}
 		return false
 	}
-	require.True(t, startsMove())
-	require.True(t, startsMove(0))
+	require.True(t, startsMove(nil))
+	require.True(t, startsMove(&topologypb.SpaceReport{}))
 }
 
 func TestMoveDoesNotAlternateBetweenTargetsWithoutDiskSpace(t *testing.T) {
@@ -45,7 +46,7 @@ func TestMoveDoesNotAlternateBetweenTargetsWithoutDiskSpace(t *testing.T) {
 		for range 200 {
 			for id, health := range m.health {
 				if health.Duration += stepDuration; slices.Contains(candidateIDs, id) {
-					health.OversizedShards = []uint32{0}
+					health.Space = &topologypb.SpaceReport{}
 				}
 				m.health[id] = health
 			}

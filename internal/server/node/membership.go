@@ -284,7 +284,7 @@ func (n *Node) leadsUnrecordedHistory(current *topology.Placement) bool {
 func (n *Node) buildReport(current *topology.Placement) *topologypb.Report {
 	status := n.store.Load().GetStatus()
 	report := &topologypb.Report{IsHealthy: status.DiskError == "" && status.RecurringDiskError == "", ConvergedShards: map[uint32][]byte{}, NewHistories: map[uint32][]byte{}}
-	report.OversizedShards = n.store.Load().ListOversizedShards()
+	report.Space = &topologypb.SpaceReport{ReservableBytes: status.ReservableBytes, ShardBytes: status.ShardBytes}
 	for _, shard := range status.Shards {
 		if shard.Role == storage.RoleRecovering {
 			report.RecoveringShards = append(report.RecoveringShards, uint32(shard.Shard))

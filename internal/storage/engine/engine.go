@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"jubilee.example/jubilee/internal/storage/dirsync"
+	"jubilee.example/jubilee/internal/storage/space"
 )
 
 var (
@@ -44,9 +45,9 @@ type Options struct {
 	PurgeInterval time.Duration
 	// MinDirectBytes is the size of all files from which their reads and writes bypass the page cache. 0 means never.
 	MinDirectBytes int64
-	// MergeMarginBytes is the free space that a merge leaves to the other writers of the disk. See chooseMergeMargin.
-	MergeMarginBytes int64
-	Logger           *slog.Logger
+	// Space limits the disk space of merges. If it is nil, the engine is the only writer of the disk.
+	Space  *space.Allocator
+	Logger *slog.Logger
 	// IsRecovering, unless it is nil, delays the first merge while it returns true, by at most maxRecoveryDelay.
 	IsRecovering func() bool
 	// DisablesMerges suits a short use whose files are then discarded.
@@ -97,10 +98,13 @@ func (e *Engine) listShards() []*Shard {
 // GetDiskBytes returns the size of the files in use.
 func (e *Engine) GetDiskBytes() (sizeBytes int64) {
 	for _, shard := range e.listShards() {
-		sizeBytes += sumRunBytes(shard.getManifest().runs)
+		sizeBytes += shard.GetDiskBytes()
 	}
 	return sizeBytes
 }
+
+// GetDiskBytes returns the size of the files in use.
+func (s *Shard) GetDiskBytes() int64 { return sumRunBytes(s.getManifest().runs) }
 
 // BypassesPageCache reports whether the files exceed MinDirectBytes.
 func (e *Engine) BypassesPageCache() bool {

@@ -167,7 +167,7 @@ func (e *Engine) selectMerge(postponed *postponedMerges) (selected mergeCandidat
 
 // getMaxMergeRatio lets the newer runs take a half to three quarters of the space that the oldest ones and the margin leave.
 func (e *Engine) getMaxMergeRatio() float64 {
-	return max(freeSpaceFactor*float64(e.getFreeBytes()-e.options.MergeMarginBytes)/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
+	return max(freeSpaceFactor*float64(e.options.Space.MeasureMergeBytes())/float64(max(e.GetDiskBytes(), 1)), lowSpaceMergeRatio)
 }
 
 // startMergeJob returns a job that is late while space is short, and unless it is a quarter faster than planPurge assumes.

@@ -14,7 +14,7 @@ import (
 var ErrInsufficientSpace = errors.New("not enough free disk space for a merge")
 
 const (
-	// With less than shortSpaceFileCount files of free space above MergeMarginBytes, a merge ends its steps early and does not pause.
+	// With less than shortSpaceFileCount files of free space above the margin, a merge ends its steps early and does not pause.
 	shortSpaceFileCount = 4
 	// The delay between two retries doubles from minRetryDelay to maxRetryDelay, and is at least retryDelayFactor times the failed merge.
 	minRetryDelay    = time.Second
@@ -22,29 +22,16 @@ const (
 	retryDelayFactor = 3
 )
 
-// getFreeBytes returns math.MaxInt64 if the file system does not report its usage.
-func (e *Engine) getFreeBytes() int64 {
-	usage, err := e.fs.GetDiskUsage(e.options.Directory)
-	if err != nil || usage.TotalBytes == 0 {
-		return math.MaxInt64
-	}
-	return int64(min(usage.AvailBytes, math.MaxInt64))
-}
-
-// chooseMergeMargin lets a merge use half of the free space in any case, because only a merge can free more. That does
-// not hold while a reader pins the files that it replaces.
 func (e *Engine) chooseMergeMargin() int64 {
-	if len(e.listObsoleteFiles(func(file *tableFile) bool { return file.referenceCount.Load() > 0 })) > 0 {
-		return e.options.MergeMarginBytes
-	}
-	return min(e.options.MergeMarginBytes, e.getFreeBytes()/2)
+	pinnedFiles := e.listObsoleteFiles(func(file *tableFile) bool { return file.referenceCount.Load() > 0 })
+	return e.options.Space.ChooseMergeMargin(len(pinnedFiles) > 0)
 }
 
 // checkFreeSpace returns ErrInsufficientSpace if a write of sizeBytes would violate the margin of a merge, even after the pending removals.
 func (j *backgroundJob) checkFreeSpace(sizeBytes int64) error {
 	for e := j.engine; j.isMerge; {
 		hasRemovals := len(e.listObsoleteFiles(func(file *tableFile) bool { return file.referenceCount.Load() == 0 })) > 0
-		if e.getFreeBytes()-sizeBytes >= j.marginBytes {
+		if e.options.Space.MeasureFreeBytes()-sizeBytes >= j.marginBytes {
 			break
 		}
 		if !hasRemovals {
@@ -65,7 +52,7 @@ func (w *runWriter) shouldEndStep() bool {
 
 func (j *backgroundJob) isSpaceShort() bool {
 	options := &j.engine.options
-	return j.engine.getFreeBytes()-options.MergeMarginBytes < shortSpaceFileCount*options.fileBytes
+	return options.Space.MeasureMergeBytes() < shortSpaceFileCount*options.fileBytes
 }
 
 // mergeAllRuns is flushAndMergeRuns, with a second attempt if trimOldestRun has made room for it.
@@ -88,7 +75,7 @@ func (s *Shard) mergeAllRuns(job *backgroundJob) error {
 // selectNewestRuns returns no runs, or two or more of the newest that fit the free space, without the oldest run of the
 // shard. The last of them has at most twice the size of the others, which limits how often a record is rewritten.
 func (e *Engine) selectNewestRuns(runs []*sortedRun) (inputs []*sortedRun) {
-	maxBytes := e.getFreeBytes() - e.chooseMergeMargin()
+	maxBytes := e.options.Space.MeasureFreeBytes() - e.chooseMergeMargin()
 	for count := 2; count < len(runs) && count <= maxPartialMergeRunCount && sumRunBytes(runs[:count]) <= maxBytes; count++ {
 		if runs[count-1].sizeBytes <= 2*sumRunBytes(runs[:count-1]) {
 			inputs = runs[:count]

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/space"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
@@ -29,7 +30,10 @@ type limitedShard struct {
 func runWithLimitedShard(t *testing.T, test func(*testing.T, limitedShard)) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := faultfs.NewDisk(1)
-		engine, err := openEngine(disk.GetFS(), func(options *Options) { options.MergeMarginBytes, options.PurgeInterval = testMarginBytes, time.Hour })
+		engine, err := openEngine(disk.GetFS(), func(options *Options) {
+			options.PurgeInterval = time.Hour
+			options.Space = space.NewAllocator(space.Options{FS: options.FS, Directory: options.Directory, SegmentBytes: testMarginBytes / space.MarginSegmentCount})
+		})
 		require.NoError(t, err)
 		defer engine.Close()
 		m := limitedShard{newModelShard(t, engine.OpenShard(1, 0), 1), disk}
@@ -89,7 +93,7 @@ func TestPostponedMergeKeepsTheFreeSpaceAndRunsOnceItFits(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.Len(t, other.getManifest().runs, 1)
 		require.Len(t, m.getManifest().runs, 2)
-		require.Greater(t, m.engine.getFreeBytes(), int64(5*testFileBytes))
+		require.Greater(t, m.engine.options.Space.MeasureFreeBytes(), int64(5*testFileBytes))
 		m.requireContents(m.Shard)
 
 		m.setFreeBytes(1 << 30)
@@ -117,7 +121,7 @@ func TestMergesKeepTheMarginWhileAReaderPinsTheirInputs(t *testing.T) {
 		require.NoError(t, err)
 		m.setFreeBytes(8 * testFileBytes)
 		time.Sleep(time.Hour + 10*maxRetryDelay)
-		require.Greater(t, m.engine.getFreeBytes(), int64(testMarginBytes*3/4))
+		require.Greater(t, m.engine.options.Space.MeasureFreeBytes(), int64(testMarginBytes*3/4))
 		reader.Close()
 		time.Sleep(2 * maxRetryDelay)
 		require.Len(t, m.getManifest().runs, 1)
@@ -143,7 +147,7 @@ func TestOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
 		for range maxRunCount / 2 {
 			m.flushRange("hot", 8, 1, 1<<10)
 			time.Sleep(time.Second)
-			require.Greater(t, m.engine.getFreeBytes(), int64(testMarginBytes))
+			require.Greater(t, m.engine.options.Space.MeasureFreeBytes(), int64(testMarginBytes))
 		}
 		require.ErrorIs(t, m.Purge(t.Context()), ErrInsufficientSpace)
 	})
@@ -160,7 +164,7 @@ func TestLargerOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
 			time.Sleep(time.Hour)
 		}
 		synctest.Wait()
-		freeBytes = m.engine.getFreeBytes()
+		freeBytes = m.engine.options.Space.MeasureFreeBytes()
 	})
 	knownbug.ExpectFailure(t, "larger-overwrite-set-fills-disk", func(t require.TestingT) { require.Greater(t, freeBytes, int64(testMarginBytes)) })
 }

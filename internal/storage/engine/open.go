@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"jubilee.example/jubilee/internal/storage/space"
 )
 
 // Open reads the manifests. It changes no file, so that the caller can verify the contents first.
 // Only GetState, HasState and VerifyTables may precede StartWriting.
 func Open(options Options) (*Engine, error) {
 	options.fileBytes = cmp.Or(options.fileBytes, defaultFileBytes)
+	options.Space = cmp.Or(options.Space, space.NewAllocator(space.Options{FS: options.FS, Directory: options.Directory}))
 	e := &Engine{
 		options: options, fs: options.FS, shards: map[uint32]*Shard{}, pebbleStates: map[uint32][]byte{}, obsoleteFiles: map[*tableFile]struct{}{},
 		indexes:     indexCache{capacityBytes: options.IndexCacheBytes, files: map[*tableFile]struct{}{}},

@@ -10,4 +10,6 @@ var placementMutations = []mutation{
 	{name: "blocking.rateLimit", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
 	{name: "blocking.onlyWithoutMajority", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
 	{name: "blocking.priority", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
+	{name: "blocking.firstChunk", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
+	{name: "space.plannedMoves", detector: "TestNoMoveStartsWithoutDiskSpace", testPackage: "./internal/cluster/placement"},
 }

@@ -633,8 +633,8 @@ type Report struct {
 	RecoveringShards []uint32 `protobuf:"varint,3,rep,packed,name=recovering_shards,json=recoveringShards,proto3" json:"recovering_shards,omitempty"`
 	// The nodes whose answer any replica on this node lacks.
 	AwaitedNodes []uint32 `protobuf:"varint,20,rep,packed,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
-	// The shards whose snapshot this node has refused, and for which it still lacks the disk space.
-	OversizedShards []uint32 `protobuf:"varint,40,rep,packed,name=oversized_shards,json=oversizedShards,proto3" json:"oversized_shards,omitempty"`
+	// Not set by release 0.4.0.
+	Space *SpaceReport `protobuf:"bytes,41,opt,name=space,proto3" json:"space,omitempty"`
 	// The Raft configuration of each shard that this node leads, and whose history is later than the table's.
 	NewHistories  map[uint32][]byte `protobuf:"bytes,10,rep,name=new_histories,json=newHistories,proto3" json:"new_histories,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -699,9 +699,9 @@ func (x *Report) GetAwaitedNodes() []uint32 {
 	return nil
 }
 
-func (x *Report) GetOversizedShards() []uint32 {
+func (x *Report) GetSpace() *SpaceReport {
 	if x != nil {
-		return x.OversizedShards
+		return x.Space
 	}
 	return nil
 }
@@ -709,6 +709,60 @@ func (x *Report) GetOversizedShards() []uint32 {
 func (x *Report) GetNewHistories() map[uint32][]byte {
 	if x != nil {
 		return x.NewHistories
+	}
+	return nil
+}
+
+type SpaceReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What further snapshots can reserve on the node's disk.
+	ReservableBytes int64 `protobuf:"varint,1,opt,name=reservable_bytes,json=reservableBytes,proto3" json:"reservable_bytes,omitempty"`
+	// The size of each replica that has data or a reservation, and does not wait for disk space.
+	ShardBytes    map[uint32]int64 `protobuf:"bytes,2,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpaceReport) Reset() {
+	*x = SpaceReport{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpaceReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpaceReport) ProtoMessage() {}
+
+func (x *SpaceReport) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpaceReport.ProtoReflect.Descriptor instead.
+func (*SpaceReport) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SpaceReport) GetReservableBytes() int64 {
+	if x != nil {
+		return x.ReservableBytes
+	}
+	return 0
+}
+
+func (x *SpaceReport) GetShardBytes() map[uint32]int64 {
+	if x != nil {
+		return x.ShardBytes
 	}
 	return nil
 }
@@ -729,7 +783,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +795,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +808,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetBody() isChange_Body {
@@ -840,7 +894,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +906,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[12]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +919,7 @@ func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_AddNode.ProtoReflect.Descriptor instead.
 func (*Change_AddNode) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 0}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Change_AddNode) GetNode() *Node {
@@ -893,7 +947,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +959,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[13]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +972,7 @@ func (x *Change_SetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetState.ProtoReflect.Descriptor instead.
 func (*Change_SetState) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 1}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *Change_SetState) GetId() uint32 {
@@ -946,7 +1000,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1012,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1025,7 @@ func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetAddress.ProtoReflect.Descriptor instead.
 func (*Change_SetAddress) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 2}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *Change_SetAddress) GetId() uint32 {
@@ -1005,7 +1059,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1071,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1084,7 @@ func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetSettings.ProtoReflect.Descriptor instead.
 func (*Change_SetSettings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8, 3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 3}
 }
 
 func (x *Change_SetSettings) GetDeadNodeTimeoutMs() uint64 {
@@ -1102,14 +1156,14 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\frelayed_from\x18\x15 \x01(\rR\vrelayedFrom\x1aD\n" +
 	"\x16OutageDurationsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xed\x03\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x01 \x01(\bR\tisHealthy\x12[\n" +
 	"\x10converged_shards\x18\x02 \x03(\v20.jubilee.topology.v1.Report.ConvergedShardsEntryR\x0fconvergedShards\x12+\n" +
 	"\x11recovering_shards\x18\x03 \x03(\rR\x10recoveringShards\x12#\n" +
-	"\rawaited_nodes\x18\x14 \x03(\rR\fawaitedNodes\x12)\n" +
-	"\x10oversized_shards\x18( \x03(\rR\x0foversizedShards\x12R\n" +
+	"\rawaited_nodes\x18\x14 \x03(\rR\fawaitedNodes\x126\n" +
+	"\x05space\x18) \x01(\v2 .jubilee.topology.v1.SpaceReportR\x05space\x12R\n" +
 	"\rnew_histories\x18\n" +
 	" \x03(\v2-.jubilee.topology.v1.Report.NewHistoriesEntryR\fnewHistories\x1aB\n" +
 	"\x14ConvergedShardsEntry\x12\x10\n" +
@@ -1117,7 +1171,14 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a?\n" +
 	"\x11NewHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xcc\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b(\x10)\"\xca\x01\n" +
+	"\vSpaceReport\x12)\n" +
+	"\x10reservable_bytes\x18\x01 \x01(\x03R\x0freservableBytes\x12Q\n" +
+	"\vshard_bytes\x18\x02 \x03(\v20.jubilee.topology.v1.SpaceReport.ShardBytesEntryR\n" +
+	"shardBytes\x1a=\n" +
+	"\x0fShardBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcc\x05\n" +
 	"\x06Change\x12@\n" +
 	"\badd_node\x18\x01 \x01(\v2#.jubilee.topology.v1.Change.AddNodeH\x00R\aaddNode\x12C\n" +
 	"\tset_state\x18\x02 \x01(\v2$.jubilee.topology.v1.Change.SetStateH\x00R\bsetState\x12I\n" +
@@ -1157,7 +1218,7 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(Node_State)(0),             // 0: jubilee.topology.v1.Node.State
 	(*Table)(nil),               // 1: jubilee.topology.v1.Table
@@ -1168,14 +1229,16 @@ var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(*Settings)(nil),            // 6: jubilee.topology.v1.Settings
 	(*Message)(nil),             // 7: jubilee.topology.v1.Message
 	(*Report)(nil),              // 8: jubilee.topology.v1.Report
-	(*Change)(nil),              // 9: jubilee.topology.v1.Change
-	nil,                         // 10: jubilee.topology.v1.Message.OutageDurationsMsEntry
-	nil,                         // 11: jubilee.topology.v1.Report.ConvergedShardsEntry
-	nil,                         // 12: jubilee.topology.v1.Report.NewHistoriesEntry
-	(*Change_AddNode)(nil),      // 13: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),     // 14: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),   // 15: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil),  // 16: jubilee.topology.v1.Change.SetSettings
+	(*SpaceReport)(nil),         // 9: jubilee.topology.v1.SpaceReport
+	(*Change)(nil),              // 10: jubilee.topology.v1.Change
+	nil,                         // 11: jubilee.topology.v1.Message.OutageDurationsMsEntry
+	nil,                         // 12: jubilee.topology.v1.Report.ConvergedShardsEntry
+	nil,                         // 13: jubilee.topology.v1.Report.NewHistoriesEntry
+	nil,                         // 14: jubilee.topology.v1.SpaceReport.ShardBytesEntry
+	(*Change_AddNode)(nil),      // 15: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),     // 16: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),   // 17: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil),  // 18: jubilee.topology.v1.Change.SetSettings
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
@@ -1184,21 +1247,23 @@ var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	0,  // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
 	5,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
 	8,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	10, // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
-	15, // 7: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	11, // 8: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	12, // 9: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
-	13, // 10: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	14, // 11: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	15, // 12: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	16, // 13: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	2,  // 14: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 15: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
+	17, // 7: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	12, // 8: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	9,  // 9: jubilee.topology.v1.Report.space:type_name -> jubilee.topology.v1.SpaceReport
+	13, // 10: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	14, // 11: jubilee.topology.v1.SpaceReport.shard_bytes:type_name -> jubilee.topology.v1.SpaceReport.ShardBytesEntry
+	15, // 12: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	16, // 13: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	17, // 14: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	18, // 15: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	2,  // 16: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 17: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -1206,20 +1271,20 @@ func file_jubilee_topology_v1_topology_proto_init() {
 	if File_jubilee_topology_v1_topology_proto != nil {
 		return
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[8].OneofWrappers = []any{
+	file_jubilee_topology_v1_topology_proto_msgTypes[9].OneofWrappers = []any{
 		(*Change_AddNode_)(nil),
 		(*Change_SetState_)(nil),
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[15].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
