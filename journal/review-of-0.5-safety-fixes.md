@@ -27,6 +27,8 @@ The six rules of [the argument](bug-restart-accepts-loss.md) match the code. The
 | The state directory is replaced by a file during a halt | That agent stays halted until the directory returns. If it is the executing one, the command fails. |
 | The state directories are full | No commit, and a start fails. The loss is detected once there is space. |
 | `--external-agents`, after `accept-loss 1 2` on the storage nodes | As documented |
+| 32 callers and their coordinator keep running across the loss and the command: 3 times | Service resumes at once. In two runs, 22 and 18 waiting reads missed their caller's commit. The 18 were classified, and had been acknowledged before the restore ended. The manual now stops the clients first, so that users return only after the data is checked. |
+| 8,192 shards on three agents, after the fix | The command took 27 s, and a read succeeded. `status --check` then found 1,143 shards serving. No run without a loss shows whether four cores can renew that many leases. |
 
 The command returns when all shards serve, which can precede an agent's adoption of the acceptance. `status --check` fails until then.
 If that agent cannot write its file, `status` still names the command instead of the file.
