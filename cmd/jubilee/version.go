@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime/debug"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -26,6 +27,9 @@ type versionResult struct {
 	RecordFormat  int    `json:"record_format"`
 	ConfigFormat  int    `json:"config_format"`
 	BackupFormat  int    `json:"backup_format"`
+
+	MinClusterVersion version.Version `json:"min_cluster_version"`
+	MaxClusterVersion version.Version `json:"max_cluster_version"`
 }
 
 func (*versionCommand) Run(_ context.Context, env *environment) error {
@@ -34,7 +38,8 @@ func (*versionCommand) Run(_ context.Context, env *environment) error {
 		return errors.New("the executable has no build information")
 	}
 	result := versionResult{
-		Release: build.Main.Version, Commit: "unknown", GoVersion: build.GoVersion,
+		Release: version.Release, MinClusterVersion: version.Previous, MaxClusterVersion: version.Current,
+		Commit: "unknown", GoVersion: build.GoVersion,
 		WireFormat: transport.WireVersion, StorageFormat: storage.FormatVersion, RecordFormat: record.FormatVersion, ConfigFormat: topology.FormatVersion,
 		BackupFormat: backup.FormatVersion,
 	}
@@ -43,6 +48,8 @@ func (*versionCommand) Run(_ context.Context, env *environment) error {
 			result.Commit = setting.Value
 		}
 	}
-	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\nwire format %d, storage format %d, record format %d, configuration format %d, backup format %d",
-		result.Release, result.Commit, result.GoVersion, result.WireFormat, result.StorageFormat, result.RecordFormat, result.ConfigFormat, result.BackupFormat))
+	return env.printResult(result, fmt.Sprintf("jubilee %s (commit %s, %s)\ncluster versions %d to %d\n"+
+		"wire format %d, storage format %d, record format %d, configuration format %d, backup format %d",
+		result.Release, result.Commit, result.GoVersion, result.MinClusterVersion, result.MaxClusterVersion,
+		result.WireFormat, result.StorageFormat, result.RecordFormat, result.ConfigFormat, result.BackupFormat))
 }

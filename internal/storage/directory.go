@@ -67,6 +67,9 @@ func openDataDirectory(config *Config) (*dataDirectory, error) {
 		err = d.upgradeIdentity(config)
 	}
 	if err == nil {
+		err = d.synchronizeVersionState(config.VersionGate)
+	}
+	if err == nil {
 		err = d.pinDirectory()
 	}
 	if err != nil {
@@ -117,12 +120,12 @@ func (d *dataDirectory) restoreOwnership(config *Config) error {
 		}
 	}
 	if isInitialized {
-		return d.upgradeIdentity(config)
+		return cmp.Or(d.upgradeIdentity(config), d.synchronizeVersionState(config.VersionGate))
 	}
 	if config.OnDirectoryEmptied != nil {
 		defer config.OnDirectoryEmptied()
 	}
-	return d.createIdentity(config)
+	return cmp.Or(d.createIdentity(config), d.synchronizeVersionState(config.VersionGate))
 }
 
 func (d *dataDirectory) getPath(names ...string) string {
@@ -135,6 +138,10 @@ func (d *dataDirectory) checkIdentity(config *Config) (isInitialized bool, err e
 	if err != nil {
 		return false, err
 	}
+	if err := checkVersionState(names); err != nil {
+		return false, err
+	}
+	names = slices.DeleteFunc(names, isVersionStateName)
 	for _, name := range names {
 		match := identityPattern.FindStringSubmatch(name)
 		switch {

@@ -70,7 +70,10 @@ func OpenOfflineDirectory(path, scratchPath string) (*OfflineDirectory, error) {
 
 func readIdentity(path string) (nodeID NodeID, clusterID string, err error) {
 	names, err := vfs.Default.List(path)
-	for _, name := range names {
+	if err := checkVersionState(names); err != nil {
+		return 0, "", err
+	}
+	for _, name := range slices.DeleteFunc(names, isVersionStateName) {
 		if match := identityPattern.FindStringSubmatch(name); match != nil && !isSupportedVersion(match[1]) {
 			return 0, "", newFormatVersionError(match[1])
 		} else if match != nil {

@@ -35,6 +35,7 @@ func (n *Node) retainDirectory() error {
 		func() error { return d.cloneStateDirectory(target, "log") },
 		func() error { return dirsync.SyncDirectory(d.fs, target.getPath(stateName)) },
 		func() error { return target.createEmptyFile(formatIdentity(FormatVersion, &n.config)) },
+		func() error { return target.synchronizeVersionState(n.config.VersionGate) },
 		func() error { return n.config.CompleteRetainedCopy(target.path) },
 		func() error { return d.renameWithNumber(partialCopyName, retainedPrefix) },
 	})

@@ -3,6 +3,7 @@
 package version
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -38,24 +39,33 @@ var ErrNotFinalized = errors.New("upgrade every node, and then run `jubilee upgr
 //
 // The zero value has Previous. A nil Gate has Current: it stands for a cluster within one process.
 // A Gate is safe for concurrent use.
-type Gate struct{ raisedVersion atomic.Uint32 }
+type Gate struct{ state atomic.Pointer[State] }
 
-// GetVersion returns the cluster version.
-func (g *Gate) GetVersion() Version {
+// GetState returns what the process knows of the finalization.
+func (g *Gate) GetState() State {
 	if g == nil {
-		return Current
+		return Finalized
 	}
-	return max(Previous, Version(g.raisedVersion.Load()))
+	if state := g.state.Load(); state != nil {
+		return *state
+	}
+	return Unfinalized
 }
 
-// RaiseVersion raises the cluster version to at least next.
-func (g *Gate) RaiseVersion(next Version) {
-	for {
-		known := g.raisedVersion.Load()
-		if known >= uint32(next) || g.raisedVersion.CompareAndSwap(known, uint32(next)) {
-			return
-		}
+// GetVersion returns the cluster version.
+func (g *Gate) GetVersion() Version { return g.GetState().ClusterVersion }
+
+// RaiseState raises each field to at least that of next. A storage node must have saved next.
+func (g *Gate) RaiseState(next State) {
+	for isStored := false; !isStored; {
+		known := g.state.Load()
+		isStored = g.state.CompareAndSwap(known, new(cmp.Or(known, &Unfinalized).MergeState(next)))
 	}
+}
+
+// RaiseVersion is RaiseState for a complete finalization.
+func (g *Gate) RaiseVersion(next Version) {
+	g.RaiseState(State{MinNodeVersion: next, ClusterVersion: next})
 }
 
 // PermitsFeature reports whether the process may send or store feature. It costs one atomic load.

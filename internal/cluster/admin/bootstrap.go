@@ -64,6 +64,12 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, require
 				return err
 			}
 		}
+		// A cluster without data starts finalized, unless a node runs the previous release.
+		if len(selected) > 0 && !slices.ContainsFunc(status.Nodes, hasLogEntries) && len(listOldNodes(status.Nodes)) == 0 {
+			if err := c.finalizeNodes(ctx, c.GetPlacement(), status.Nodes); err != nil {
+				return err
+			}
+		}
 		for node, generations := range selected {
 			for shard := range generations {
 				requestedShards = append(requestedShards, int(shard))
@@ -85,6 +91,10 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, require
 	})
 	slices.Sort(shards)
 	return slices.Compact(shards), err
+}
+
+func hasLogEntries(node NodeReport) bool {
+	return slices.ContainsFunc(node.Status.GetReplicas(), func(replica *adminpb.ReplicaStatus) bool { return replica.LastIndex > 0 })
 }
 
 // listSelectedShards returns the shards in a result of selectEmptyShards, in ascending order.

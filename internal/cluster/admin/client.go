@@ -47,6 +47,9 @@ func (c *Client) GetNodeStatus(ctx context.Context, node topology.NodeID, option
 	if err != nil {
 		return nil, fmt.Errorf("get status of storage node %d: %w", node, err)
 	}
+	if reply.Status != nil && reply.Status.Version == nil {
+		reply.Status.Version = newImpliedVersionStatus()
+	}
 	return reply.Status, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -27,6 +28,10 @@ type ClusterStatus struct {
 	ReachableNodeCount int    `json:"reachable_node_count"`
 	ServingShardCount  int    `json:"serving_shard_count"`
 	UnavailableShards  []int  `json:"unavailable_shards"`
+	// ClusterVersion is the highest that any node knows.
+	ClusterVersion version.Version `json:"cluster_version"`
+	// OldClientConnectionCount counts the connections from clients of the previous release to upgraded nodes.
+	OldClientConnectionCount int `json:"old_client_connection_count"`
 	// ClosedShardCount counts the serving shards that refuse all but an unfinished restore.
 	ClosedShardCount int `json:"closed_shard_count"`
 	// Key is set if StatusOptions.Key is.
@@ -233,6 +238,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 	}
 	status.addMembership(placement.GetTable(), leaders)
 	status.addOutages(placement)
+	status.addVersions()
 	status.addDiagnosis(options.GetKey())
 	slices.SortStableFunc(status.HotKeys, func(a, b *adminpb.HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]

@@ -29,7 +29,7 @@ func (s *ClusterStatus) Format(includesAllShards bool) string {
 	s.writeSummary(table)
 	s.writeOutages(table)
 
-	fmt.Fprint(table, "\nNODE\tADDRESS\tZONE\tMEMBERSHIP\tSERVING\tVOTING\tUPTIME\tCPU\tMEMORY\tDISK\tSTATE\n")
+	fmt.Fprint(table, "\nNODE\tADDRESS\tZONE\tMEMBERSHIP\tSERVING\tVOTING\tRELEASE\tUPTIME\tCPU\tMEMORY\tDISK\tSTATE\n")
 	for _, node := range s.Nodes {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Zone, "-"), formatMembership(node), formatNode(node))
 	}
@@ -65,6 +65,7 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 		statusRecords = qualifier + strconv.FormatInt(*s.StatusRecords, 10)
 	}
 	fmt.Fprintf(table, "cluster\t%s\n", s.ClusterID)
+	s.writeVersions(table)
 	fmt.Fprintf(table, "nodes\t%d of %d reachable\n", s.ReachableNodeCount, len(s.Nodes))
 	fmt.Fprintf(table, "shards\t%d of %d serving\n", s.ServingShardCount, len(s.Shards))
 	s.writeUnavailableShards(table)
@@ -90,7 +91,7 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 func formatNode(node NodeReport) string {
 	status := node.Status
 	if status == nil {
-		return strings.Repeat("-\t", 6) + node.Error
+		return strings.Repeat("-\t", 7) + node.Error
 	}
 	servingCount, votingCount := 0, 0
 	for _, replica := range status.Replicas {
@@ -105,7 +106,7 @@ func formatNode(node NodeReport) string {
 	if status.DiskError != "" {
 		diskSize = "-" // A node cannot measure the files that it has closed.
 	}
-	return fmt.Sprintf("%d\t%d/%d\t%s\t%.1fs\t%d MiB\t%s\t%s", servingCount, votingCount, len(status.Replicas),
+	return fmt.Sprintf("%d\t%d/%d\t%s\t%s\t%.1fs\t%d MiB\t%s\t%s", servingCount, votingCount, len(status.Replicas), status.Version.GetRelease(),
 		time.Duration(status.UptimeSeconds)*time.Second, status.CpuSeconds, status.ResidentBytes/mebibyte,
 		diskSize, describeState(status))
 }

@@ -94,6 +94,8 @@ func (s *Server) executeRequest(ctx context.Context, request *adminpb.Request) (
 		if purger, isPurger := s.node.(Purger); isPurger {
 			err = purger.Purge(ctx)
 		}
+	case *adminpb.Request_RaiseVersionState:
+		err = s.raiseVersionState(ctx, body.RaiseVersionState)
 	case *adminpb.Request_AcceptStoreLoss:
 		err = errors.New("the node has no outside store")
 		if acceptor, isAcceptor := s.node.(StoreLossAcceptor); isAcceptor {

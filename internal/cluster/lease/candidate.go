@@ -329,6 +329,10 @@ func (c *Candidate) writeLease(ctx context.Context, next leaseRecord, startsAgen
 			guard.getSlowRenewalTime(c.config.Shard).Store(new(time.Now()))
 		}
 	})
+	//mutation:upgrade.readLease skip
+	guard.VersionGate.RaiseState(statesByFormat[next.FormatVersion])
+	//mutation:upgrade.writeLease skip
+	next.FormatVersion = selectFormatVersion(guard.VersionGate.GetState())
 	result, err := executeOperation(ctx, guard.store, c.config.Shard, next.newSwap(c.version))
 	timer.Stop()
 	c.writePolls = max(uint8(min(time.Since(startTime), requestTimeout)/pollInterval), c.writePolls/2)

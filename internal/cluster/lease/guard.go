@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -58,6 +59,9 @@ func (g *GuardedStore) GetHeldTerm(shard int) HeldTerm {
 // before each reply. Such a batch fails unless the store has the shard, and continues the history that is known.
 // Other batches, and scans, fail if the shard is missing.
 type GuardedStore struct {
+	// VersionGate exchanges its state with the lease records. It may be replaced before the first use.
+	VersionGate *version.Gate
+
 	store            kv.Store
 	cluster          *topology.Config
 	logger           *slog.Logger
@@ -85,7 +89,8 @@ func NewGuardedStore(store kv.Store, cluster *topology.Config, logger *slog.Logg
 		serverCount = max(len(cluster.Store.Servers), 1)
 	}
 	return &GuardedStore{
-		store: store, cluster: cluster, logger: logger, slowRenewalTimes: make([]atomic.Pointer[time.Time], serverCount),
+		VersionGate: &version.Gate{},
+		store:       store, cluster: cluster, logger: logger, slowRenewalTimes: make([]atomic.Pointer[time.Time], serverCount),
 		histories: make([]shardHistory, cluster.ShardCount), failures: make([]atomic.Pointer[failureSeries], cluster.ShardCount),
 	}
 }

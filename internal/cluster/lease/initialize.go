@@ -108,7 +108,7 @@ func initializeStore(ctx context.Context, store kv.Store, directory string, clus
 		return err
 	}
 	return visitShards(cluster.ShardCount, func(shard int) error {
-		initial := leaseRecord{FormatVersion: formatVersion, ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(cluster.ShardCount)}
+		initial := leaseRecord{FormatVersion: finalizedFormatVersion, ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(cluster.ShardCount)}
 		for _, creation := range []kv.Operation{{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: record.Encode(&record.Shard{})}, initial.newSwap(versions[shard])} {
 			if _, err := executeOperation(ctx, store, shard, creation); err != nil {
 				return err

@@ -90,8 +90,8 @@ func decodeRecord(cluster *topology.Config, shard int, result kv.Result) (decode
 	}
 	byteCount, err := binary.Decode(result.Value, binary.BigEndian, &decoded)
 	switch {
-	case err != nil || byteCount != len(result.Value) || decoded.FormatVersion != formatVersion:
-		return decoded, fmt.Errorf("%w: the lease record of shard %d does not have format version 1 to %d", ErrWrongStore, shard, formatVersion)
+	case err != nil || byteCount != len(result.Value) || decoded.FormatVersion < formatVersion || decoded.FormatVersion > finalizedFormatVersion:
+		return decoded, fmt.Errorf("%w: the lease record of shard %d does not have format version 1 to %d", ErrWrongStore, shard, finalizedFormatVersion)
 	case decoded.ClusterID.String() != cluster.ClusterID:
 		return decoded, fmt.Errorf("%w: shard %d belongs to cluster %s, not to %s; use that cluster's files, recreate them with `jubilee init --cluster-id`, or use another prefix", ErrWrongStore, shard, decoded.ClusterID, cluster.ClusterID)
 	case int(decoded.Shard) != shard || int(decoded.ShardCount) != cluster.ShardCount:

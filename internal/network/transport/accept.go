@@ -15,7 +15,7 @@ const clientHelloGracePeriod, certificateGracePeriod = 100 * time.Millisecond, t
 // acceptSession is openSession for an accepted connection. It releases slot.
 func (t *Transport) acceptSession(connection net.Conn, slot *anonymous.Slot) (*tlsSession, error) {
 	defer slot.Release()
-	serverConfig := withFullRecords(t.config.Credentials.NewServerConfig())
+	serverConfig := t.completeTLSConfig(t.config.Credentials.NewServerConfig())
 	observingConfig := serverConfig.Clone()
 	observingConfig.GetConfigForClient = func(clientHello *tls.ClientHelloInfo) (*tls.Config, error) {
 		slot.ExtendGracePeriod(certificateGracePeriod)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/credentials"
 )
 
@@ -45,6 +46,8 @@ const (
 	ChannelLease
 	// ChannelLeaders carries a continuity.Query to a node, and its answer. Every role may use it.
 	ChannelLeaders
+	// channelVersionState carries a version.State from a storage node, to peers with versionsProtocol only.
+	channelVersionState
 )
 
 // lane selects one of the connections to a node.
@@ -70,6 +73,8 @@ func (c Channel) isPermitted(sender, receiver credentials.Role) bool {
 		return true
 	case ChannelGossip, ChannelRaft, ChannelLease:
 		return sender == credentials.RoleStorage && receiver == credentials.RoleStorage
+	case channelVersionState:
+		return sender == credentials.RoleStorage
 	case ChannelStore:
 		return sender == credentials.RoleAgent || receiver == credentials.RoleAgent
 	case ChannelAdmin:
@@ -134,6 +139,8 @@ type frameReader struct {
 	retainedBuffer []byte
 	// peerPeriod is the payload of the last keepalive that had one.
 	peerPeriod cyclePeriod
+	// peerState is zero, or the last payload of channelVersionState.
+	peerState version.State
 }
 
 // readBatch performs one read, and returns the frames that it completed, except keepalives. They
@@ -158,9 +165,14 @@ func (r *frameReader) readBatch() ([]Frame, error) {
 		if len(rest) < end {
 			break
 		}
-		if channel != channelKeepalive {
+		switch {
+		case channel == channelVersionState:
+			if _, err := binary.Decode(rest[headerBytes:end], binary.BigEndian, &r.peerState); err != nil {
+				return nil, fmt.Errorf("%w: version state: %w", errInvalidFrame, err)
+			}
+		case channel != channelKeepalive:
 			r.frames = append(r.frames, Frame{Channel: channel, Payload: rest[headerBytes:end:end]})
-		} else if size > 0 {
+		case size > 0:
 			r.peerPeriod = cyclePeriod(rest[headerBytes])
 		}
 		r.parsedBytes += end

@@ -51,6 +51,7 @@ func (t *Transport) monitorLiveness() {
 		case <-ticker.C:
 			for _, connection := range t.connections.Range {
 				connection.(*Connection).checkLiveness()
+				connection.(*Connection).announceVersionState()
 			}
 		case <-t.ctx.Done():
 			return

@@ -47,6 +47,8 @@ type Config struct {
 	KnownPlacementVersion uint64
 	// VersionGate receives the cluster version that the process learns. The default is a new one.
 	VersionGate *version.Gate
+	// SaveVersionState, if set, makes a state durable before VersionGate receives it. Calls are sequential.
+	SaveVersionState func(version.State) error
 	// Handler receives the frames of every connection, except those opened by Dial.
 	Handler Handler
 	// OnNodeUnreachable, if set, is called when GetFailure(node) changes from nil to an error. It
@@ -93,6 +95,11 @@ type Transport struct {
 	encoderPermits       chan struct{}
 	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 
+	// protocolNames is the list for ALPN.
+	protocolNames  []string
+	queuedVersions version.Gate
+	versionMutex   sync.Mutex // Serializes AdoptVersionState.
+
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	closeMutex sync.Mutex // Orders the start of a goroutine with Close.
@@ -120,9 +127,11 @@ func New(config Config) *Transport {
 	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint(), identity: newIdentity()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.loop, t.encoderPermits = eventloop.New(config.Cluster.Tuning), make(chan struct{}, encoderCount)
+	t.protocolNames = []string{versionsProtocol}
 	t.SetNodes(config.Placement)
 	t.goroutines.Go(t.monitorLiveness)
 	t.goroutines.Go(t.monitorCredentials)
+	t.goroutines.Go(t.adoptQueuedStates)
 	return t
 }
 

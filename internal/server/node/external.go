@@ -74,6 +74,7 @@ type leaseState struct {
 func (n *Node) initializeLeases() {
 	if config := &n.config; config.External.Store != nil {
 		n.guardedStore = lease.NewGuardedStore(config.External.Store, config.Cluster, config.Logger)
+		n.guardedStore.VersionGate = n.transport.GetVersionGate()
 		n.leasePeers = lease.NewPeers(n.guardedStore, config.NodeID, func(to topology.NodeID, report []byte) {
 			n.transport.Send(to, transport.ChannelLease, transport.Bytes(report), 0)
 		})
@@ -124,6 +125,12 @@ func (n *Node) openExternalStore() error {
 	defer cancel()
 	if err := lease.VerifyStore(ctx, config.External.Store, config.Cluster); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	hasOldLease := func(shard int) bool { return n.guardedStore.RequiresConversion(ctx, shard) }
+	if slices.ContainsFunc(n.GetPlacement().GetShards(config.NodeID), hasOldLease) {
+		if err := n.checkPeerReleases(); err != nil {
+			return err
+		}
 	}
 	stateFile, err := lease.LoadStateFile(ctx, n.guardedStore, config.External.StateDirectory, config.NodeID)
 	if err != nil {

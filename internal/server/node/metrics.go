@@ -59,6 +59,7 @@ func (m *monitoredNode) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	m.collectNodeMetrics(sink, status)
 	collectCycleMetrics(sink, m.node.transport.GetLoop())
+	collectVersionMetrics(sink, status.Version)
 	collectReplicaMetrics(sink, status.Replicas)
 	collectAgentMetrics(sink, status.Replicas)
 	m.accumulatePathCounts(status.Replicas)

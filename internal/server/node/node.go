@@ -109,7 +109,7 @@ func Start(config Config) (*Node, error) {
 	if config.External.Store != nil {
 		err = n.openExternalStore()
 	} else {
-		store, err = storage.Open(n.newStorageConfig(placement))
+		store, err = n.openStore(placement)
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -138,6 +138,15 @@ func Start(config Config) (*Node, error) {
 		"replica_count", len(placement.GetShards(config.NodeID)), "id_retention", config.Cluster.IDRetention,
 		"fault_hooks", config.EnableFaultHooks)
 	return n, nil
+}
+
+func (n *Node) openStore(placement *topology.Placement) (*storage.Node, error) {
+	if storage.RequiresConversion(n.config.DataDirectory) {
+		if err := n.checkPeerReleases(); err != nil {
+			return nil, err
+		}
+	}
+	return storage.Open(n.newStorageConfig(placement))
 }
 
 func loadCredentials(config Config) (*credentials.Credentials, error) {
@@ -178,6 +187,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		OnNewerPlacement: func(connection *transport.Connection, version uint64) {
 			n.membership.follower.HandleAnnouncement(connection, version)
 		},
+		SaveVersionState:   n.saveVersionState,
 		MaxLargeQueueBytes: getReplyQueueBytes(),
 	})
 	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)

@@ -65,6 +65,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 	disk := diskstat.ReadCounters(n.config.DataDirectory)
 	status.DiskDevice, status.DiskReadCount, status.DiskReadBytes, status.DiskWrittenBytes = disk.Device, disk.ReadCount, disk.ReadBytes, disk.WrittenBytes
 	n.addMembershipStatus(status)
+	status.Version = n.getVersionStatus()
 	status.Certificates, status.Key = n.getCertificateStatus(), n.getKeyStatus(ctx, options.GetKey())
 	if status.ClusterTimeMs != 0 {
 		status.ClockOffsetSeconds = float64(time.Now().UnixMilli()-status.ClusterTimeMs) / 1000

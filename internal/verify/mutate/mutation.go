@@ -34,6 +34,7 @@ type mutation struct {
 
 func listMutations() []mutation {
 	return slices.Concat(
+		upgradeMutations,
 		timestampMutations,
 		ownershipMutations,
 		commitMutations,

@@ -36,6 +36,7 @@ type Request struct {
 	//	*Request_ChangeMembership
 	//	*Request_Bootstrap
 	//	*Request_ForceConfiguration
+	//	*Request_RaiseVersionState
 	Body isRequest_Body `protobuf_oneof:"body"`
 	// The version of the administrator's placement table.
 	PlacementVersion uint64 `protobuf:"varint,21,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
@@ -152,6 +153,15 @@ func (x *Request) GetForceConfiguration() *ForcedConfiguration {
 	return nil
 }
 
+func (x *Request) GetRaiseVersionState() *VersionState {
+	if x != nil {
+		if x, ok := x.Body.(*Request_RaiseVersionState); ok {
+			return x.RaiseVersionState
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
@@ -196,6 +206,10 @@ type Request_ForceConfiguration struct {
 	ForceConfiguration *ForcedConfiguration `protobuf:"bytes,23,opt,name=force_configuration,json=forceConfiguration,proto3,oneof"`
 }
 
+type Request_RaiseVersionState struct {
+	RaiseVersionState *VersionState `protobuf:"bytes,50,opt,name=raise_version_state,json=raiseVersionState,proto3,oneof"`
+}
+
 func (*Request_GetStatus) isRequest_Body() {}
 
 func (*Request_SetFaults) isRequest_Body() {}
@@ -211,6 +225,8 @@ func (*Request_ChangeMembership) isRequest_Body() {}
 func (*Request_Bootstrap) isRequest_Body() {}
 
 func (*Request_ForceConfiguration) isRequest_Body() {}
+
+func (*Request_RaiseVersionState) isRequest_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -909,6 +925,7 @@ type NodeStatus struct {
 	Controller    *ControllerStatus  `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
 	Certificates  *CertificateStatus `protobuf:"bytes,40,opt,name=certificates,proto3" json:"certificates,omitempty"`
 	Key           *KeyStatus         `protobuf:"bytes,41,opt,name=key,proto3" json:"key,omitempty"`
+	Version       *VersionStatus     `protobuf:"bytes,130,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1205,13 @@ func (x *NodeStatus) GetKey() *KeyStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetVersion() *VersionStatus {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // DataEvidence is what a node knows of earlier writes, apart from the logs of its replicas.
 type DataEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1243,6 +1267,138 @@ func (x *DataEvidence) GetCommittedShards() []uint32 {
 	return nil
 }
 
+// VersionState is a version.State.
+type VersionState struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	MinNodeVersion uint32                 `protobuf:"varint,1,opt,name=min_node_version,json=minNodeVersion,proto3" json:"min_node_version,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VersionState) Reset() {
+	*x = VersionState{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionState) ProtoMessage() {}
+
+func (x *VersionState) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionState.ProtoReflect.Descriptor instead.
+func (*VersionState) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VersionState) GetMinNodeVersion() uint32 {
+	if x != nil {
+		return x.MinNodeVersion
+	}
+	return 0
+}
+
+func (x *VersionState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+type VersionStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest cluster version that the release supports.
+	MaxVersion uint32 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// As in VersionState.
+	MinNodeVersion uint32 `protobuf:"varint,3,opt,name=min_node_version,json=minNodeVersion,proto3" json:"min_node_version,omitempty"`
+	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Connections from clients and coordinators of the previous release.
+	OldClientConnectionCount uint32 `protobuf:"varint,5,opt,name=old_client_connection_count,json=oldClientConnectionCount,proto3" json:"old_client_connection_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *VersionStatus) Reset() {
+	*x = VersionStatus{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionStatus) ProtoMessage() {}
+
+func (x *VersionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
+func (*VersionStatus) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *VersionStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *VersionStatus) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *VersionStatus) GetMinNodeVersion() uint32 {
+	if x != nil {
+		return x.MinNodeVersion
+	}
+	return 0
+}
+
+func (x *VersionStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *VersionStatus) GetOldClientConnectionCount() uint32 {
+	if x != nil {
+		return x.OldClientConnectionCount
+	}
+	return 0
+}
+
 // CAs are named by the first 16 hexadecimal digits of their certificate's SHA-256 hash.
 type CertificateStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1258,7 +1414,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1426,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1439,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -1320,7 +1476,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1488,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1501,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -1393,7 +1549,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1561,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1574,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -1466,7 +1622,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1634,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1647,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -1544,7 +1700,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1712,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1725,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1752,7 +1908,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1920,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1933,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -1916,7 +2072,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2084,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2097,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HotKey) GetKey() string {
@@ -1962,7 +2118,7 @@ var File_jubilee_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xf7\x04\n" +
+	"\x1cjubilee/admin/v1/admin.proto\x12\x10jubilee.admin.v1\x1a\"jubilee/topology/v1/topology.proto\"\xc9\x05\n" +
 	"\aRequest\x12@\n" +
 	"\n" +
 	"get_status\x18\x01 \x01(\v2\x1f.jubilee.admin.v1.StatusOptionsH\x00R\tgetStatus\x129\n" +
@@ -1974,7 +2130,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x11accept_store_loss\x18( \x01(\v2%.jubilee.admin.v1.StoreLossAcceptanceH\x00R\x0facceptStoreLoss\x12J\n" +
 	"\x11change_membership\x18\x14 \x01(\v2\x1b.jubilee.topology.v1.ChangeH\x00R\x10changeMembership\x12B\n" +
 	"\tbootstrap\x18\x16 \x01(\v2\".jubilee.admin.v1.BootstrapOptionsH\x00R\tbootstrap\x12X\n" +
-	"\x13force_configuration\x18\x17 \x01(\v2%.jubilee.admin.v1.ForcedConfigurationH\x00R\x12forceConfiguration\x12+\n" +
+	"\x13force_configuration\x18\x17 \x01(\v2%.jubilee.admin.v1.ForcedConfigurationH\x00R\x12forceConfiguration\x12P\n" +
+	"\x13raise_version_state\x182 \x01(\v2\x1e.jubilee.admin.v1.VersionStateH\x00R\x11raiseVersionState\x12+\n" +
 	"\x11placement_version\x18\x15 \x01(\x04R\x10placementVersionB\x06\n" +
 	"\x04body\"\xb9\x01\n" +
 	"\x05Reply\x12\x14\n" +
@@ -2030,7 +2187,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xa9\f\n" +
+	"durationMs\"\xe5\f\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2077,10 +2234,21 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"controller\x18\x1f \x01(\v2\".jubilee.admin.v1.ControllerStatusR\n" +
 	"controller\x12G\n" +
 	"\fcertificates\x18( \x01(\v2#.jubilee.admin.v1.CertificateStatusR\fcertificates\x12-\n" +
-	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\"Q\n" +
+	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\x12:\n" +
+	"\aversion\x18\x82\x01 \x01(\v2\x1f.jubilee.admin.v1.VersionStatusR\aversion\"Q\n" +
 	"\fDataEvidence\x12\x16\n" +
 	"\x06traces\x18\x01 \x03(\tR\x06traces\x12)\n" +
-	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"\xfd\x01\n" +
+	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"a\n" +
+	"\fVersionState\x12(\n" +
+	"\x10min_node_version\x18\x01 \x01(\rR\x0eminNodeVersion\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\xdc\x01\n" +
+	"\rVersionStatus\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1f\n" +
+	"\vmax_version\x18\x02 \x01(\rR\n" +
+	"maxVersion\x12(\n" +
+	"\x10min_node_version\x18\x03 \x01(\rR\x0eminNodeVersion\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x12=\n" +
+	"\x1bold_client_connection_count\x18\x05 \x01(\rR\x18oldClientConnectionCount\"\xfd\x01\n" +
 	"\x11CertificateStatus\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12/\n" +
 	"\x13trusted_authorities\x18\x02 \x03(\tR\x12trustedAuthorities\x12]\n" +
@@ -2176,7 +2344,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
@@ -2190,17 +2358,19 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*ProfileOptions)(nil),      // 9: jubilee.admin.v1.ProfileOptions
 	(*NodeStatus)(nil),          // 10: jubilee.admin.v1.NodeStatus
 	(*DataEvidence)(nil),        // 11: jubilee.admin.v1.DataEvidence
-	(*CertificateStatus)(nil),   // 12: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),           // 13: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),          // 14: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),    // 15: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),       // 16: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),         // 17: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),              // 18: jubilee.admin.v1.HotKey
-	nil,                         // 19: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	nil,                         // 20: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 21: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 22: jubilee.topology.v1.Change
+	(*VersionState)(nil),        // 12: jubilee.admin.v1.VersionState
+	(*VersionStatus)(nil),       // 13: jubilee.admin.v1.VersionStatus
+	(*CertificateStatus)(nil),   // 14: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),           // 15: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),          // 16: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),    // 17: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),       // 18: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),         // 19: jubilee.admin.v1.AgentStatus
+	(*HotKey)(nil),              // 20: jubilee.admin.v1.HotKey
+	nil,                         // 21: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 22: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 23: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 24: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
@@ -2208,27 +2378,29 @@ var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
 	8,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
 	4,  // 4: jubilee.admin.v1.Request.accept_store_loss:type_name -> jubilee.admin.v1.StoreLossAcceptance
-	22, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	24, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 6: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
 	3,  // 7: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
-	10, // 8: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	19, // 9: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	5,  // 10: jubilee.admin.v1.NodeStatus.store_halt:type_name -> jubilee.admin.v1.StoreHalt
-	11, // 11: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
-	16, // 12: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	15, // 13: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	12, // 14: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	13, // 15: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	20, // 16: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	14, // 17: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	17, // 18: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	18, // 19: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	21, // 20: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 8: jubilee.admin.v1.Request.raise_version_state:type_name -> jubilee.admin.v1.VersionState
+	10, // 9: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
+	21, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	5,  // 11: jubilee.admin.v1.NodeStatus.store_halt:type_name -> jubilee.admin.v1.StoreHalt
+	11, // 12: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
+	18, // 13: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	17, // 14: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	14, // 15: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	15, // 16: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	13, // 17: jubilee.admin.v1.NodeStatus.version:type_name -> jubilee.admin.v1.VersionStatus
+	22, // 18: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	16, // 19: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	19, // 20: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	20, // 21: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	23, // 22: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -2245,15 +2417,16 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_ChangeMembership)(nil),
 		(*Request_Bootstrap)(nil),
 		(*Request_ForceConfiguration)(nil),
+		(*Request_RaiseVersionState)(nil),
 	}
-	file_jubilee_admin_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
