@@ -3,6 +3,8 @@ package agent
 import (
 	"math/bits"
 	"time"
+
+	clusterversion "jubilee.example/jubilee/internal/base/version"
 )
 
 const maxIDFutureTolerance = 10 * time.Minute
@@ -12,6 +14,8 @@ type Config struct {
 	Shard, ShardCount int
 	// Owner is a random non-zero number that no other Agent has.
 	Owner uint64
+	// VersionGate says which messages the Agent may send, and which records it may store.
+	VersionGate *clusterversion.Gate
 	// ReportRefusal is told when the store refuses a data record permanently. It must not block.
 	ReportRefusal func(error)
 

@@ -203,6 +203,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
+			agentConfig.VersionGate = n.transport.GetVersionGate()
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
 			return agent.New(agentConfig, environment)
 		},
