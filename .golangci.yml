@@ -36,6 +36,7 @@ linters:
           list-mode: lax
           allow:
             - jubilee.example/jubilee/internal/protocol/
+            - jubilee.example/jubilee/internal/base/continuity$
             - jubilee.example/jubilee/internal/base/prefetch$
             - jubilee.example/jubilee/internal/base/version$
             - jubilee.example/jubilee/kv$
@@ -110,7 +111,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{continuity,hlc,message,record,token,writer}/*"
             - "!$test"
           list-mode: strict
@@ -131,6 +132,7 @@ linters:
             - jubilee.example/jubilee/internal/base/atomicfile$
             - jubilee.example/jubilee/internal/base/bulk$
             - jubilee.example/jubilee/internal/base/delay$
+            - jubilee.example/jubilee/internal/base/continuity$
             - jubilee.example/jubilee/internal/base/cores$
             - jubilee.example/jubilee/internal/base/eventloop$
             - jubilee.example/jubilee/internal/base/serverurl$
@@ -143,7 +145,7 @@ linters:
             - jubilee.example/jubilee/internal/config/
             - jubilee.example/jubilee/internal/network/relay$
             - jubilee.example/jubilee/internal/network/transport$
-            - jubilee.example/jubilee/internal/protocol/continuity$
+            - jubilee.example/jubilee/internal/base/continuity$
             - jubilee.example/jubilee/internal/protocol/hlc$
             - jubilee.example/jubilee/internal/protocol/message$
             - jubilee.example/jubilee/internal/protocol/record$

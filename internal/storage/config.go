@@ -14,7 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/base/version"
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 )
 
 // NodeID identifies a storage node. Zero means no node.
@@ -66,7 +66,7 @@ type Config struct {
 	MayStartEmpty func() bool
 	// KnownCommits gets the commits of this node's leaders. The caller exchanges them with other nodes. A replica does not lead
 	// while it lacks one. The default is a table of its own.
-	KnownCommits *witness.Table
+	KnownCommits *commitgossip.Table
 	// Network may be nil if every hosted shard has one replica.
 	Network Network
 	// Loop runs Raft and the log writes, and must outlive the node. The default is one of its own.
@@ -137,7 +137,7 @@ func (c *Config) applyDefaults() {
 		c.CompleteRetainedCopy = func(string) error { return nil }
 	}
 	if c.KnownCommits == nil {
-		c.KnownCommits = witness.NewTable(len(c.Replicas))
+		c.KnownCommits = commitgossip.NewTable(len(c.Replicas))
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default

@@ -12,21 +12,22 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/smallfile"
 )
 
 func TestOnlyACopyChangesTheBirthTime(t *testing.T) {
 	skipWithoutBirthTimes(t)
 	original, duplicate := &dataDirectory{fs: vfs.Default, path: t.TempDir()}, &dataDirectory{fs: vfs.Default, path: t.TempDir()}
-	require.False(t, original.isCopy())
-	require.NoError(t, original.renewBirthTime())
+	require.False(t, original.getBirthTimeFile().IsCopy())
+	require.NoError(t, original.getBirthTimeFile().RenewBirthTime())
 	time.Sleep(fileTimeGranularity)
 	require.NoError(t, os.CopyFS(duplicate.path, os.DirFS(original.path)))
-	require.True(t, duplicate.isCopy())
+	require.True(t, duplicate.getBirthTimeFile().IsCopy())
 
 	renamed := &dataDirectory{fs: vfs.Default, path: filepath.Join(t.TempDir(), "renamed")}
 	require.NoError(t, os.Rename(original.path, renamed.path))
 	require.NoError(t, os.Chown(renamed.getPath(birthTimeName), os.Getuid(), os.Getgid()))
-	require.False(t, renamed.isCopy())
+	require.False(t, renamed.getBirthTimeFile().IsCopy())
 }
 
 func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
@@ -46,7 +47,7 @@ func TestRestoreOfACopyFromTheSameIncarnationIsDetected(t *testing.T) {
 
 	require.NoError(t, node.Close())
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	require.True(t, (&dataDirectory{fs: vfs.Default, path: filepath.Dir(path)}).isCopy())
+	require.True(t, (&dataDirectory{fs: vfs.Default, path: filepath.Dir(path)}).getBirthTimeFile().IsCopy())
 }
 
 func TestCopyFromTheEndOfARunIsDetected(t *testing.T) {
@@ -57,9 +58,9 @@ func TestCopyFromTheEndOfARunIsDetected(t *testing.T) {
 	content, err := os.ReadFile(directory.getPath(birthTimeName))
 	time.Sleep(fileTimeGranularity)
 	require.NoError(t, errors.Join(err, node.Close()))
-	require.False(t, directory.isCopy())
+	require.False(t, directory.getBirthTimeFile().IsCopy())
 	require.NoError(t, os.WriteFile(directory.getPath(birthTimeName), content, 0o600))
-	require.True(t, directory.isCopy())
+	require.True(t, directory.getBirthTimeFile().IsCopy())
 }
 
 // `cp -al` links each file of the backup to that of the original.
@@ -73,16 +74,16 @@ func TestHardLinkBackupIsACopyOnceTheOriginalHasRun(t *testing.T) {
 	}
 	runNode()
 	require.NoError(t, os.Link(original.getPath(birthTimeName), backup.getPath(birthTimeName)))
-	require.False(t, backup.isCopy())
+	require.False(t, backup.getBirthTimeFile().IsCopy())
 	runNode()
-	require.False(t, original.isCopy())
-	require.True(t, backup.isCopy())
+	require.False(t, original.getBirthTimeFile().IsCopy())
+	require.True(t, backup.getBirthTimeFile().IsCopy())
 }
 
 // copyFiles returns a copy of a node's disk whose files have other birth times.
 func (c *cluster) copyFiles(id NodeID) *faultfs.Disk {
 	path, disk := c.getNode(id).directory.getPath(birthTimeName), c.copyDisk(id)
-	require.NoError(c.t, writeFile(disk.GetFS(), path, []byte("1.000000000")))
+	require.NoError(c.t, smallfile.WriteFile(disk.GetFS(), path, []byte("1.000000000")))
 	return disk
 }
 
@@ -161,7 +162,7 @@ func TestBirthTimeIsRenewedBeforeAnyCatchUp(t *testing.T) {
 		copiedDisk := c.copyFiles(nodeB)
 		c.crashNodes(faultfs.DropUnsynced, c.ids...)
 		c.startNode(nodeB, copiedDisk)
-		require.False(t, c.getNode(nodeB).directory.isCopy())
+		require.False(t, c.getNode(nodeB).directory.getBirthTimeFile().IsCopy())
 	})
 }
 

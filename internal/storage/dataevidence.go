@@ -27,7 +27,7 @@ func (n *Node) GetDataEvidence() *DataEvidence {
 	evidence := &DataEvidence{Traces: inc.dataTraces}
 	for shard := range n.shards {
 		//mutation:evidence.commit false
-		if n.config.KnownCommits.GetLatestCommit(shard).Index > 0 {
+		if n.config.KnownCommits.GetLatestCommit(shard).CommitIndex > 0 {
 			evidence.CommittedShards = append(evidence.CommittedShards, uint32(shard))
 		}
 	}

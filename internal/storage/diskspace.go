@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/space"
 )
 
@@ -58,7 +59,7 @@ func (d *dataDirectory) createReserve(sizeBytes int64) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Preallocate(0, sizeBytes), file.Close()); readFileTimes(path).isUnallocated {
+	if err = errors.Join(file.Preallocate(0, sizeBytes), file.Close()); rollback.IsUnallocated(path) {
 		return errors.Join(err, d.fs.Remove(path))
 	}
 	return err

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -41,8 +40,8 @@ func isCopyAfterChange(t *testing.T, change fileChange) (isCopy bool) {
 	c.requireEqualReplicas()
 	dataDirectory := c.getNode(nodeB).config.DataDirectory
 	for range 2 { // The reserve is created between two renewals of the birth time.
-		previous := c.getNode(nodeB).directory.readBirthTime()
-		c.waitUntil("node B renews its birth time", func() bool { return c.getNode(nodeB).directory.readBirthTime() != previous })
+		previous := c.getNode(nodeB).directory.getBirthTimeFile().ReadBirthTime()
+		c.waitUntil("node B renews its birth time", func() bool { return c.getNode(nodeB).directory.getBirthTimeFile().ReadBirthTime() != previous })
 	}
 	for _, id := range c.ids {
 		c.closeNode(id)
@@ -101,18 +100,6 @@ func TestFileTimesOfAnOriginalAreNoCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { require.False(t, isCopyAfterChange(t, change)) })
 	}
-}
-
-func TestStallDuringTheRenewalOfTheBirthTimeIsNoCopy(t *testing.T) {
-	t.Parallel()
-	skipWithoutBirthTimes(t)
-	directory := &dataDirectory{fs: vfs.Default, path: t.TempDir()}
-	require.NoError(t, directory.replaceBirthTime(func(file vfs.File) []byte {
-		time.Sleep(maxBirthTimeWriteDelay + fileTimeGranularity)
-		return []byte(getBirthTime(file))
-	}))
-	require.False(t, directory.isCopy())
-	require.False(t, directory.hasTimesOfCopy(&Config{}))
 }
 
 // `tar --atime-preserve` resets the times of each file that it has read, which leaves out the empty ones.

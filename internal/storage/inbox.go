@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -35,18 +36,21 @@ func (inc *incarnation) reserveInbox(sizeBytes int64) bool {
 // enqueueFrame passes appends, heartbeats and their responses to the partitions, and the rest of the frame to the
 // control task. It is safe for concurrent use.
 func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, encodedBytes int) {
-	if err := inc.detectLongPause(readClock()); err != nil {
+	var counter *rollback.FrameCounter
+	if decoded.Recipient.GetIncarnation() == inc.id && !decoded.Recipient.IsSuperseded {
+		counter = inc.memoryMonitor.FindCounter(from, decoded.Sender.Incarnation)
+	}
+	isUsable, err := inc.memoryMonitor.VerifyFrame(counter, decoded)
+	if err != nil {
 		inc.stop(err)
-		return
 	}
 	frame := &receivedFrame{Frame: decoded, from: from, sizeBytes: int64(encodedBytes + frameOverheadBytes)}
-	counter := inc.findCounter(frame)
-	if (counter != nil && !inc.verifyNumbers(counter, frame)) || !inc.reserveInbox(frame.sizeBytes) {
+	if !isUsable || !inc.reserveInbox(frame.sizeBytes) {
 		return
 	}
 	inc.dropAppendsBeforePurge(decoded)
 	var messages []*storagepb.RaftMessage
-	if counter != nil && counter.isEstablished.Load() {
+	if counter != nil && counter.IsEstablished.Load() {
 		messages, frame.RaftMessages = frame.RaftMessages, nil
 		messages = slices.DeleteFunc(messages, func(message *storagepb.RaftMessage) bool {
 			isRare := inc.findPartition(message) == nil

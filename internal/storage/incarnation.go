@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/space"
 )
 
@@ -32,19 +33,18 @@ const closeFlushTimeout = 3 * time.Second
 // pushing a function to events.
 type incarnation struct {
 	// These fields are constant or safe for concurrent use.
-	node       *Node
-	config     *Config
-	id         uint64
-	log        *raftlog.Log
-	engine     *engine.Engine
-	events     *mailbox[func()]
-	logWrites  *mailbox[logWrite]
-	flushes    *mailbox[func() error]
-	diskReads  readQueues
-	inboxBytes atomic.Int64
-	partitions []*partition
-	// frameCounters maps a NodeID to the counter of its session.
-	frameCounters sync.Map
+	node          *Node
+	config        *Config
+	id            uint64
+	log           *raftlog.Log
+	engine        *engine.Engine
+	events        *mailbox[func()]
+	logWrites     *mailbox[logWrite]
+	flushes       *mailbox[func() error]
+	diskReads     readQueues
+	inboxBytes    atomic.Int64
+	partitions    []*partition
+	memoryMonitor rollback.MemoryMonitor
 	// controlFrameCount is the number of frames in events.
 	controlFrameCount atomic.Int64
 	unsyncedBytes     atomic.Int64
@@ -112,6 +112,10 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
+		memoryMonitor: rollback.MemoryMonitor{
+			Logger: node.config.Logger, MaxPause: node.config.DemotionTimeout,
+			ClockVerificationTimeout: clockVerificationTicks * node.config.TickInterval,
+		},
 	}
 	inc.balancer.incarnation, inc.balancer.startTime = inc, time.Now()
 	inc.space = space.NewAllocator(space.Options{
@@ -136,7 +140,7 @@ func (inc *incarnation) openDisk() error {
 	}
 	inc.hasDamagedState, inc.damagedHistoryIDs = len(damagedNames) > 0, inc.node.readDamagedHistories(damagedNames)
 	if directory.hasTimesOfCopy(inc.config) {
-		_ = directory.recordCopy() // A failure, as on a full disk, loses only the detection.
+		_ = directory.getBirthTimeFile().RecordCopy() // A failure, as on a full disk, loses only the detection.
 	}
 	if err := inc.openFiles(); err != nil {
 		return err

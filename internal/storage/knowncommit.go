@@ -3,11 +3,11 @@ package storage
 import (
 	"slices"
 
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 )
 
 // A replica does not lead while its log lacks a commit that its node has heard of. Unless a quorum has lost that
-// commit, Raft would neither elect it nor let it commit. docs/recovery.md has the argument.
+// commit, Raft would neither elect it nor let it commit. docs/internals/rollback-detection.md has the argument.
 
 // missingCommitWarningTicks exceeds the time of several elections.
 const missingCommitWarningTicks = 10 * electionTicks
@@ -20,28 +20,28 @@ type commitVerifier struct {
 }
 
 // isBoundBy reports whether every leader of the replica's configuration must have commit. A later history has given it up.
-func (v *commitVerifier) isBoundBy(commit witness.Commit) bool {
+func (v *commitVerifier) isBoundBy(commit commitgossip.Commit) bool {
 	r := v.replica
-	return commit.Index > 0 && len(r.peers) > 0 && commit.HistoryID == r.configuration.HistoryId && commit.Generation >= r.configuration.Generation
+	return commit.CommitIndex > 0 && len(r.peers) > 0 && commit.HistoryID == r.configuration.HistoryId && commit.Generation >= r.configuration.Generation
 }
 
 // lacksEntry reports whether the log provably does not have the entry of commit.
-func (l *replicaLog) lacksEntry(commit witness.Commit) bool {
-	if commit.Index > l.last.Index || (commit.Index <= l.truncated.Index && commit.Term > l.truncated.Term) {
+func (l *replicaLog) lacksEntry(commit commitgossip.Commit) bool {
+	if commit.CommitIndex > l.last.Index || (commit.CommitIndex <= l.truncated.Index && commit.Term > l.truncated.Term) {
 		return true
 	}
-	term, err := l.Term(commit.Index)
+	term, err := l.Term(commit.CommitIndex)
 	return err == nil && term != commit.Term
 }
 
 // hasOtherData reports whether the log has other data at the position of commit. See logsample.go.
-func (l *replicaLog) hasOtherData(commit witness.Commit) bool {
-	checksum, isKnown := l.getChecksum(position{Index: commit.Index, Term: commit.Term})
+func (l *replicaLog) hasOtherData(commit commitgossip.Commit) bool {
+	checksum, isKnown := l.getChecksum(position{Index: commit.CommitIndex, Term: commit.Term})
 	return isKnown && commit.Checksum != 0 && checksum != commit.Checksum
 }
 
 // getKnownCommit keeps no copy, since an election can precede the first tick.
-func (v *commitVerifier) getKnownCommit() witness.Commit {
+func (v *commitVerifier) getKnownCommit() commitgossip.Commit {
 	return v.replica.incarnation.config.KnownCommits.GetLatestCommit(int(v.replica.shard))
 }
 
@@ -53,7 +53,7 @@ func (v *commitVerifier) lacksKnownCommit() bool {
 // endsBeforeKnownCommit is lacksKnownCommit for a candidate whose log ends at last.
 func (v *commitVerifier) endsBeforeKnownCommit(last position) bool {
 	known := v.getKnownCommit()
-	return v.isBoundBy(known) && (known.IsForked || last.Index < known.Index || last.Term < known.Term)
+	return v.isBoundBy(known) && (known.IsForked || last.Index < known.CommitIndex || last.Term < known.Term)
 }
 
 // exchangeKnownCommits runs on every tick.
@@ -65,12 +65,14 @@ func (v *commitVerifier) exchangeKnownCommits() {
 		v.publishCommit()
 	}
 	latest, earlierCommits := inc.config.KnownCommits.TakeEarlierCommits(shard)
-	isMissing := func(commit witness.Commit) bool { return r.log.lacksEntry(commit) || r.log.hasOtherData(commit) }
+	isMissing := func(commit commitgossip.Commit) bool { return r.log.lacksEntry(commit) || r.log.hasOtherData(commit) }
 	// An uncommitted entry may be from a leader that has resumed from a snapshot of its memory, and proves nothing.
 	// A commit of an earlier generation can be beyond latest, if its leader had yet to apply the next configuration.
 	//mutation:knownCommit.laterIndex true 1 of 2
-	isLost := func(commit witness.Commit) bool { return commit.Index <= r.getCommitIndex() && isMissing(commit) }
-	if latest.Generation == r.configuration.Generation && latest.Index <= r.getCommitIndex() && slices.ContainsFunc(earlierCommits, isLost) && !isMissing(latest) {
+	isLost := func(commit commitgossip.Commit) bool {
+		return commit.CommitIndex <= r.getCommitIndex() && isMissing(commit)
+	}
+	if latest.Generation == r.configuration.Generation && latest.CommitIndex <= r.getCommitIndex() && slices.ContainsFunc(earlierCommits, isLost) && !isMissing(latest) {
 		//mutation:knownCommit.log skip
 		latest.IsForked = true
 		inc.config.KnownCommits.AddCommit(shard, latest)
@@ -84,7 +86,7 @@ func (v *commitVerifier) exchangeKnownCommits() {
 		v.missingCommitTickCount = 0
 	} else if v.missingCommitTickCount == missingCommitWarningTicks {
 		inc.config.Logger.Warn("the shard has no leader, and this replica lacks a commit that another node knows; `jubilee status` names the remedy",
-			"shard_id", r.shard, "commit_term", latest.Term, "commit_index", latest.Index, "last_index", r.log.last.Index, "is_forked", latest.IsForked)
+			"shard_id", r.shard, "commit_term", latest.Term, "commit_index", latest.CommitIndex, "last_index", r.log.last.Index, "is_forked", latest.IsForked)
 	}
 }
 
@@ -93,14 +95,11 @@ func (v *commitVerifier) publishCommit() {
 	r := v.replica
 	inc := r.incarnation
 	served := inc.node.GetServedPosition(int(r.shard))
-	if served.Term != r.leadership.term || served.Incarnation != inc.id {
+	if served.Term != r.leadership.term || served.LeaderID != uint32(inc.id) {
 		return
 	}
 	checksum, _ := r.log.getChecksum(position{Index: served.CommitIndex, Term: served.Term})
-	commit := witness.Commit{
-		HistoryID: served.HistoryID, Generation: served.Generation, Term: served.Term, Index: served.CommitIndex,
-		StartIndex: served.StartIndex, PreviousTerm: served.PreviousTerm, LeaderID: uint32(served.Incarnation), Checksum: checksum,
-	}
+	commit := commitgossip.Commit{Position: served, Checksum: checksum}
 	//mutation:knownCommit.generations skip
 	copy(commit.Voters[:], r.configuration.Voters)
 	inc.config.KnownCommits.AddCommit(int(r.shard), commit)

@@ -8,13 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 	"jubilee.example/jubilee/internal/storage/faultfs"
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/smallfile"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // shareCommits stands for gossip without a delay, and for a node without a replica that keeps running.
-func shareCommits(table *witness.Table) func(*Config) {
+func shareCommits(table *commitgossip.Table) func(*Config) {
 	return func(config *Config) { config.KnownCommits = table }
 }
 
@@ -22,7 +23,7 @@ func TestKnownCommitExposesAnOldImageAndAnEmptyDisk(t *testing.T) {
 	for _, expected := range []string{"old", "new"} {
 		t.Run(expected, func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {
-				c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(witness.NewTable(1)))
+				c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(commitgossip.NewTable(1)))
 				c.rollBackNodeBAfterGossip()
 				current := c.copyDisk(nodeA)
 				c.startNode(nodeA, newDisk())
@@ -59,7 +60,7 @@ func (c *cluster) writeAndPublishValue(value string) {
 
 func TestKnownCommitExposesAMemorySnapshot(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(witness.NewTable(1)))
+		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(commitgossip.NewTable(1)))
 		c.rollBackNodeBAfterGossip()
 		require.NoError(t, c.getNode(nodeB).runInControlTask(t.Context(), func(inc *incarnation) error {
 			inc.replicas[0].startRaft() // A resumed process skips the recovery.
@@ -77,7 +78,7 @@ func TestLateKnownCommitStopsTwoOldVoters(t *testing.T) {
 	for _, promotingGroup := range []string{"none", "lost", "old"} {
 		t.Run("later configuration: "+promotingGroup, func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {
-				table := witness.NewTable(1)
+				table := commitgossip.NewTable(1)
 				c := startClusterWithOldValue(t, enableDemotion, func(config *Config) {
 					if config.NodeID != nodeC { // Its file would report the lost commit early.
 						config.KnownCommits = table
@@ -97,11 +98,11 @@ func TestLateKnownCommitStopsTwoOldVoters(t *testing.T) {
 				c.network.forgetLeaders()
 
 				lostCommit := table.GetLatestCommit(0)
-				table, a.memory, b.memory = witness.NewTable(1), memoryA, memoryB
+				table, a.memory, b.memory = commitgossip.NewTable(1), memoryA, memoryB
 				c.startNode(nodeA, diskA)
 				c.startNode(nodeB, diskB)
-				for table.GetLatestCommit(0).Index <= lostCommit.Index {
-					c.writeAndPublishValue(fmt.Sprint("fork ", table.GetLatestCommit(0).Index))
+				for table.GetLatestCommit(0).CommitIndex <= lostCommit.CommitIndex {
+					c.writeAndPublishValue(fmt.Sprint("fork ", table.GetLatestCommit(0).CommitIndex))
 				}
 				if promotingGroup == "old" {
 					c.promoteAndDemoteNodeC()
@@ -124,16 +125,16 @@ func (c *cluster) promoteAndDemoteNodeC() {
 }
 
 func TestLogIsComparedWithACommitOfAnEarlierConfiguration(t *testing.T) {
-	requireStopAfterConflictingCommit(t, func(commit *witness.Commit) { commit.Checksum++ })
+	requireStopAfterConflictingCommit(t, func(commit *commitgossip.Commit) { commit.Checksum++ })
 }
 
 func TestLogIsComparedWithTheTermOfAnEarlierCommit(t *testing.T) {
-	requireStopAfterConflictingCommit(t, func(commit *witness.Commit) { commit.Term-- })
+	requireStopAfterConflictingCommit(t, func(commit *commitgossip.Commit) { commit.Term-- })
 }
 
-func requireStopAfterConflictingCommit(t *testing.T, changeCommit func(*witness.Commit)) {
+func requireStopAfterConflictingCommit(t *testing.T, changeCommit func(*commitgossip.Commit)) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		table := witness.NewTable(1)
+		table := commitgossip.NewTable(1)
 		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
 		earlier := table.GetLatestCommit(0)
 		c.demoteNodeC()
@@ -151,13 +152,13 @@ func requireStopAfterConflictingCommit(t *testing.T, changeCommit func(*witness.
 // A new leader can publish a commit before it has applied the configuration that its predecessor has committed.
 func TestLaterCommitOfAnEarlierConfigurationIsNoFork(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		table := witness.NewTable(1)
+		table := commitgossip.NewTable(1)
 		c := startClusterWithOldValue(t, enableDemotion, shareCommits(table))
 		successor := table.GetLatestCommit(0)
 		c.demoteNodeC()
 		c.crashNode(nodeC)
 		latest := table.GetLatestCommit(0)
-		successor.Term, successor.PreviousTerm, successor.StartIndex, successor.Index = latest.Term+1, latest.Term, latest.Index+1, latest.Index+1
+		successor.Term, successor.PreviousTerm, successor.StartIndex, successor.CommitIndex = latest.Term+1, latest.Term, latest.CommitIndex+1, latest.CommitIndex+1
 		table.AddCommit(0, successor)
 		require.Equal(t, []string{"old"}, c.listServedValues())
 	})
@@ -168,7 +169,7 @@ func TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes(t *testing.T) {
 		c := startStaleGroupWithoutATombstone(t, nodeA, nodeB)
 		require.Equal(t, []string{"old"}, c.listServedValues())
 		staleCommit := c.waitForLeader(testNodeIDs...).process.Load().node.config.KnownCommits.GetLatestCommit(0)
-		require.NotZero(t, staleCommit.Index)
+		require.NotZero(t, staleCommit.CommitIndex)
 		staleCommit.Term += 100 // As after further elections. It then contradicts any commit of the current replicas.
 		c.network.forgetLeaders()
 		c.crashNodes(faultfs.DropUnsynced, testNodeIDs...)
@@ -186,7 +187,7 @@ func TestCommitOfFormerReplicasDoesNotStopTheCurrentOnes(t *testing.T) {
 // A leader that has resumed from a snapshot of its memory keeps its term and its ID.
 func TestKnownCommitWithOtherDataStopsItsOwnLeader(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		table := witness.NewTable(1)
+		table := commitgossip.NewTable(1)
 		c := startClusterWithOldValue(t, shareCommits(table))
 		earlier := table.GetLatestCommit(0)
 		c.writeAndPublishValue("new")
@@ -203,9 +204,9 @@ func TestSimulationWithKnownCommits(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	for seed := *firstSimulationSeed; seed < *firstSimulationSeed+*simulationSeedCount/3; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			table := witness.NewTable(1)
+			table := commitgossip.NewTable(1)
 			runSimulationWithConfig(t, seed, shareCommits(table), func(s *simulation) {
-				var commits []witness.Commit
+				var commits []commitgossip.Commit
 				var repeatCommit func()
 				repeatCommit = func() {
 					commits = append(commits, table.GetLatestCommit(0))
@@ -216,7 +217,7 @@ func TestSimulationWithKnownCommits(t *testing.T) {
 				repeatCommit()
 				s.injectRandomFaults()
 			})
-			require.NotZero(t, table.GetLatestCommit(0).Index)
+			require.NotZero(t, table.GetLatestCommit(0).CommitIndex)
 		})
 	}
 }
@@ -230,7 +231,7 @@ func TestSimulationOfRollbacksWithKnownCommits(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			runSimulationWithConfig(t, seed, shareCommits(witness.NewTable(1)), func(s *simulation) {
+			runSimulationWithConfig(t, seed, shareCommits(commitgossip.NewTable(1)), func(s *simulation) {
 				s.injectRollbacks(s.rebootWithImageAndLoseSecondDisk, s.rollBackAndLoseSecondDisk, s.resumeFromMemorySnapshot, s.resumeWithStoppedClock)
 			})
 		})
@@ -292,9 +293,9 @@ func TestKnownCommitIsSavedWithinTwoElectionTimeoutsAndAtShutdown(t *testing.T) 
 	}
 }
 
-func (c *cluster) addLeaderCommitToNodeC() witness.Commit {
+func (c *cluster) addLeaderCommitToNodeC() commitgossip.Commit {
 	commit := c.getNode(nodeA).config.KnownCommits.GetLatestCommit(0)
-	require.NotZero(c.t, commit.Index)
+	require.NotZero(c.t, commit.CommitIndex)
 	c.getNode(nodeC).config.KnownCommits.AddCommit(0, commit)
 	return commit
 }
@@ -307,8 +308,8 @@ func TestInterruptedSaveKeepsTheKnownCommits(t *testing.T) {
 		resume := c.stallOperations(nodeC, errorfs.OpFileWrite, knownCommitsName)
 		defer resume()
 		advanceClock(t, 20*electionTimeout)
-		directory, table := c.getNode(nodeC).directory, witness.NewTable(1)
-		encoded, err := readFile(directory.fs, directory.getPath(stateName, knownCommitsName))
+		directory, table := c.getNode(nodeC).directory, commitgossip.NewTable(1)
+		encoded, err := smallfile.ReadFile(directory.fs, directory.getPath(stateName, knownCommitsName))
 		require.NoError(t, err)
 		table.AddEncodedCommits(encoded)
 		require.Equal(t, expected, table.GetLatestCommit(0))

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/smallfile"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // loadKnownCommits ignores a missing or damaged file, which loses only the detection.
 func (inc *incarnation) loadKnownCommits() {
 	directory := inc.node.directory
-	encoded, _ := readFile(directory.fs, directory.getPath(stateName, knownCommitsName))
+	encoded, _ := smallfile.ReadFile(directory.fs, directory.getPath(stateName, knownCommitsName))
 	inc.config.KnownCommits.AddEncodedCommits(encoded)
 }
 
@@ -27,7 +29,10 @@ func (inc *incarnation) saveKnownCommitsPeriodically() error {
 	for isRunning := inc.config.Network != nil; isRunning; {
 		isRunning = inc.awaitDelay(knownCommitsSaveTicks * inc.config.TickInterval)
 		if isRunning || errors.Is(context.Cause(inc.lifetime), context.Canceled) {
-			_ = replaceFile(directory.fs, directory.getPath(stateName, knownCommitsName), func(vfs.File) []byte { return inc.config.KnownCommits.EncodeCommits() })
+			_ = smallfile.ReplaceFile(directory.fs, directory.getPath(stateName, knownCommitsName), func(file vfs.File, _ string) error {
+				_, err := file.Write(inc.config.KnownCommits.EncodeCommits())
+				return err
+			})
 		}
 	}
 	return nil

@@ -9,11 +9,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // Raft takes two entries with one position for equal, but a leader that resumes from a snapshot of its memory reuses positions.
-// So each message on which Raft matches two logs carries checksums. docs/recovery.md has the argument.
+// So each message on which Raft matches two logs carries checksums. docs/internals/rollback-detection.md has the argument.
 
 // maxSampleEntries exceeds the number of entries that a leader appends without an acknowledgment.
 const maxSampleEntries = 2 * maxProposalsInFlight
@@ -131,7 +132,7 @@ func (d *conflictDetector) compareSample(peer *replicaPeer, sample *storagepb.Lo
 	conflictIndex, matchedIndex := r.log.findConflict(sample)
 	switch {
 	case d.hasForgottenEntry(end, conflictIndex):
-		cause = errMemoryRollback
+		cause = rollback.ErrMemoryRollback
 	case conflictIndex <= d.getKnownCommitIndex() || d.conflict != nil:
 		return conflictIndex
 	case conflictIndex <= sample.AuthoritativeIndex:

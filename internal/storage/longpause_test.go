@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/rollback"
 )
 
 // Node 3 has been cut off since the snapshot of node 2, whose clock has kept running.
@@ -14,16 +16,15 @@ func TestNodeFromAnOldSnapshotWithAnAdvancedClockFormsNoQuorum(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
 		s.waitUntilConverged()
 		s.partitionNodes(s.nodes[2:], s.nodes)
-		resumeProcess, snapshotTime := s.nodes[1].takeMemorySnapshot(), readClock()
+		resumeProcess, snapshotTime := s.nodes[1].takeMemorySnapshot(), rollback.ReadClock()
 		s.waitForWrite(progressTimeout)
 		s.blockLinks(s.nodes, s.nodes)
-		s.runForDuration(minLongPause + time.Second)
+		s.runForDuration(rollback.MinLongPause + time.Second)
 		resumeProcess()
 		resumed := s.nodes[1].incarnation
-		resumed.node.lastRunTime.Store(&snapshotTime)
+		resumed.memoryMonitor.LastRunTime.Store(&snapshotTime)
 		s.partitionNodes(s.nodes[:1], s.nodes)
 		s.runUntil("node 2 recovers", progressTimeout, func() bool { return s.nodes[1].incarnation != resumed })
-		resumed.node.lastRunTime.Store(nil) // The simulation has no goroutine that updates it.
 		s.requireNoLeader()
 	})
 }
@@ -48,11 +49,11 @@ func TestShardResumesAfterLongPauses(t *testing.T) {
 				var paused []*incarnation
 				for _, id := range test.pausedNodes {
 					paused = append(paused, c.getNode(id).current.Load())
-					c.getNode(id).lastRunTime.Store(new(readClock().Add(-time.Minute)))
+					c.getNode(id).current.Load().memoryMonitor.LastRunTime.Store(new(rollback.ReadClock().Add(-time.Minute)))
 				}
 				advanceClock(t, 20*electionTimeout)
 				for _, inc := range paused {
-					require.ErrorIs(t, context.Cause(inc.lifetime), errLongPause)
+					require.ErrorIs(t, context.Cause(inc.lifetime), rollback.ErrLongPause)
 				}
 				c.writeValue("new", c.ids...)
 			})
@@ -83,8 +84,8 @@ func TestTwoVotersResumeAfterRepeatedPausesWithoutSyncRecordFiles(t *testing.T) 
 				a, b := c.getNode(nodeA), c.getNode(nodeB)
 				for range 2 {
 					stopped := []*incarnation{a.current.Load(), b.current.Load(), nil}
-					stopped[0].stop(errLongPause)
-					stopped[1].stop(errLongPause)
+					stopped[0].stop(rollback.ErrLongPause)
+					stopped[1].stop(rollback.ErrLongPause)
 					c.waitUntil("both voters have reopened their disks", func() bool {
 						return !slices.Contains(stopped, a.current.Load()) && !slices.Contains(stopped, b.current.Load())
 					})

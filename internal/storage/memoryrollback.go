@@ -8,11 +8,12 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // A replica that has restarted has no frame numbers to show that its leader has resumed from a snapshot of its memory. So before it
-// joins, it has the leader verify the furthest entry of that term in any log. docs/recovery.md has the argument.
+// joins, it has the leader verify the furthest entry of that term in any log. docs/internals/rollback-detection.md has the argument.
 
 // findTermEnd returns the last position of term that the log knows, if any.
 func (l *replicaLog) findTermEnd(term uint64) (end position, isFound bool) {
@@ -78,14 +79,14 @@ func (d *conflictDetector) hasForgottenEntry(end position, conflictIndex uint64)
 	return d.ledTerm != 0 && end.Term == d.ledTerm && d.replica.log.last.Term == d.ledTerm && (conflictIndex != 0 || end.Index > d.replica.log.last.Index)
 }
 
-// recordRollback makes the next incarnation treat each log with a conflict as an old copy. After errMemoryRollback all logs are,
+// recordRollback makes the next incarnation treat each log with a conflict as an old copy. After rollback.ErrMemoryRollback all logs are,
 // with no useful bound of their acknowledgments: the recorded term is merely below that of any later history. It runs after
 // the log writer has ended.
 func (inc *incarnation) recordRollback() error {
 	var updates []raftlog.Update
 	for shard, r := range inc.replicas {
 		switch {
-		case errors.Is(context.Cause(inc.lifetime), errMemoryRollback):
+		case errors.Is(context.Cause(inc.lifetime), rollback.ErrMemoryRollback):
 			r.recovery.RecordMemoryRollback(r.describeLog())
 		case r.conflicts.conflict != nil:
 			r.recovery.RecordDiscardedEntries(r.describeLog(), r.conflicts.conflict.rollbackFloor)
@@ -124,4 +125,12 @@ func (d *conflictDetector) newRollbackUpdate() (update raftlog.Update, err error
 	}
 	update.Metadata = r.encodeMetadata()
 	return update, err
+}
+
+func (inc *incarnation) startPauseDetection() {
+	inc.memoryMonitor.LastRunTime.Store(new(rollback.ReadClock()))
+	inc.startWorker(func() error {
+		inc.memoryMonitor.UpdateRunTime(inc.lifetime)
+		return nil
+	})
 }

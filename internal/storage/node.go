@@ -18,6 +18,7 @@ import (
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/stallfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
@@ -48,10 +49,8 @@ type Node struct {
 
 	// current is nil while the disk is closed. diskMutex is held shared by readers of its disk that
 	// are not among its goroutines.
-	current atomic.Pointer[incarnation]
-	// lastRunTime is a recent value of readClock, or the last one before a long pause of the current incarnation.
-	lastRunTime atomic.Pointer[time.Time]
-	diskMutex   sync.RWMutex
+	current   atomic.Pointer[incarnation]
+	diskMutex sync.RWMutex
 
 	// diskError is set while the disk is closed after a failure, and hangError while it hangs.
 	diskError, hangError   atomic.Pointer[error]
@@ -182,7 +181,7 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 			if err = current.runUntilStopped(); err == nil {
 				return
 			}
-			if recordsBeforePause = nil; errors.Is(err, errLongPause) {
+			if recordsBeforePause = nil; errors.Is(err, rollback.ErrLongPause) {
 				recordsBeforePause = current.syncRecords.records
 			}
 			if current.tickCount > 2*maxReopenDelayTicks {
@@ -192,7 +191,7 @@ func (n *Node) superviseIncarnations(current *incarnation, err error) {
 		if errors.Is(err, errRetentionRequired) {
 			err = n.retainDirectory()
 		}
-		if errors.Is(err, errClockLoss) || errors.Is(err, errLongPause) {
+		if errors.Is(err, rollback.ErrClockLoss) || errors.Is(err, rollback.ErrLongPause) {
 			n.config.Logger.Warn("the replicas recover as after a restart", "cause", err)
 		} else if err != nil {
 			n.handleDiskFailure(err)

@@ -28,7 +28,7 @@ type pipeline struct {
 	readRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
 	pruneTick uint64
-	// See earlycopy.go.
+	// See hedging.go.
 	proposalTimer, readTimer roundTimer
 }
 

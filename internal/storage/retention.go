@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"jubilee.example/jubilee/internal/storage/dirsync"
+	"jubilee.example/jubilee/internal/storage/smallfile"
 )
 
 // A replica of an abandoned history may hold the only copy of acknowledged writes, and the operator may have given them up by
@@ -71,7 +72,7 @@ func (n *Node) recordDamagedHistories() {
 		historyIDs[shard] = hosted.damagedHistoryID
 	}
 	data, _ := json.Marshal(historyIDs)
-	_ = writeFile(n.directory.fs, n.directory.getPath(stateName, historyIDsName), data) // A missing file can only retain more.
+	_ = smallfile.WriteFile(n.directory.fs, n.directory.getPath(stateName, historyIDsName), data) // A missing file can only retain more.
 }
 
 // readDamagedHistories returns, for each shard, a lower bound of its history ID in all the named states. It is 0 if a file is unreadable.
@@ -79,7 +80,7 @@ func (n *Node) readDamagedHistories(damagedNames []string) []uint64 {
 	minIDs := slices.Repeat([]uint64{math.MaxUint64}, len(n.shards))
 	for _, name := range damagedNames {
 		var historyIDs map[int]uint64
-		if data, err := readFile(n.directory.fs, n.directory.getPath(name, historyIDsName)); err != nil || json.Unmarshal(data, &historyIDs) != nil {
+		if data, err := smallfile.ReadFile(n.directory.fs, n.directory.getPath(name, historyIDsName)); err != nil || json.Unmarshal(data, &historyIDs) != nil {
 			historyIDs = nil
 		}
 		for shard := range minIDs {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
@@ -126,15 +127,15 @@ func TestOldDiskOfARebootedMachineAndEmptyDiskDoNotHideALostWrite(t *testing.T) 
 }
 
 // A test cannot copy a process, so it gives node B the Raft state that its memory had at the time of the copy.
-// Node C has been cut off since then, and the clock of B has kept running, for less than minLongPause.
+// Node C has been cut off since then, and the clock of B has kept running, for less than rollback.MinLongPause.
 func TestNodeFromAMemorySnapshotDoesNotLoseAWrite(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t)
-		snapshotTime := readClock()
+		snapshotTime := rollback.ReadClock()
 		c.rollBackNodeB()
 		inc := c.getNode(nodeB).current.Load()
-		inc.node.lastRunTime.Store(&snapshotTime)
-		require.Less(t, readClock().Sub(snapshotTime), minLongPause)
+		inc.memoryMonitor.LastRunTime.Store(&snapshotTime)
+		require.Less(t, rollback.ReadClock().Sub(snapshotTime), rollback.MinLongPause)
 		inc.events.pushItem(func() {
 			inc.replicas[0].startRaft()
 			inc.replicas[0].recovery.updateCaughtUp()

@@ -5,27 +5,20 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
-)
 
-// ServedPosition is the latest state of a shard that this node has committed as its leader. A client compares those of
-// successive leaders, and so detects replicas that cannot know that they are stale.
-type ServedPosition struct {
-	HistoryID, Generation, Term uint64
-	// Incarnation distinguishes the leaders that two copies of a shard have elected in the same term.
-	Incarnation uint64
-	// StartIndex is that of the first entry of Term.
-	StartIndex, CommitIndex uint64
-	// PreviousTerm is that of the entry before StartIndex, or 0 if it is unknown.
-	PreviousTerm uint64
-}
+	"jubilee.example/jubilee/internal/base/continuity"
+)
 
 type servedPositionCell struct {
 	mutex sync.Mutex
-	value ServedPosition
+	value continuity.Position
+	// incarnation is the ID of which value.LeaderID is the low half.
+	incarnation uint64
 }
 
-// GetServedPosition covers every result that the node has returned for shard. It is zero until the node has led the shard.
-func (n *Node) GetServedPosition(shard int) ServedPosition {
+// GetServedPosition returns the latest state of shard that this node has committed as its leader, which covers every
+// result that it has returned. It is zero until the node has led the shard.
+func (n *Node) GetServedPosition(shard int) continuity.Position {
 	cell := &n.shards[shard].servedPosition
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
@@ -40,12 +33,14 @@ func (r *replica) publishServedPosition(committed []*raftpb.Entry) {
 	cell, term := &r.hosted.servedPosition, r.leadership.term
 	cell.mutex.Lock()
 	defer cell.mutex.Unlock()
-	if cell.value.Term != term || cell.value.Incarnation != r.incarnation.id {
+	if cell.value.Term != term || cell.incarnation != r.incarnation.id {
 		index := slices.IndexFunc(committed, func(entry *raftpb.Entry) bool { return entry.GetTerm() == term })
 		if index < 0 {
 			return
 		}
-		cell.value = ServedPosition{HistoryID: r.configuration.HistoryId, Term: term, Incarnation: r.incarnation.id, StartIndex: committed[index].GetIndex()}
+		cell.incarnation, cell.value = r.incarnation.id, continuity.Position{
+			HistoryID: r.configuration.HistoryId, Term: term, LeaderID: uint32(r.incarnation.id), StartIndex: committed[index].GetIndex(),
+		}
 		cell.value.PreviousTerm, _ = r.log.Term(cell.value.StartIndex - 1)
 	}
 	cell.value.Generation = r.configuration.Generation

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -13,6 +14,10 @@ const (
 	frameTargetBytes = 4 << 20
 	// maxRetainedFrameBytes bounds the buffer that a session keeps between frames.
 	maxRetainedFrameBytes = 1 << 20
+	// maxFrameIntervalTicks keeps the frame numbers between two followers advancing. Those frames coincide with heartbeats.
+	maxFrameIntervalTicks = 6 * heartbeatTicks
+	// clockVerificationTicks allows for a round trip between two followers.
+	clockVerificationTicks = 3 * maxFrameIntervalTicks
 )
 
 // peerSession exchanges frames with one peer, and fences the messages of earlier incarnations of both
@@ -30,7 +35,7 @@ type peerSession struct {
 	// peerIncarnation is the accepted incarnation, or zero.
 	peerIncarnation uint64
 	// counter belongs to peerIncarnation. It is nil if that is zero.
-	counter *frameCounter
+	counter *rollback.FrameCounter
 	// isEstablished is storagepb.Endpoint.IsEstablished.
 	isEstablished bool
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
@@ -96,7 +101,7 @@ func (s *peerSession) growFrame(payloadBytes int, isUrgent bool) *storagepb.Fram
 func (s *peerSession) flushFrame() {
 	if s.frame != nil {
 		if s.counter != nil {
-			s.counter.numberFrame(s.frame)
+			s.counter.NumberFrame(s.frame)
 		}
 		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
 		s.frame, s.frameBytes, s.isFrameUrgent, s.delayedSince = nil, 0, false, time.Time{}
@@ -123,7 +128,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		inc.stop(fmt.Errorf("node %d has accepted another process as this node, which may be running twice", s.peer))
 		return false
 	case isForThisIncarnation && frame.Recipient.Epoch > s.epoch:
-		inc.stop(fmt.Errorf("%w: it has accepted a later incarnation of node %d", errMemoryRollback, s.peer))
+		inc.stop(fmt.Errorf("%w: it has accepted a later incarnation of node %d", rollback.ErrMemoryRollback, s.peer))
 		return false
 	case isForThisIncarnation && frame.Sender.Incarnation == s.peerIncarnation:
 		s.peerEpoch = max(s.peerEpoch, frame.Sender.Epoch)
@@ -141,8 +146,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		s.stalls = stallHistory{}
 		s.epoch++
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
-		s.counter = &frameCounter{peerIncarnation: s.peerIncarnation, startTime: time.Now()}
-		inc.frameCounters.Store(s.peer, s.counter)
+		s.counter = inc.memoryMonitor.ReplaceCounter(s.peer, s.peerIncarnation)
 		s.getFrame(0) // Lets the peer accept this incarnation.
 		for _, r := range inc.replicas {
 			r.handlePeerRestart(s.peer)
@@ -155,7 +159,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		return false
 	}
 	if s.isEstablished = s.isEstablished || len(frame.Reports)+len(frame.RaftMessages) > 0; s.isEstablished {
-		s.counter.isEstablished.Store(true)
+		s.counter.IsEstablished.Store(true)
 	}
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -123,7 +124,7 @@ func (h *replicaHistory) isExpectedStop(inc *incarnation, err error) bool {
 	if errors.Is(err, errLogConflict) {
 		return h.hasResumedLeader
 	}
-	return inc == h.resumedProcess && (errors.Is(err, errMemoryRollback) || errors.Is(err, errClockLoss) || errors.Is(err, errLongPause))
+	return inc == h.resumedProcess && (errors.Is(err, rollback.ErrMemoryRollback) || errors.Is(err, rollback.ErrClockLoss) || errors.Is(err, rollback.ErrLongPause))
 }
 
 // checkInvariants runs after each step of node.

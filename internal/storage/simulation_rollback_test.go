@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/rollback"
 )
 
 // TestSimulationOfRollbacks has its own faults, so that the seeds of TestSimulation keep theirs.
@@ -71,13 +73,13 @@ func (s *simulation) resumeWithStoppedClock(voters []*simulatedNode) {
 	s.partitionNodes(voters[:1], voters[1:])
 	resumeProcess, snapshotTime, wasLeader := resumed.takeMemorySnapshot(), time.Now(), resumed.getStatus().IsReadyLeader
 	s.waitForWrite(progressTimeout)
-	s.runForDuration(2*maxClockLoss + s.drawDuration(time.Second))
+	s.runForDuration(2*rollback.MaxClockLoss + s.drawDuration(time.Second))
 	s.blockLinks(s.nodes, s.nodes)
 	s.runForDuration(simulatedTick)
 	resumeProcess()
 	for _, session := range resumed.incarnation.sessions {
 		if c := session.counter; c != nil {
-			c.startTime = c.startTime.Add(time.Since(snapshotTime))
+			c.EditState(func(state *rollback.CounterState) { state.StartTime = state.StartTime.Add(time.Since(snapshotTime)) })
 		}
 	}
 	if s.partitionNodes(voters[2:], s.nodes); wasLeader {
@@ -110,9 +112,8 @@ func copySessions(target, source *incarnation) {
 	for id, original := range source.sessions {
 		if c, s := original.counter, target.getSession(id); c != nil {
 			s.epoch, s.peerEpoch, s.peerIncarnation, s.isEstablished = original.epoch, original.peerEpoch, original.peerIncarnation, original.isEstablished
-			s.counter = &frameCounter{peerIncarnation: c.peerIncarnation, sentNumber: c.sentNumber, receivedNumber: c.receivedNumber, confirmedNumber: c.confirmedNumber}
-			s.counter.startTime, s.counter.received, s.counter.confirmed = c.startTime, c.received, c.confirmed
-			target.frameCounters.Store(id, s.counter)
+			s.counter = target.memoryMonitor.ReplaceCounter(id, s.peerIncarnation)
+			s.counter.CounterState = c.CounterState
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/recovery"
-	"jubilee.example/jubilee/internal/storage/witness"
 )
 
 // undoHistory gives up two or three disks by mistake, and returns them while only the table states the mistaken history.
@@ -87,7 +87,7 @@ func TestSupersededLeaderStopsServingAndKeepsItsLog(t *testing.T) {
 
 func TestSupersededReplicaReportsThatItLacksAKnownCommit(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(witness.NewTable(1)))
+		c := startClusterWithOldValue(t, disableSyncRecords, shareCommits(commitgossip.NewTable(1)))
 		c.rollBackNodeBAfterGossip()
 		later := newInitialConfiguration(c.ids)
 		later.Generation, later.HistoryId = 2*recovery.MinHistoryStep, 2*recovery.MinHistoryStep

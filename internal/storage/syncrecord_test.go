@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/smallfile"
 )
 
 func (n *simulatedNode) listRuntimeFiles() []string {
@@ -225,7 +226,7 @@ func (s *simulation) crashWithVersion4Records() {
 		body, err := binary.Append(nil, binary.LittleEndian, []uint64{1, 0, record.Generation, record.Term, record.Last.Term, record.Last.Index})
 		require.NoError(s.t, err)
 		checksum := binary.LittleEndian.AppendUint64(nil, xxhash.Sum64String("/data")^xxhash.Sum64(body))
-		require.NoError(s.t, writeFile(f.config.RuntimeFS, f.path, slices.Concat(checksum, body)))
+		require.NoError(s.t, smallfile.WriteFile(f.config.RuntimeFS, f.path, slices.Concat(checksum, body)))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/rollback"
 )
 
 // createDirectoryOn skips the test unless a usual temporary directory is on the requested kind of file system.
@@ -155,7 +156,7 @@ func TestSyncRecordOnTheFileSystemOfACopiedDataDirectoryDoesNotVouch(t *testing.
 	f.setRecord(0, recovery.SyncRecord{Term: 1})
 	require.NoError(t, f.saveRecords())
 	require.NoError(t, f.checkOrigin(directory))
-	require.NoError(t, directory.recordCopy())
+	require.NoError(t, directory.getBirthTimeFile().RecordCopy())
 	require.ErrorContains(t, f.checkOrigin(directory), "same file system")
 }
 
@@ -165,8 +166,8 @@ func TestTwoVotersResumeAfterAPauseWithSyncRecordsOnADisk(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithOldValue(t, enableDemotion, adjustConfig)
 		c.demoteNodeC()
-		c.getNode(nodeA).current.Load().stop(errLongPause)
-		c.getNode(nodeB).current.Load().stop(errLongPause)
+		c.getNode(nodeA).current.Load().stop(rollback.ErrLongPause)
+		c.getNode(nodeB).current.Load().stop(rollback.ErrLongPause)
 		advanceClock(t, 20*electionTimeout)
 		c.writeValue("new", nodeA, nodeB)
 	})

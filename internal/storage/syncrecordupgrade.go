@@ -18,7 +18,7 @@ const (
 // They prove that the directory is a copy, and the other nodes may not have been reverted.
 func (d *dataDirectory) startSyncRecordUpgrade(config *Config, version int) error {
 	if f := newSyncRecordFile(config); f.path != "" && f.readRecords() != nil {
-		if err := runTasks([]func() error{d.recordCopy, func() error { return config.RuntimeFS.Remove(f.path) }}); err != nil {
+		if err := runTasks([]func() error{d.getBirthTimeFile().RecordCopy, func() error { return config.RuntimeFS.Remove(f.path) }}); err != nil {
 			return err
 		}
 	}

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
-	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/base/continuity"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
 // positionTable keeps a client from accepting a state of a shard that is older than one it has seen. Given-up nodes, former
-// replicas and copies of all disks can serve such a state. docs/recovery.md has the argument. It is safe for concurrent use.
+// replicas and copies of all disks can serve such a state. docs/internals/rollback-detection.md has the argument. It is safe for concurrent use.
 type positionTable struct {
 	shards []shardPosition
 	// rollbackCount is the number of shards with a rollbackErr. Transactions span shards, so one makes all of them suspect.

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
-	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 

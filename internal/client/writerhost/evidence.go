@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
-	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )

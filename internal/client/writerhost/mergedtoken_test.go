@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"

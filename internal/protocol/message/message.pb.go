@@ -507,7 +507,7 @@ type Message struct {
 	ServiceTimeMs uint32 `protobuf:"varint,66,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	// In a Read and its reply: how much longer the caller waits, at most. 0 means no limit.
 	TimeoutMs uint32 `protobuf:"varint,61,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// In an agent's reply from the bundled store: its storage.ServedPosition. The offsets are from history_id.
+	// In an agent's reply from the bundled store: its continuity.Position. The offsets are from history_id.
 	HistoryId        uint64 `protobuf:"fixed64,70,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	GenerationOffset uint64 `protobuf:"varint,71,opt,name=generation_offset,json=generationOffset,proto3" json:"generation_offset,omitempty"`
 	TermOffset       uint64 `protobuf:"varint,72,opt,name=term_offset,json=termOffset,proto3" json:"term_offset,omitempty"`

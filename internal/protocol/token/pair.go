@@ -3,7 +3,7 @@ package token
 import (
 	"encoding/binary"
 
-	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 

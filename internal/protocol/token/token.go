@@ -19,7 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 

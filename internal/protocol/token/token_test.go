@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/protocol/continuity"
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 )
 

@@ -5,17 +5,18 @@ import (
 	"math"
 	"slices"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 )
 
 // GetKnownCommits returns the table for storage.Config.KnownCommits.
-func (g *Gossiper) GetKnownCommits() *witness.Table { return g.knownCommits }
+func (g *Gossiper) GetKnownCommits() *commitgossip.Table { return g.knownCommits }
 
 // SendCommit passes a commit that is not the latest one to node, once.
-func (g *Gossiper) SendCommit(node topology.NodeID, shard int, commit witness.Commit) {
+func (g *Gossiper) SendCommit(node topology.NodeID, shard int, commit commitgossip.Commit) {
 	g.sendCommits(node, []*gossippb.Commit{encodeCommit(shard, commit)})
 }
 
@@ -73,7 +74,7 @@ func (g *Gossiper) listCommits(includesAllShards bool) (commits []*gossippb.Comm
 		hasReplica[shard] = true
 	}
 	for shard := range hasReplica {
-		if known := g.knownCommits.GetLatestCommit(shard); hasReplica[shard] || (includesAllShards && known.Index > 0) {
+		if known := g.knownCommits.GetLatestCommit(shard); hasReplica[shard] || (includesAllShards && known.CommitIndex > 0) {
 			encoded := encodeCommit(shard, known)
 			encoded.HasReplica = hasReplica[shard]
 			commits = append(commits, encoded)
@@ -97,28 +98,31 @@ func (g *Gossiper) mergeCommits(exchange *gossippb.Exchange) (replyCommits []*go
 		}
 		known, received := g.knownCommits.GetLatestCommit(shard), decodeCommit(encoded)
 		g.knownCommits.AddCommit(shard, received)
-		if !exchange.IsReply && known.Index > 0 && known != received && (encoded.GetHasReplica() || known.IsForked || witness.CompareCommits(known, received) > 0) {
+		if !exchange.IsReply && known.CommitIndex > 0 && known != received && (encoded.GetHasReplica() || known.IsForked || continuity.ComparePositions(known.Position, received.Position) > 0) {
 			replyCommits = append(replyCommits, encodeCommit(shard, known))
 		}
 	}
 	return replyCommits, nil
 }
 
-func encodeCommit(shard int, c witness.Commit) *gossippb.Commit {
+func encodeCommit(shard int, c commitgossip.Commit) *gossippb.Commit {
 	return &gossippb.Commit{
-		Shard: uint32(shard), HistoryId: c.HistoryID, GenerationOffset: c.Generation - c.HistoryID, TermOffset: c.Term - c.HistoryID, Index: c.Index,
+		Shard: uint32(shard), HistoryId: c.HistoryID, GenerationOffset: c.Generation - c.HistoryID, TermOffset: c.Term - c.HistoryID, Index: c.CommitIndex,
 		StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderId: c.LeaderID, Checksum: c.Checksum, IsForked: c.IsForked,
 		Voters: slices.DeleteFunc(c.Voters[:], func(id uint64) bool { return id == 0 }),
 	}
 }
 
-func decodeCommit(c *gossippb.Commit) witness.Commit {
+func decodeCommit(c *gossippb.Commit) commitgossip.Commit {
 	if c.GetIndex() == 0 {
-		return witness.Commit{}
+		return commitgossip.Commit{}
 	}
-	decoded := witness.Commit{
-		HistoryID: c.HistoryId, Generation: c.HistoryId + c.GenerationOffset, Term: c.HistoryId + c.TermOffset, Index: c.Index,
-		StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderID: c.LeaderId, Checksum: c.Checksum, IsForked: c.IsForked,
+	decoded := commitgossip.Commit{
+		Position: continuity.Position{
+			HistoryID: c.HistoryId, Generation: c.HistoryId + c.GenerationOffset, Term: c.HistoryId + c.TermOffset,
+			CommitIndex: c.Index, StartIndex: c.StartIndex, PreviousTerm: c.PreviousTerm, LeaderID: c.LeaderId,
+		},
+		Checksum: c.Checksum, IsForked: c.IsForked,
 	}
 	copy(decoded.Voters[:], c.Voters)
 	return decoded

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 )
 
-var lostCommit = witness.Commit{Generation: 9, Term: 50, Index: 1e9, StartIndex: 9e8, PreviousTerm: 49, LeaderID: 1, Checksum: 2}
+var lostCommit = commitgossip.Commit{Position: continuity.Position{Generation: 9, Term: 50, CommitIndex: 1e9, StartIndex: 9e8, PreviousTerm: 49, LeaderID: 1}, Checksum: 2}
 
 func TestLostCommitReachesAReplicaThatHasOvertakenIt(t *testing.T) {
 	network := newSimulatedNetwork(t, 400, 1)
@@ -35,12 +36,12 @@ func TestEveryExchangeHasTheCommitsOfTheSendersShards(t *testing.T) {
 		other.knownCommits.AddCommit(shard, lostCommit)
 	}
 	overtakingCommit := lostCommit
-	overtakingCommit.Index++
+	overtakingCommit.CommitIndex++
 	replica.knownCommits.AddCommit(hostedShard, overtakingCommit)
 	replica.knownCommits.TakeEarlierCommits(hostedShard)
 	network.runRound()
 	_, earlier := replica.knownCommits.TakeEarlierCommits(hostedShard)
-	require.Equal(t, []witness.Commit{lostCommit}, earlier)
+	require.Equal(t, []commitgossip.Commit{lostCommit}, earlier)
 	require.Equal(t, overtakingCommit, other.knownCommits.GetLatestCommit(hostedShard))
 	require.Zero(t, replica.knownCommits.GetLatestCommit(hostedShard+1))
 	require.Less(t, other.buildExchange(nil).SizeVT(), 35*shardCount)
@@ -49,7 +50,7 @@ func TestEveryExchangeHasTheCommitsOfTheSendersShards(t *testing.T) {
 func TestLostCommitOfAnEarlierConfigurationReachesAReplica(t *testing.T) {
 	network := newSimulatedNetwork(t, 400, 1)
 	earlier := lostCommit
-	earlier.Voters = [3]uint64{398, 399, 400}
+	earlier.Voters = [commitgossip.MaxVoterCount]uint64{398, 399, 400}
 	require.LessOrEqual(t, encodeCommit(0, earlier).SizeVT(), encodeCommit(0, lostCommit).SizeVT()+8)
 	overtakingCommit := earlier
 	overtakingCommit.Generation, overtakingCommit.Term, overtakingCommit.Voters[2] = earlier.Generation+1, earlier.Term+1, 0
@@ -68,9 +69,9 @@ func TestCommitFromBeforeThePreviousTermIsRoutedToAReplicaOnce(t *testing.T) {
 	network := newSimulatedNetwork(t, 400, 1)
 	replica, distantCommit := network.gossipers[0], lostCommit
 	replica.ListHostedShards = func() []int { return []int{0} }
-	distantCommit.Voters = [3]uint64{1}
+	distantCommit.Voters = [commitgossip.MaxVoterCount]uint64{1}
 	latest := distantCommit
-	latest.Term, latest.PreviousTerm, latest.StartIndex, latest.Index = latest.Term+2, latest.Term+1, latest.Index+1, latest.Index+1
+	latest.Term, latest.PreviousTerm, latest.StartIndex, latest.CommitIndex = latest.Term+2, latest.Term+1, latest.CommitIndex+1, latest.CommitIndex+1
 	for _, gossiper := range network.gossipers {
 		gossiper.knownCommits.AddCommit(0, latest)
 	}
@@ -79,7 +80,7 @@ func TestCommitFromBeforeThePreviousTermIsRoutedToAReplicaOnce(t *testing.T) {
 		network.runRound()
 	}
 	_, commits := replica.knownCommits.TakeDistantCommits(0)
-	require.Equal(t, []witness.Commit{distantCommit}, commits)
+	require.Equal(t, []commitgossip.Commit{distantCommit}, commits)
 	for _, gossiper := range network.gossipers {
 		_, commits = gossiper.knownCommits.TakeDistantCommits(0)
 		require.Empty(t, commits)

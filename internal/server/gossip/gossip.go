@@ -16,7 +16,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport"
 	record "jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/gossip/gossippb"
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 )
 
 const (
@@ -48,7 +48,7 @@ type Gossiper struct {
 	neighbors     atomic.Pointer[[]topology.NodeID]
 	resolvedState *record.ResolvedStateTable
 	time          *clustertime.Estimator
-	knownCommits  *witness.Table
+	knownCommits  *commitgossip.Table
 	// copyCredit counts the copies that this node may still send. It belongs to Run.
 	copyCredit int
 
@@ -61,7 +61,7 @@ type Gossiper struct {
 // New returns the Gossiper of the node self. Every node must pass the same set of nodes.
 func New(self topology.NodeID, nodes []topology.NodeID, network Network, resolvedState *record.ResolvedStateTable, estimator *clustertime.Estimator) *Gossiper {
 	gossiper := &Gossiper{network: network, self: self, resolvedState: resolvedState, time: estimator, unansweredCounts: map[topology.NodeID]int{}}
-	gossiper.knownCommits, gossiper.ListHostedShards = witness.NewTable(resolvedState.GetShardCount()), func() []int { return nil }
+	gossiper.knownCommits, gossiper.ListHostedShards = commitgossip.NewTable(resolvedState.GetShardCount()), func() []int { return nil }
 	gossiper.SetNodes(nodes)
 	return gossiper
 }

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/network/transport"
-	"jubilee.example/jubilee/internal/protocol/continuity"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/kv"
 )
@@ -21,22 +21,18 @@ const (
 
 func getLeaderKey(term uint64) string { return fmt.Sprintf("%s%016x", leaderKeyPrefix, term) }
 
-func describeLeader(served storage.ServedPosition) continuity.Leader {
-	return continuity.Leader{Term: served.Term, ID: uint32(served.Incarnation), StartIndex: served.StartIndex, PreviousTerm: served.PreviousTerm}
-}
-
 // getServedPosition presents the lease of an agent node as a log, whose entries are the writes of the lease.
-func (n *Node) getServedPosition(shard int) storage.ServedPosition {
+func (n *Node) getServedPosition(shard int) continuity.Position {
 	if store := n.store.Load(); store != nil {
 		return store.GetServedPosition(shard)
 	}
 	if n.guardedStore == nil || n.config.External.IgnoreLeases {
-		return storage.ServedPosition{}
+		return continuity.Position{}
 	}
 	held := n.guardedStore.GetHeldTerm(shard)
-	return storage.ServedPosition{
+	return continuity.Position{
 		HistoryID: held.HistoryID, Generation: held.HistoryID, Term: held.HistoryID + held.Term,
-		Incarnation: held.Incarnation, StartIndex: held.FirstWriteCount, CommitIndex: held.WriteCount,
+		LeaderID: uint32(held.Incarnation), StartIndex: held.FirstWriteCount, CommitIndex: held.WriteCount,
 	}
 }
 
@@ -48,7 +44,7 @@ func (n *Node) recordLeaders(ctx context.Context, store *storage.Node) {
 			if n.leaders[shard].Load() != n.config.NodeID {
 				continue
 			}
-			leader := describeLeader(store.GetServedPosition(shard))
+			leader := store.GetServedPosition(shard).GetLeader()
 			if recordedTerms[shard].Swap(leader.Term) == leader.Term {
 				continue
 			}
@@ -78,7 +74,7 @@ func (n *Node) handleLeaderQuery(connection *transport.Connection, payload []byt
 		connection.Refuse(err)
 		return
 	}
-	current := describeLeader(n.getServedPosition(int(query.Shard)))
+	current := n.getServedPosition(int(query.Shard)).GetLeader()
 	answer := continuity.Answer{Query: query, Current: current}
 	answer.Current.PreviousTerm = 0
 	request := kv.ScanRequest{Start: getLeaderKey(query.FirstTerm), End: getLeaderKey(current.Term), Limit: len(answer.Recorded)}

@@ -9,7 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/storage/witness"
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -18,11 +18,11 @@ func TestStoredLeadersExposeALostCommitOfAnEarlierTerm(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	c, shard := startTestCluster(t, false), record.GetKeyShard("card", testShardCount)
-	getTable := func(id topology.NodeID) *witness.Table { return c.nodes[id].gossiper.GetKnownCommits() }
-	var earlier witness.Commit
+	getTable := func(id topology.NodeID) *commitgossip.Table { return c.nodes[id].gossiper.GetKnownCommits() }
+	var earlier commitgossip.Commit
 	transporttest.WaitUntil(t, "a commit is published", func() bool {
 		earlier = getTable(1).GetLatestCommit(shard)
-		return earlier.Index > 0
+		return earlier.CommitIndex > 0
 	})
 	c.commitValue("card", "saved")
 	time.Sleep(2 * leaderRetryInterval)
@@ -32,7 +32,7 @@ func TestStoredLeadersExposeALostCommitOfAnEarlierTerm(t *testing.T) {
 		c.restartInDirectory(c.directory, leader)
 		c.commitValue("card", "saved")
 	}
-	addToFollower := func(commit witness.Commit) (isForked bool) {
+	addToFollower := func(commit commitgossip.Commit) (isForked bool) {
 		for id, node := range c.nodes {
 			latest := getTable(id).GetLatestCommit(shard)
 			if isForked = isForked || latest.IsForked; node.leaders[shard].Load() != id && latest.PreviousTerm > commit.Term {

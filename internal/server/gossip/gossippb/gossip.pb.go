@@ -114,7 +114,7 @@ func (x *Exchange) GetCommits() []*Commit {
 	return nil
 }
 
-// Commit is a witness.Commit. Index 0 means that the sender knows none.
+// Commit is a commitgossip.Commit. Index 0 means that the sender knows none.
 type Commit struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`

@@ -49,22 +49,22 @@ func TestLostMessagesOfARoundAreRepeatedWithinATick(t *testing.T) {
 func TestEarlyCopiesFollowTheLatency(t *testing.T) {
 	var timer roundTimer
 	now := time.Now()
-	countCopies := func(duration time.Duration) (copyCount int) {
+	countHedges := func(duration time.Duration) (hedgeCount int) {
 		timer.setOldestRound(now, now)
 		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(time.Millisecond) {
-			if timer.takeDueCopy(now) {
-				copyCount++
+			if timer.takeDueHedge(now) {
+				hedgeCount++
 			}
 		}
-		return copyCount
+		return hedgeCount
 	}
-	require.Zero(t, countCopies(time.Millisecond))
-	require.Equal(t, maxEarlyCopies, countCopies(10*time.Second))
-	require.Positive(t, countCopies(5*time.Millisecond), "one stall must not delay the next copies")
+	require.Zero(t, countHedges(time.Millisecond))
+	require.Equal(t, maxHedgeCount, countHedges(10*time.Second))
+	require.Positive(t, countHedges(5*time.Millisecond), "one stall must not delay the next copies")
 	for range 40 {
-		countCopies(100 * time.Millisecond)
+		countHedges(100 * time.Millisecond)
 	}
-	require.Zero(t, countCopies(150*time.Millisecond))
+	require.Zero(t, countHedges(150*time.Millisecond))
 }
 
 func TestRoundsWithoutLossSendNoCopies(t *testing.T) {

@@ -1,24 +1,26 @@
-package witness
+package commitgossip
 
 import (
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/base/continuity"
 )
 
-var knownCommit = Commit{HistoryID: 1, Generation: 2, Term: 5, Index: 100, StartIndex: 50, PreviousTerm: 4, LeaderID: 7, Checksum: 9}
+var knownCommit = Commit{Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 5, CommitIndex: 100, StartIndex: 50, PreviousTerm: 4, LeaderID: 7}, Checksum: 9}
 
 func TestOnlyContradictoryCommitsOfOneGenerationAreAFork(t *testing.T) {
 	for name, expected := range map[string]Commit{
-		"same leader":      {HistoryID: 1, Generation: 2, Term: 5, Index: 200, StartIndex: 50, LeaderID: 7},
-		"successor":        {HistoryID: 1, Generation: 2, Term: 6, Index: 200, StartIndex: 101, PreviousTerm: 5},
-		"unknown term":     {HistoryID: 1, Generation: 2, Term: 8, Index: 200, StartIndex: 101},
-		"later generation": {HistoryID: 1, Generation: 3, Term: 4, Index: 60, StartIndex: 60},
-		"later history":    {HistoryID: 9, Generation: 9, Term: 10, Index: 1, StartIndex: 1},
-		"other leader":     {HistoryID: 1, Generation: 2, Term: 5, Index: 200, StartIndex: 50, LeaderID: 8, IsForked: true},
-		"reused index":     {HistoryID: 1, Generation: 2, Term: 6, Index: 200, StartIndex: 100, PreviousTerm: 5, IsForked: true},
-		"skipped term":     {HistoryID: 1, Generation: 2, Term: 6, Index: 200, StartIndex: 101, PreviousTerm: 4, IsForked: true},
+		"same leader":      {Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 5, CommitIndex: 200, StartIndex: 50, LeaderID: 7}},
+		"successor":        {Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 6, CommitIndex: 200, StartIndex: 101, PreviousTerm: 5}},
+		"unknown term":     {Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 8, CommitIndex: 200, StartIndex: 101}},
+		"later generation": {Position: continuity.Position{HistoryID: 1, Generation: 3, Term: 4, CommitIndex: 60, StartIndex: 60}},
+		"later history":    {Position: continuity.Position{HistoryID: 9, Generation: 9, Term: 10, CommitIndex: 1, StartIndex: 1}},
+		"other leader":     {Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 5, CommitIndex: 200, StartIndex: 50, LeaderID: 8}, IsForked: true},
+		"reused index":     {Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 6, CommitIndex: 200, StartIndex: 100, PreviousTerm: 5}, IsForked: true},
+		"skipped term":     {Position: continuity.Position{HistoryID: 1, Generation: 2, Term: 6, CommitIndex: 200, StartIndex: 101, PreviousTerm: 4}, IsForked: true},
 	} {
 		later, table := expected, NewTable(2)
 		later.IsForked = false
@@ -33,18 +35,18 @@ func TestOnlyContradictoryCommitsOfOneGenerationAreAFork(t *testing.T) {
 
 func TestCommitsOfTwoGenerationsAreAForkOnlyIfEveryEarlierQuorumHasALaterVoter(t *testing.T) {
 	for name, test := range map[string]struct {
-		earlierVoters, laterVoters [3]uint64
+		earlierVoters, laterVoters [MaxVoterCount]uint64
 		generationDistance         uint64
 		isForked                   bool
 	}{
-		"demotion":            {[3]uint64{1, 2, 3}, [3]uint64{1, 2}, 1, true},
-		"promotion":           {[3]uint64{1, 2}, [3]uint64{1, 2, 3}, 1, true},
-		"one moved":           {[3]uint64{1, 2, 3}, [3]uint64{1, 2, 4}, 4, true},
-		"one of two remains":  {[3]uint64{1, 2}, [3]uint64{1, 4, 5}, 8, true},
-		"two moved":           {[3]uint64{1, 2, 3}, [3]uint64{1, 4, 5}, 8, false},
-		"both moved":          {[3]uint64{1, 2}, [3]uint64{3, 4}, 8, false},
-		"unknown voters":      {[3]uint64{}, [3]uint64{1, 2}, 1, false},
-		"history without IDs": {[3]uint64{1, 2, 3}, [3]uint64{1, 2}, 1 << 20, false},
+		"demotion":            {[MaxVoterCount]uint64{1, 2, 3}, [MaxVoterCount]uint64{1, 2}, 1, true},
+		"promotion":           {[MaxVoterCount]uint64{1, 2}, [MaxVoterCount]uint64{1, 2, 3}, 1, true},
+		"one moved":           {[MaxVoterCount]uint64{1, 2, 3}, [MaxVoterCount]uint64{1, 2, 4}, 4, true},
+		"one of two remains":  {[MaxVoterCount]uint64{1, 2}, [MaxVoterCount]uint64{1, 4, 5}, 8, true},
+		"two moved":           {[MaxVoterCount]uint64{1, 2, 3}, [MaxVoterCount]uint64{1, 4, 5}, 8, false},
+		"both moved":          {[MaxVoterCount]uint64{1, 2}, [MaxVoterCount]uint64{3, 4}, 8, false},
+		"unknown voters":      {[MaxVoterCount]uint64{}, [MaxVoterCount]uint64{1, 2}, 1, false},
+		"history without IDs": {[MaxVoterCount]uint64{1, 2, 3}, [MaxVoterCount]uint64{1, 2}, 1 << 20, false},
 	} {
 		for _, term := range []uint64{knownCommit.Term - 1, knownCommit.Term, knownCommit.Term + 1} {
 			earlier, later := knownCommit, knownCommit
@@ -62,7 +64,7 @@ func TestCommitsOfTwoGenerationsAreAForkOnlyIfEveryEarlierQuorumHasALaterVoter(t
 
 func TestForkOutlastsAConfigurationButNotAHistory(t *testing.T) {
 	table, commit := NewTable(1), knownCommit
-	commit.Voters, commit.IsForked = [3]uint64{1, 2, 3}, true
+	commit.Voters, commit.IsForked = [MaxVoterCount]uint64{1, 2, 3}, true
 	table.AddCommit(0, commit)
 	commit.Generation, commit.IsForked = commit.Generation+1, false
 	table.AddCommit(0, commit)
@@ -78,7 +80,7 @@ func TestOnlyAnIntactFileIsLoaded(t *testing.T) {
 	require.Len(t, encoded, 2*57+8)
 
 	expected := knownCommit
-	expected.Voters = [3]uint64{3, 400}
+	expected.Voters = [MaxVoterCount]uint64{3, 400}
 	table, encoded = loadFixture(t, "known-commits-with-voters")
 	require.Equal(t, expected, table.GetLatestCommit(1))
 	require.Equal(t, encoded, table.EncodeCommits())

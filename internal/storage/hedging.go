@@ -13,19 +13,19 @@ import (
 // Raft repairs a lost append only after the next append or heartbeat, and the updates of one key send no next append until
 // this one commits. So a leader repeats the messages of an overdue round. journal/bug-hot-update-under-faults.md has the measurements.
 const (
-	minEarlyCopyDelay = 2 * time.Millisecond
-	maxEarlyCopies    = 4
-	// maxEarlyCopyBytes excludes the followers with a backlog.
-	maxEarlyCopyBytes = 32 << 10
+	minHedgeDelay = 2 * time.Millisecond
+	maxHedgeCount = 4
+	// maxHedgeBytes excludes the followers with a backlog.
+	maxHedgeBytes = 32 << 10
 )
 
 // roundTimer follows the oldest proposal, or the oldest read round, of a leader.
 type roundTimer struct {
 	// startTime is zero if no round is in progress.
 	startTime time.Time
-	// copyTime is when the next copy is due, or zero if none is.
-	copyTime  time.Time
-	copyCount int
+	// hedgeTime is when the next hedged request is due, or zero if none is.
+	hedgeTime  time.Time
+	hedgeCount int
 	// medianDuration moves by a fixed ratio toward the duration of each round, so lost messages have little effect on it.
 	medianDuration time.Duration
 }
@@ -40,28 +40,28 @@ func (t *roundTimer) setOldestRound(startTime, now time.Time) {
 		median := cmp.Or(t.medianDuration, duration)
 		t.medianDuration = min(max(duration, median-median/8), median+median/8+1)
 	}
-	t.startTime, t.copyCount = startTime, 0
-	t.scheduleCopy(startTime)
+	t.startTime, t.hedgeCount = startTime, 0
+	t.scheduleHedge(startTime)
 }
 
-func (t *roundTimer) scheduleCopy(lastSendTime time.Time) {
-	if t.copyTime = (time.Time{}); !t.startTime.IsZero() && t.copyCount < maxEarlyCopies {
-		t.copyTime = lastSendTime.Add(max(minEarlyCopyDelay, 2*t.medianDuration) << (t.copyCount / 2))
+func (t *roundTimer) scheduleHedge(lastSendTime time.Time) {
+	if t.hedgeTime = (time.Time{}); !t.startTime.IsZero() && t.hedgeCount < maxHedgeCount {
+		t.hedgeTime = lastSendTime.Add(max(minHedgeDelay, 2*t.medianDuration) << (t.hedgeCount / 2))
 	}
 }
 
-// takeDueCopy reports whether a copy is due, and counts it.
-func (t *roundTimer) takeDueCopy(now time.Time) bool {
-	if t.copyTime.IsZero() || now.Before(t.copyTime) {
+// takeDueHedge reports whether a hedged request is due, and counts it.
+func (t *roundTimer) takeDueHedge(now time.Time) bool {
+	if t.hedgeTime.IsZero() || now.Before(t.hedgeTime) {
 		return false
 	}
-	t.copyCount++
-	t.scheduleCopy(now)
+	t.hedgeCount++
+	t.scheduleHedge(now)
 	return true
 }
 
-func (p *pipeline) hasScheduledCopy() bool {
-	return !p.proposalTimer.copyTime.IsZero() || !p.readTimer.copyTime.IsZero()
+func (p *pipeline) hasScheduledHedge() bool {
+	return !p.proposalTimer.hedgeTime.IsZero() || !p.readTimer.hedgeTime.IsZero()
 }
 
 // updateRoundTimers must follow processReady.
@@ -80,29 +80,29 @@ func (r *replica) updateRoundTimers() {
 	now := time.Now()
 	l.proposalTimer.setOldestRound(proposalTime, now)
 	l.readTimer.setOldestRound(readTime, now)
-	if p := r.partition; l.hasScheduledCopy() && !slices.Contains(p.timedLeaders, r) {
+	if p := r.partition; l.hasScheduledHedge() && !slices.Contains(p.timedLeaders, r) {
 		p.timedLeaders = append(p.timedLeaders, r)
 	}
 }
 
-// sendEarlyCopies sends the copies that are due, and schedules a run for the next one.
-func (p *partition) sendEarlyCopies() {
+// sendHedgedRequests sends those that are due, and schedules a run for the next one.
+func (p *partition) sendHedgedRequests() {
 	p.timedLeaders = slices.DeleteFunc(p.timedLeaders, func(r *replica) bool {
-		return r.isDeleted || r.leadership == nil || !r.leadership.hasScheduledCopy()
+		return r.isDeleted || r.leadership == nil || !r.leadership.hasScheduledHedge()
 	})
 	var nextTime time.Time
 	now := time.Now()
 	for _, r := range p.timedLeaders {
 		l := r.leadership
-		if l.proposalTimer.takeDueCopy(now) {
+		if l.proposalTimer.takeDueHedge(now) {
 			r.repeatAppends()
 		}
-		if l.readTimer.takeDueCopy(now) {
+		if l.readTimer.takeDueHedge(now) {
 			r.sendReadHeartbeats()
 		}
-		for _, copyTime := range [...]time.Time{l.proposalTimer.copyTime, l.readTimer.copyTime} {
-			if !copyTime.IsZero() && (nextTime.IsZero() || copyTime.Before(nextTime)) {
-				nextTime = copyTime
+		for _, hedgeTime := range [...]time.Time{l.proposalTimer.hedgeTime, l.readTimer.hedgeTime} {
+			if !hedgeTime.IsZero() && (nextTime.IsZero() || hedgeTime.Before(nextTime)) {
+				nextTime = hedgeTime
 			}
 		}
 	}
@@ -122,7 +122,7 @@ func (r *replica) repeatAppends() {
 			return
 		}
 		matched, entries := r.log.tail[progress.Match-firstTailIndex], r.log.tail[progress.Match-firstTailIndex+1:]
-		if len(entries) <= recentEntryCount && getEntriesBytes(entries) <= maxEarlyCopyBytes && !slices.ContainsFunc(entries, r.isLargeEntry) {
+		if len(entries) <= recentEntryCount && getEntriesBytes(entries) <= maxHedgeBytes && !slices.ContainsFunc(entries, r.isLargeEntry) {
 			r.routeMessage(&raftpb.Message{
 				Type: raftpb.MsgApp.Enum(), To: new(id), Term: status.Term, Commit: status.Commit,
 				Index: matched.Index, LogTerm: matched.Term, Entries: slices.Clone(entries),

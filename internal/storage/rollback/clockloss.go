@@ -1,25 +1,22 @@
-package storage
+package rollback
 
 import (
 	"fmt"
 	"time"
 )
 
-// A clock loss against one peer can also mean that this peer's clock is fast. The other peers decide. docs/recovery.md has the argument.
-
-// clockVerificationTicks allows for a round trip between two followers.
-const clockVerificationTicks = 3 * maxFrameIntervalTicks
+// A clock loss against one peer can also mean that this peer's clock is fast. The other peers decide. docs/internals/rollback-detection.md has the argument.
 
 // resolveClockLoss follows each frame that was dropped for the loss against the peer of suspect. It restarts that
-// comparison if the other peers confirm this node's clock, and ends the incarnation if they cannot.
-func (inc *incarnation) resolveClockLoss(suspect *frameCounter, peer NodeID, loss time.Duration) {
-	disputed, timeout := suspect.getClockComparison(), clockVerificationTicks*inc.config.TickInterval
+// comparison if the other peers confirm this node's clock, and returns an error if they cannot.
+func (m *MemoryMonitor) resolveClockLoss(suspect *FrameCounter, loss time.Duration) error {
+	disputed, timeout := suspect.getClockComparison(), m.ClockVerificationTimeout
 	if disputed.lossTime.IsZero() {
-		return // A concurrent call has resolved it.
+		return nil // A concurrent call has resolved it.
 	}
 	var hasConfirmation, isPending, hasSecondLoss bool
-	for _, value := range inc.frameCounters.Range {
-		counter, _ := value.(*frameCounter)
+	for _, value := range m.counters.Range {
+		counter, _ := value.(*FrameCounter)
 		switch other := counter.getClockComparison(); {
 		case counter == suspect:
 		case !other.lossTime.IsZero():
@@ -32,16 +29,17 @@ func (inc *incarnation) resolveClockLoss(suspect *frameCounter, peer NodeID, los
 		}
 	}
 	switch {
-	case !hasSecondLoss && isPending && readClock().Sub(disputed.lossTime) < timeout:
+	case !hasSecondLoss && isPending && ReadClock().Sub(disputed.lossTime) < timeout:
 	case !hasSecondLoss && !isPending && hasConfirmation:
 		suspect.restartComparison()
-		inc.config.Logger.Warn("the clock of a peer runs faster than those of the other nodes", "peer_id", peer, "difference", loss)
+		m.Logger.Warn("the clock of a peer runs faster than those of the other nodes", "peer_id", suspect.peer, "difference", loss)
 	default:
-		inc.stop(fmt.Errorf("%w: its clock has lost %v against that of node %d", errClockLoss, loss, peer))
+		return fmt.Errorf("%w: its clock has lost %v against that of node %d", ErrClockLoss, loss, suspect.peer)
 	}
+	return nil
 }
 
-// clockComparison is the state of the comparison with one peer's clock, in values of readClock.
+// clockComparison is the state of the comparison with one peer's clock, in values of ReadClock.
 type clockComparison struct {
 	// firstTime and lastTime are the departures of the first and the last confirmed frame. The clocks have agreed between them.
 	firstTime, lastTime time.Time
@@ -49,14 +47,14 @@ type clockComparison struct {
 	lossTime time.Time
 }
 
-func (c *frameCounter) getClockComparison() clockComparison {
+func (c *FrameCounter) getClockComparison() clockComparison {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.comparison
 }
 
 // restartComparison makes the first frame with the loss the reference for later ones.
-func (c *frameCounter) restartComparison() {
+func (c *FrameCounter) restartComparison() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if lossTime := c.comparison.lossTime; !lossTime.IsZero() {

@@ -1,4 +1,4 @@
-package storage
+package rollback
 
 import (
 	"os"
@@ -11,10 +11,10 @@ import (
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
-// The file birthTimeName misses a copy from its last renewal, and one of a release without it. The times that a tool leaves on
-// the files expose most of those. docs/recovery.md has the argument.
+// A BirthTimeFile misses a copy from its last renewal, and one of a release without it. The times that a tool leaves on
+// the files expose most of those. docs/internals/rollback-detection.md has the argument.
 
-// maxBirthTimeWriteDelay bounds the time between the creation of birthTimeName and its only write.
+// maxBirthTimeWriteDelay bounds the time between the creation of a BirthTimeFile and its only write.
 const maxBirthTimeWriteDelay = time.Second
 
 // fileTimes is zero for a missing file, and on a file system without birth times.
@@ -37,7 +37,7 @@ func readFileTimes(path string) fileTimes {
 }
 
 // resetLateModificationTime sets the modification time of a new file to its birth time if a stall has delayed its write by more
-// than maxBirthTimeWriteDelay, which hasTimesOfCopy would take for an overwrite. A failure can only cause that false positive.
+// than maxBirthTimeWriteDelay, which HasTimesOfCopy would take for an overwrite. A failure can only cause that false positive.
 func resetLateModificationTime(fileSystem vfs.FS, path string) {
 	if vfs.Root(fileSystem) != vfs.Default {
 		return
@@ -47,22 +47,25 @@ func resetLateModificationTime(fileSystem vfs.FS, path string) {
 	}
 }
 
-// hasTimesOfCopy must precede the opening of the log.
-func (d *dataDirectory) hasTimesOfCopy(config *Config) bool {
-	if vfs.Root(d.fs) != vfs.Default {
+// HasTimesOfCopy examines the other files of the data directory. It must precede the opening of the log.
+func (f BirthTimeFile) HasTimesOfCopy(logDirectory, identityPath, reservePath string) bool {
+	if vfs.Root(f.FS) != vfs.Default {
 		return false
 	}
 	var segment fileTimes // The one with the last write.
-	names, _ := d.fs.List(d.getPath(stateName, "log"))
+	names, _ := f.FS.List(logDirectory)
 	for _, name := range names {
-		if times := readFileTimes(d.getPath(stateName, "log", name)); strings.HasPrefix(name, raftlog.SegmentPrefix) && times.modification.After(segment.modification) {
+		if times := readFileTimes(f.FS.PathJoin(logDirectory, name)); strings.HasPrefix(name, raftlog.SegmentPrefix) && times.modification.After(segment.modification) {
 			segment = times
 		}
 	}
-	marker, identity := readFileTimes(d.getPath(birthTimeName)), readFileTimes(d.getPath(formatIdentity(FormatVersion, config)))
+	marker, identity := readFileTimes(f.Path), readFileTimes(identityPath)
 	isSegmentRecreated := segment.birth.After(segment.modification)
 	// `chown -R` changes the identity too. A tool that overwrites all files does the same, but frees the space of the reserve.
-	mayBeChown := identity.change.After(segment.modification) && !readFileTimes(d.getPath(stateName, reserveName)).isUnallocated
+	mayBeChown := identity.change.After(segment.modification) && !IsUnallocated(reservePath)
 	isSegmentOverwritten := segment.change.After(segment.modification) && !mayBeChown
 	return isSegmentRecreated || isSegmentOverwritten || marker.isModifiedLate()
 }
+
+// IsUnallocated reports whether the file exists and has no blocks.
+func IsUnallocated(path string) bool { return readFileTimes(path).isUnallocated }

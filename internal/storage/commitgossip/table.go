@@ -1,14 +1,17 @@
-// Package witness keeps the latest commit of each shard that a node has heard of. Nodes without a replica thus expose
-// replicas that have all gone back. docs/recovery.md has the argument.
-package witness
+// Package commitgossip keeps the latest commit of each shard that a node has heard of. Nodes without a replica thus expose
+// replicas that have all been rolled back. docs/internals/rollback-detection.md has the argument.
+package commitgossip
 
 import (
-	"cmp"
 	"slices"
 	"sync"
+
+	"jubilee.example/jubilee/internal/base/continuity"
 )
 
 const (
+	// MaxVoterCount bounds the voters on one side of a configuration.
+	MaxVoterCount = 5
 	// maxEarlierCommits bounds the commits of one shard that wait for Table.TakeEarlierCommits.
 	maxEarlierCommits = 32
 	// maxGenerationDistance separates the histories that a release without history IDs has started.
@@ -17,31 +20,20 @@ const (
 
 // Commit is an entry that the leader of its term has applied. The zero value states nothing.
 type Commit struct {
-	// HistoryID and Generation are those of that leader's configuration.
-	HistoryID, Generation uint64
-	Term, Index           uint64
-	// StartIndex is that of the first entry of Term. PreviousTerm is that of the entry before it, or 0 if it is unknown.
-	StartIndex, PreviousTerm uint64
-	// LeaderID distinguishes the leaders that two copies of a shard have elected in the same term.
-	LeaderID uint32
+	continuity.Position
 	// Checksum is that of the entry's data, or 0 if it is unknown.
 	Checksum uint32
 	// IsForked means that no log can have both this commit and all that it must include. See mustInclude.
 	IsForked bool
 	// Voters are those of Generation, followed by zeros. Of a joint configuration, they are the incoming ones.
-	Voters [3]uint64
-}
-
-// CompareCommits orders commits by history, generation, term and index.
-func CompareCommits(a, b Commit) int {
-	return cmp.Or(cmp.Compare(a.HistoryID, b.HistoryID), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+	Voters [MaxVoterCount]uint64
 }
 
 // mustInclude reports whether earlier is of the same history, and every quorum of its voters has a voter of c.
 // Former replicas with old disks can have made any other commit by themselves, and must not stop the current ones.
 func (c Commit) mustInclude(earlier Commit) bool {
 	//mutation:knownCommit.history false 2,3 of 3
-	if earlier.Index == 0 || earlier.HistoryID != c.HistoryID || c.Generation-earlier.Generation > maxGenerationDistance {
+	if earlier.CommitIndex == 0 || earlier.HistoryID != c.HistoryID || c.Generation-earlier.Generation > maxGenerationDistance {
 		return false
 	}
 	var voterCount, formerCount int
@@ -55,18 +47,6 @@ func (c Commit) mustInclude(earlier Commit) bool {
 	}
 	//mutation:knownCommit.formerVoters replace voterCount/2 => voterCount
 	return earlier.Generation == c.Generation || (voterCount > 0 && formerCount <= voterCount/2)
-}
-
-// contradicts reports whether provably no log has both commits.
-func (c Commit) contradicts(other Commit) bool {
-	switch {
-	case c.Term < other.Term:
-		return other.contradicts(c)
-	case c.Term == other.Term:
-		return c.LeaderID != other.LeaderID
-	default:
-		return c.StartIndex <= other.Index || (c.PreviousTerm != 0 && c.PreviousTerm < other.Term)
-	}
 }
 
 // Table is safe for concurrent use.
@@ -99,7 +79,7 @@ func (t *Table) AddCommit(shard int, commit Commit) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	earlier := commit
-	if CompareCommits(commit, s.latest) > 0 {
+	if continuity.ComparePositions(commit.Position, s.latest.Position) > 0 {
 		earlier, s.latest = s.latest, commit
 		isUnrelated := func(other Commit) bool { return !commit.mustInclude(other) }
 		s.earlier, s.distant = slices.DeleteFunc(s.earlier, isUnrelated), slices.DeleteFunc(s.distant, isUnrelated)
@@ -107,7 +87,8 @@ func (t *Table) AddCommit(shard int, commit Commit) {
 	if earlier == s.latest || !s.latest.mustInclude(earlier) {
 		return
 	}
-	s.latest.IsForked = s.latest.IsForked || earlier.IsForked || s.latest.contradicts(earlier)
+	s.latest.IsForked = s.latest.IsForked || earlier.IsForked ||
+		s.latest.GetLeader().Contradicts(earlier.Position) || earlier.GetLeader().Contradicts(s.latest.Position)
 	if s.hasReplica && len(s.earlier) < maxEarlierCommits && !slices.Contains(s.earlier, earlier) {
 		s.earlier = append(s.earlier, earlier)
 	}
@@ -120,7 +101,7 @@ func (s *shardCommits) addDistantCommit(commit Commit) {
 	index := slices.IndexFunc(s.distant, func(other Commit) bool { return other.Term == commit.Term && other.LeaderID == commit.LeaderID })
 	if index < 0 && len(s.distant) < maxEarlierCommits {
 		s.distant = append(s.distant, commit)
-	} else if index >= 0 && s.distant[index].Index < commit.Index {
+	} else if index >= 0 && s.distant[index].CommitIndex < commit.CommitIndex {
 		s.distant[index] = commit
 	}
 }

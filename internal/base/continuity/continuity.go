@@ -1,8 +1,9 @@
-// Package continuity defines the values by which a client detects that a shard has gone back.
-// docs/recovery.md has the argument.
+// Package continuity defines the values by which clients and nodes detect that a shard has been rolled back.
+// docs/internals/rollback-detection.md has the argument.
 package continuity
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 )
@@ -12,6 +13,19 @@ type Position struct {
 	HistoryID, Generation, Term uint64
 	LeaderID                    uint32
 	CommitIndex                 uint64
+	// StartIndex and PreviousTerm are those of the Leader of Term. A session token omits them.
+	StartIndex, PreviousTerm uint64
+}
+
+// ComparePositions orders positions by history, generation, term and index.
+func ComparePositions(a, b Position) int {
+	return cmp.Or(cmp.Compare(a.HistoryID, b.HistoryID), cmp.Compare(a.Generation, b.Generation),
+		cmp.Compare(a.Term, b.Term), cmp.Compare(a.CommitIndex, b.CommitIndex))
+}
+
+// GetLeader returns the leader that has committed p.
+func (p Position) GetLeader() Leader {
+	return Leader{Term: p.Term, ID: p.LeaderID, StartIndex: p.StartIndex, PreviousTerm: p.PreviousTerm}
 }
 
 // Leader describes one term of a shard.

@@ -1,4 +1,4 @@
-package storage
+package rollback
 
 import (
 	"time"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readClock returns the clock that detects a resumed machine. Tests replace it with one that follows virtual time.
-var readClock = newRawClock()
+// ReadClock returns the clock that detects a resumed machine. Tests replace it with one that follows virtual time.
+var ReadClock = newRawClock()
 
 // newRawClock returns a clock that starts at time.Now. Unlike Go's monotonic clock, it is not slewed by a time service.
 func newRawClock() func() time.Time {
