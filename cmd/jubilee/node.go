@@ -35,6 +35,7 @@ type nodeCommands struct {
 	Activate      nodeActivateCommand      `cmd:"" help:"Undo drain, or a remove or replace that has not finished."`
 	SetAddress    nodeSetAddressCommand    `cmd:"" help:"Change the address of a node."`
 	Configure     nodeConfigureCommand     `cmd:"" help:"Change when dead nodes are rebuilt, and how many replicas move at a time."`
+	MoveLeaders   nodeMoveLeadersCommand   `cmd:"" help:"Move only the leaders out of a zone or into one, or undo that."`
 	WaitBalanced  nodeWaitBalancedCommand  `cmd:"" help:"Wait until no replica has to move and every active node is in service."`
 	WaitStoppable nodeWaitStoppableCommand `cmd:"" help:"Wait until the nodes can stop together with no loss of service."`
 	Bootstrap     nodeBootstrapCommand     `cmd:"" help:"Start a new cluster, or the shards of which no replica has data, as empty. Former keys are then absent."`

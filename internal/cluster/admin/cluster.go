@@ -56,6 +56,8 @@ type ClusterStatus struct {
 	// Membership describes the placement table.
 	Membership Membership `json:"membership"`
 	Zones      ZoneReport `json:"zones"`
+	// LeaderPolicy is nil while every zone leads.
+	LeaderPolicy *LeaderPolicyReport `json:"leader_policy"`
 	// Nodes is in ascending order of ID, and Shards is indexed by shard.
 	Nodes  []NodeReport  `json:"nodes"`
 	Shards []ShardReport `json:"shards"`
@@ -237,6 +239,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 		status.addAgent(shard, leader.GetAgent())
 	}
 	status.addMembership(placement.GetTable(), leaders)
+	status.LeaderPolicy = describeLeaderPolicy(placement, status.Shards)
 	status.addOutages(placement)
 	status.addVersions()
 	status.addDiagnosis(options.GetKey())

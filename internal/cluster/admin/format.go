@@ -74,6 +74,7 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 	}
 	s.Membership.writeSummary(table)
 	s.Zones.writeSummary(table)
+	s.LeaderPolicy.writeSummary(table)
 	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)
 	fmt.Fprintf(table, "status records\t%s\n", statusRecords)
 	fmt.Fprintf(table, "tombstones\t%s%d\n", qualifier, s.Tombstones)

@@ -32,6 +32,8 @@ func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topol
 			DeadNodeTimeoutMs: *cmp.Or(body.SetSettings.DeadNodeTimeoutMs, new(table.Settings.GetDeadNodeTimeoutMs())),
 			MaxMoves:          *cmp.Or(body.SetSettings.MaxMoves, new(table.Settings.GetMaxMoves())),
 		}
+	case *topologypb.Change_SetLeaderPolicy_:
+		err = setLeaderPolicy(table, body.SetLeaderPolicy.GetPolicy())
 	default:
 		err = errors.New("membership change has no known body")
 	}

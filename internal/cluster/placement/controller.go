@@ -234,6 +234,11 @@ func (c *Controller) Change(ctx context.Context, change *topologypb.Change) (*to
 	if !c.isLeader.Load() {
 		return nil, fmt.Errorf("%w: node %d does not lead shard %d", ErrUnavailable, c.config.NodeID, TableShard)
 	}
+	if change.GetSetLeaderPolicy().GetPolicy() != nil {
+		if err := c.config.Follower.config.Transport.GetVersionGate().CheckFeature(leaderPolicyFeature); err != nil {
+			return nil, err
+		}
+	}
 	return c.updateTable(ctx, func(stored *topology.Placement) (*topology.Placement, error) { return ApplyChange(stored, change) })
 }
 

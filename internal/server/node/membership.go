@@ -145,6 +145,7 @@ func convertPlacement(current *topology.Placement) storage.Placement {
 	converted := storage.Placement{Version: current.GetVersion(), Shards: make([]storage.Assignment, current.GetShardCount())}
 	for index, shard := range current.GetTable().Shards {
 		converted.Shards[index] = storage.Assignment{Replicas: convertNodeIDs[storage.NodeID](shard.Replicas), Configuration: shard.Configuration}
+		converted.Shards[index].AvoidedLeaders = convertNodeIDs[storage.NodeID](current.ListAvoidedLeaders(index))
 		if move := shard.Move; current.GetTable().Settings.GetMaxMoves() == 0 && move.GetTarget() != move.GetSource() {
 			converted.Shards[index].PausedTarget = storage.NodeID(move.GetTarget())
 		}

@@ -87,8 +87,10 @@ type Table struct {
 	// In ascending order of id, removed nodes included.
 	Nodes []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Indexed by shard.
-	Shards        []*Shard  `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	Settings      *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Shards   []*Shard  `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Settings *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Not set while every zone leads.
+	LeaderPolicy  *LeaderPolicy `protobuf:"bytes,10,opt,name=leader_policy,json=leaderPolicy,proto3" json:"leader_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Table) GetShards() []*Shard {
 func (x *Table) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Table) GetLeaderPolicy() *LeaderPolicy {
+	if x != nil {
+		return x.LeaderPolicy
 	}
 	return nil
 }
@@ -451,6 +460,59 @@ func (x *Move) GetVersion() uint64 {
 	return 0
 }
 
+// LeaderPolicy keeps the leaders in zone if is_preferred, and otherwise outside it, as long as a replica there can lead.
+type LeaderPolicy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	IsPreferred   bool                   `protobuf:"varint,2,opt,name=is_preferred,json=isPreferred,proto3" json:"is_preferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderPolicy) Reset() {
+	*x = LeaderPolicy{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderPolicy) ProtoMessage() {}
+
+func (x *LeaderPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderPolicy.ProtoReflect.Descriptor instead.
+func (*LeaderPolicy) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeaderPolicy) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *LeaderPolicy) GetIsPreferred() bool {
+	if x != nil {
+		return x.IsPreferred
+	}
+	return false
+}
+
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 disables the automatic rebuild.
@@ -463,7 +525,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +537,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +550,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetDeadNodeTimeoutMs() uint64 {
@@ -531,7 +593,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +605,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +618,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetVersion() uint64 {
@@ -643,7 +705,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +717,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +730,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetIsHealthy() bool {
@@ -725,7 +787,7 @@ type SpaceReport struct {
 
 func (x *SpaceReport) Reset() {
 	*x = SpaceReport{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +799,7 @@ func (x *SpaceReport) String() string {
 func (*SpaceReport) ProtoMessage() {}
 
 func (x *SpaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +812,7 @@ func (x *SpaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceReport.ProtoReflect.Descriptor instead.
 func (*SpaceReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpaceReport) GetReservableBytes() int64 {
@@ -776,6 +838,7 @@ type Change struct {
 	//	*Change_SetState_
 	//	*Change_SetAddress_
 	//	*Change_SetSettings_
+	//	*Change_SetLeaderPolicy_
 	Body          isChange_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -783,7 +846,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +858,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +871,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetBody() isChange_Body {
@@ -854,6 +917,15 @@ func (x *Change) GetSetSettings() *Change_SetSettings {
 	return nil
 }
 
+func (x *Change) GetSetLeaderPolicy() *Change_SetLeaderPolicy {
+	if x != nil {
+		if x, ok := x.Body.(*Change_SetLeaderPolicy_); ok {
+			return x.SetLeaderPolicy
+		}
+	}
+	return nil
+}
+
 type isChange_Body interface {
 	isChange_Body()
 }
@@ -874,6 +946,10 @@ type Change_SetSettings_ struct {
 	SetSettings *Change_SetSettings `protobuf:"bytes,4,opt,name=set_settings,json=setSettings,proto3,oneof"`
 }
 
+type Change_SetLeaderPolicy_ struct {
+	SetLeaderPolicy *Change_SetLeaderPolicy `protobuf:"bytes,10,opt,name=set_leader_policy,json=setLeaderPolicy,proto3,oneof"`
+}
+
 func (*Change_AddNode_) isChange_Body() {}
 
 func (*Change_SetState_) isChange_Body() {}
@@ -881,6 +957,8 @@ func (*Change_SetState_) isChange_Body() {}
 func (*Change_SetAddress_) isChange_Body() {}
 
 func (*Change_SetSettings_) isChange_Body() {}
+
+func (*Change_SetLeaderPolicy_) isChange_Body() {}
 
 type Change_AddNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -894,7 +972,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +984,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[14]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +997,7 @@ func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_AddNode.ProtoReflect.Descriptor instead.
 func (*Change_AddNode) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 0}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Change_AddNode) GetNode() *Node {
@@ -947,7 +1025,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1037,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1050,7 @@ func (x *Change_SetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetState.ProtoReflect.Descriptor instead.
 func (*Change_SetState) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 1}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Change_SetState) GetId() uint32 {
@@ -1000,7 +1078,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1090,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1103,7 @@ func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetAddress.ProtoReflect.Descriptor instead.
 func (*Change_SetAddress) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 2}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *Change_SetAddress) GetId() uint32 {
@@ -1059,7 +1137,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1149,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1162,7 @@ func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetSettings.ProtoReflect.Descriptor instead.
 func (*Change_SetSettings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9, 3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 3}
 }
 
 func (x *Change_SetSettings) GetDeadNodeTimeoutMs() uint64 {
@@ -1101,17 +1179,64 @@ func (x *Change_SetSettings) GetMaxMoves() uint32 {
 	return 0
 }
 
+type Change_SetLeaderPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not set to remove the policy.
+	Policy        *LeaderPolicy `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_SetLeaderPolicy) Reset() {
+	*x = Change_SetLeaderPolicy{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_SetLeaderPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_SetLeaderPolicy) ProtoMessage() {}
+
+func (x *Change_SetLeaderPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_SetLeaderPolicy.ProtoReflect.Descriptor instead.
+func (*Change_SetLeaderPolicy) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 4}
+}
+
+func (x *Change_SetLeaderPolicy) GetPolicy() *LeaderPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 var File_jubilee_topology_v1_topology_proto protoreflect.FileDescriptor
 
 const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\"jubilee/topology/v1/topology.proto\x12\x13jubilee.topology.v1\"\xe3\x01\n" +
+	"\"jubilee/topology/v1/topology.proto\x12\x13jubilee.topology.v1\"\xab\x02\n" +
 	"\x05Table\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12/\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x19.jubilee.topology.v1.NodeR\x05nodes\x122\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.jubilee.topology.v1.ShardR\x06shards\x129\n" +
-	"\bsettings\x18\x05 \x01(\v2\x1d.jubilee.topology.v1.SettingsR\bsettings\"\xc1\x02\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1d.jubilee.topology.v1.SettingsR\bsettings\x12F\n" +
+	"\rleader_policy\x18\n" +
+	" \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\fleaderPolicy\"\xc1\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1140,7 +1265,10 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12+\n" +
 	"\x11abandoned_targets\x18\x03 \x03(\rR\x10abandonedTargets\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"X\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"E\n" +
+	"\fLeaderPolicy\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12!\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\"X\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xfa\x03\n" +
@@ -1178,13 +1306,15 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"shardBytes\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcc\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf5\x06\n" +
 	"\x06Change\x12@\n" +
 	"\badd_node\x18\x01 \x01(\v2#.jubilee.topology.v1.Change.AddNodeH\x00R\aaddNode\x12C\n" +
 	"\tset_state\x18\x02 \x01(\v2$.jubilee.topology.v1.Change.SetStateH\x00R\bsetState\x12I\n" +
 	"\vset_address\x18\x03 \x01(\v2&.jubilee.topology.v1.Change.SetAddressH\x00R\n" +
 	"setAddress\x12L\n" +
-	"\fset_settings\x18\x04 \x01(\v2'.jubilee.topology.v1.Change.SetSettingsH\x00R\vsetSettings\x1aY\n" +
+	"\fset_settings\x18\x04 \x01(\v2'.jubilee.topology.v1.Change.SetSettingsH\x00R\vsetSettings\x12Y\n" +
+	"\x11set_leader_policy\x18\n" +
+	" \x01(\v2+.jubilee.topology.v1.Change.SetLeaderPolicyH\x00R\x0fsetLeaderPolicy\x1aY\n" +
 	"\aAddNode\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.jubilee.topology.v1.NodeR\x04node\x12\x1f\n" +
 	"\vreplaced_id\x18\x02 \x01(\rR\n" +
@@ -1202,7 +1332,9 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\tmax_moves\x18\x02 \x01(\rH\x01R\bmaxMoves\x88\x01\x01B\x17\n" +
 	"\x15_dead_node_timeout_msB\f\n" +
 	"\n" +
-	"_max_movesB\x06\n" +
+	"_max_moves\x1aL\n" +
+	"\x0fSetLeaderPolicy\x129\n" +
+	"\x06policy\x18\x01 \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\x06policyB\x06\n" +
 	"\x04bodyB=Z;jubilee.example/jubilee/internal/config/topology/topologypbb\x06proto3"
 
 var (
@@ -1218,52 +1350,57 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
-	(Node_State)(0),             // 0: jubilee.topology.v1.Node.State
-	(*Table)(nil),               // 1: jubilee.topology.v1.Table
-	(*Node)(nil),                // 2: jubilee.topology.v1.Node
-	(*Shard)(nil),               // 3: jubilee.topology.v1.Shard
-	(*ConfigurationHeader)(nil), // 4: jubilee.topology.v1.ConfigurationHeader
-	(*Move)(nil),                // 5: jubilee.topology.v1.Move
-	(*Settings)(nil),            // 6: jubilee.topology.v1.Settings
-	(*Message)(nil),             // 7: jubilee.topology.v1.Message
-	(*Report)(nil),              // 8: jubilee.topology.v1.Report
-	(*SpaceReport)(nil),         // 9: jubilee.topology.v1.SpaceReport
-	(*Change)(nil),              // 10: jubilee.topology.v1.Change
-	nil,                         // 11: jubilee.topology.v1.Message.OutageDurationsMsEntry
-	nil,                         // 12: jubilee.topology.v1.Report.ConvergedShardsEntry
-	nil,                         // 13: jubilee.topology.v1.Report.NewHistoriesEntry
-	nil,                         // 14: jubilee.topology.v1.SpaceReport.ShardBytesEntry
-	(*Change_AddNode)(nil),      // 15: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),     // 16: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),   // 17: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil),  // 18: jubilee.topology.v1.Change.SetSettings
+	(Node_State)(0),                // 0: jubilee.topology.v1.Node.State
+	(*Table)(nil),                  // 1: jubilee.topology.v1.Table
+	(*Node)(nil),                   // 2: jubilee.topology.v1.Node
+	(*Shard)(nil),                  // 3: jubilee.topology.v1.Shard
+	(*ConfigurationHeader)(nil),    // 4: jubilee.topology.v1.ConfigurationHeader
+	(*Move)(nil),                   // 5: jubilee.topology.v1.Move
+	(*LeaderPolicy)(nil),           // 6: jubilee.topology.v1.LeaderPolicy
+	(*Settings)(nil),               // 7: jubilee.topology.v1.Settings
+	(*Message)(nil),                // 8: jubilee.topology.v1.Message
+	(*Report)(nil),                 // 9: jubilee.topology.v1.Report
+	(*SpaceReport)(nil),            // 10: jubilee.topology.v1.SpaceReport
+	(*Change)(nil),                 // 11: jubilee.topology.v1.Change
+	nil,                            // 12: jubilee.topology.v1.Message.OutageDurationsMsEntry
+	nil,                            // 13: jubilee.topology.v1.Report.ConvergedShardsEntry
+	nil,                            // 14: jubilee.topology.v1.Report.NewHistoriesEntry
+	nil,                            // 15: jubilee.topology.v1.SpaceReport.ShardBytesEntry
+	(*Change_AddNode)(nil),         // 16: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),        // 17: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),      // 18: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil),     // 19: jubilee.topology.v1.Change.SetSettings
+	(*Change_SetLeaderPolicy)(nil), // 20: jubilee.topology.v1.Change.SetLeaderPolicy
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
 	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
 	3,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
-	6,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
-	0,  // 3: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
-	5,  // 4: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
-	8,  // 5: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	11, // 6: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
-	17, // 7: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	12, // 8: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	9,  // 9: jubilee.topology.v1.Report.space:type_name -> jubilee.topology.v1.SpaceReport
-	13, // 10: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
-	14, // 11: jubilee.topology.v1.SpaceReport.shard_bytes:type_name -> jubilee.topology.v1.SpaceReport.ShardBytesEntry
-	15, // 12: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	16, // 13: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	17, // 14: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	18, // 15: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	2,  // 16: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 17: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
+	6,  // 3: jubilee.topology.v1.Table.leader_policy:type_name -> jubilee.topology.v1.LeaderPolicy
+	0,  // 4: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
+	5,  // 5: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
+	9,  // 6: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
+	12, // 7: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
+	18, // 8: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	13, // 9: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	10, // 10: jubilee.topology.v1.Report.space:type_name -> jubilee.topology.v1.SpaceReport
+	14, // 11: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	15, // 12: jubilee.topology.v1.SpaceReport.shard_bytes:type_name -> jubilee.topology.v1.SpaceReport.ShardBytesEntry
+	16, // 13: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	17, // 14: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	18, // 15: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	19, // 16: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	20, // 17: jubilee.topology.v1.Change.set_leader_policy:type_name -> jubilee.topology.v1.Change.SetLeaderPolicy
+	2,  // 18: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 19: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	6,  // 20: jubilee.topology.v1.Change.SetLeaderPolicy.policy:type_name -> jubilee.topology.v1.LeaderPolicy
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -1271,20 +1408,21 @@ func file_jubilee_topology_v1_topology_proto_init() {
 	if File_jubilee_topology_v1_topology_proto != nil {
 		return
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[9].OneofWrappers = []any{
+	file_jubilee_topology_v1_topology_proto_msgTypes[10].OneofWrappers = []any{
 		(*Change_AddNode_)(nil),
 		(*Change_SetState_)(nil),
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
+		(*Change_SetLeaderPolicy_)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[17].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
