@@ -55,4 +55,6 @@ The variant with faults uses SIGKILL, and at each step isolates one node and kil
 
 The first run, on a host with a load average of about 110, passed five of the six variants. On etcd without faults, 3,754 of 8,995 calls failed, mostly as
 overloaded. Already in the first seconds each client completed only 42 to 64 of its 100 transactions/s, with a commit p50 of 0.6 s and rising. The
-probable cause is the sync time of the shared disk, so the test now keeps etcd's data in memory. Rate, timeouts and assertions are unchanged.
+first guess was the sync time of the shared disk, but with etcd's data in memory 3,731 of 8,902 calls still failed. Three variants shared four
+cores. Alone, this one took 2.4 cores, and none of its 9,129 Go calls failed. So the etcd variants now run alone, still in memory, and the others in
+pairs. Rate, timeouts and assertions are unchanged.

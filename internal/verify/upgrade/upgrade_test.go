@@ -32,7 +32,9 @@ func TestRollingUpgrade(t *testing.T) {
 	} {
 		for _, hasFaults := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/faults=%t", storeName, hasFaults), func(t *testing.T) {
-				t.Parallel()
+				if storeName != "etcd" { // That variant takes more than two cores.
+					t.Parallel()
+				}
 				storeURL := ""
 				if startServer != nil {
 					storeURL = formatStoreURL(t, startServer(t))
