@@ -66,3 +66,13 @@ With three reinstalled hosts, all six nodes knew a commit. No clock was wrong in
 | TypeScript: 2,000 values of 0 to 100,000 bytes from 400 concurrent sessions, each overwritten and detached | Each had its own buffer. |
 
 Only read, not run: PostgreSQL before 16.9, and the promotion of a standby.
+
+## Second review
+
+Another model read the three fixes of this review, and ran no further case.
+
+| Fix | Verdict |
+|---|---|
+| One adoption per node (1bd2ff55) | Sound. A skipped adoption leaves the node halted, and the next poll repeats it. |
+| Quorums of the offline export (27385b3a) | Sound. Half of a configuration's voters, rounded up, intersect each of its majorities. |
+| The board's removal cookie (25384643) | Sound. A removal that ignores an invalid token loses only its order after its causes. |
