@@ -29,7 +29,7 @@ func (c *nodeAcceptLossCommand) acceptStoreLoss(ctx context.Context, env *enviro
 			}
 			text = "The loss was accepted, and all shards serve.\n"
 		}
-		text += "Restart the coordinators and the programs that use the library, and check the application's data."
+		text += "Check the data and repeat recent changes of access lists. Then restart the coordinators and the programs that use the library."
 		return env.printResult(map[string]any{"is_serving": isServing}, text)
 	})
 }
