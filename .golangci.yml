@@ -149,6 +149,7 @@ linters:
             - jubilee.example/jubilee/internal/protocol/hlc$
             - jubilee.example/jubilee/internal/protocol/message$
             - jubilee.example/jubilee/internal/protocol/record$
+            - jubilee.example/jubilee/internal/protocol/sequencer$
             - jubilee.example/jubilee/internal/protocol/token$
             - jubilee.example/jubilee/internal/protocol/writer$
             - jubilee.example/jubilee/kv$

@@ -150,7 +150,8 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
 	m := g.members[node]
-	if m == nil || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
+	isTicket := request.GetTicket() != nil // Aggregators already merge these, and commits wait for their latency (N6).
+	if m == nil || isTicket || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)

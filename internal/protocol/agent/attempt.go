@@ -36,6 +36,8 @@ type attemptState struct {
 	isEnded      bool
 	// isSingleShard reports that the attempt is known to write only this shard, which is also its status shard.
 	isSingleShard bool
+	// requiredSequencer, unless it is 0, is in every reply of this agent for the versions (N7).
+	requiredSequencer uint64
 	// timeoutExtension is that of the agent when the attempt arrived.
 	timeoutExtension time.Duration
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
@@ -92,7 +94,7 @@ func (s *attemptState) markReplied(now time.Duration) {
 
 func (a *Agent) handleResolve(resolve *message.Resolve) {
 	attempt := resolve.GetAttempt().Decode()
-	a.learnOutcome(attempt, resolve.GetCommitTs())
+	a.learnOutcome(attempt, resolve.GetCommitTs(), resolve.GetTicketBounds())
 	if !resolve.GetKeepsReservations() {
 		for _, ended := range a.locks.reservations[attempt.ID] {
 			ended.isInterrupted = resolve.GetIsInterrupted()
@@ -101,8 +103,8 @@ func (a *Agent) handleResolve(resolve *message.Resolve) {
 	}
 }
 
-// learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted.
-func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
+// learnOutcome applies a final outcome. commitTs is 0 if the attempt aborted or was retracted. bounds may be nil.
+func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp, bounds *message.TicketBounds) {
 	//mutation:T1.outcome skip
 	a.clock.Observe(commitTs) // T1
 	if commitTs != 0 {
@@ -120,6 +122,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp) {
 	for _, v := range attempt.versions {
 		prefetch.LoadObject(v.key)
 		prefetchElement(v.Operations, 0)
+		v.setTickets(a.tickets, bounds)
 		a.resolveVersion(v, commitTs)
 	}
 	a.endAttempt(attempt)

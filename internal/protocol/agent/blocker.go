@@ -141,7 +141,7 @@ func (r *keyRequest) superviseBlocker(blocker *attemptState) {
 	default:
 		a.countPath(pathBlockerAborted)
 		//mutation:Q7.abort skip
-		//mutation:G1.blocker replace a.requestAbort(blocker) => a.learnOutcome(blocker.Attempt, 0)
+		//mutation:G1.blocker replace a.requestAbort(blocker) => a.learnOutcome(blocker.Attempt, 0, nil)
 		a.requestAbort(blocker)
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval) // A guard can end by the clock.
 	}

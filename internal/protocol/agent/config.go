@@ -5,6 +5,7 @@ import (
 	"time"
 
 	clusterversion "jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 const maxIDFutureTolerance = 10 * time.Minute
@@ -14,6 +15,9 @@ type Config struct {
 	Shard, ShardCount int
 	// Owner is a random non-zero number that no other Agent has.
 	Owner uint64
+	// TicketLink is shared by the agents of one process. nil disables tickets.
+	// They spare reads their validations (journal/tickets.md). Hosts leave it nil until they are checked under faults on real processes.
+	TicketLink *sequencer.Link
 	// VersionGate says which messages the Agent may send, and which records it may store.
 	VersionGate *clusterversion.Gate
 	// ReportRefusal is told when the store refuses a data record permanently. It must not block.

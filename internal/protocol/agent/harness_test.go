@@ -38,6 +38,8 @@ type harness struct {
 	// events describes the messages that the agent has sent since the last step.
 	events    []string
 	lastReply *message.Message
+	// ticketRequest is the latest request for a ticket.
+	ticketRequest *message.Message
 	// resolvedState is the gossiped state of shard 1.
 	resolvedState *record.ResolvedState
 	// interceptBatch, if set, reports whether it has taken the batch.
@@ -89,6 +91,10 @@ func deferCompletion[Result any](h *harness, done func(Result, error)) func(Resu
 }
 
 func (h *harness) SendRequest(request *message.Message, isRetry bool) {
+	if request.GetTicket() != nil {
+		h.ticketRequest = request
+		return
+	}
 	if vote := request.GetVote(); vote != nil {
 		h.events = append(h.events, fmt.Sprintf("T%d voted", vote.Attempt.Nonce))
 		return

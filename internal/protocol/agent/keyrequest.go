@@ -12,6 +12,8 @@ type keyRequest struct {
 	// decided or undecided.
 	refreshTs hlc.Timestamp
 	refreshes []*refresh
+	// skippedSequencer, unless it is 0, is the requiredSequencer of the attempts that a Prepare need not refresh (N7).
+	skippedSequencer uint64
 	optionalWait
 	// The Prepares with a sequence up to lastOvertakerSequence may overtake the request's locks (Q1). That is 0 until the first does.
 	lastOvertakerSequence uint64

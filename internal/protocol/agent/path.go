@@ -92,10 +92,17 @@ const (
 	pathRequestTimeout
 	pathOverloaded
 	pathKeyEvicted
+	// Statistics omits the remaining paths until they have run, since an agent may have no tickets.
+	pathCommitOrdered
+	pathOrderRequired
+	pathRequiredOrderMissed
 	pathCount
 )
 
 var pathNames = [pathCount]string{
+	pathCommitOrdered:             "N6 commit ordered",
+	pathOrderRequired:             "N7 order required",
+	pathRequiredOrderMissed:       "N7 unordered attempt aborted",
 	pathTakeover:                  "O1 takeover",
 	pathCeilingWait:               "O2 reply waited for the ceiling",
 	pathAbortedReportedAsExpired:  "O3 aborted reported as expired",

@@ -185,6 +185,9 @@ func (r *prepareRequest) startOrderingRefresh() {
 }
 
 func (r *prepareRequest) needsNoRefresh(v *version) bool {
+	if r.isOrderedAfter(v) {
+		return true
+	}
 	//mutation:C2.refresh true
 	return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard
 }
@@ -208,6 +211,7 @@ func (r *prepareRequest) executeKeys() {
 	}
 	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
 	r.executedTs = a.clock.Read()
+	r.chooseSequencer()
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
 	for index := range r.keys {
@@ -321,6 +325,8 @@ func (r *prepareRequest) confirmReply() {
 	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
 	//mutation:V4.validation skip
 	reply.OriginTs = r.originTs
+	//mutation:N7.reply skip
+	reply.RequiredSequencer = r.attempt.requiredSequencer
 	for index := range r.keys {
 		key := &r.keys[index]
 		key.guard = nil // It outlives the request.

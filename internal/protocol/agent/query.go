@@ -222,9 +222,9 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 		}
 		switch outcome := reply.Outcomes[index]; outcome.GetState() {
 		case message.Outcome_COMMITTED:
-			a.learnOutcome(attempt.Attempt, outcome.CommitTs)
+			a.learnOutcome(attempt.Attempt, outcome.CommitTs, outcome.TicketBounds)
 		case message.Outcome_ABORTED:
-			a.learnOutcome(attempt.Attempt, 0)
+			a.learnOutcome(attempt.Attempt, 0, nil)
 		case message.Outcome_EXPIRED:
 			a.learnExpiry(attempt)
 		case message.Outcome_UNDECIDED:

@@ -9,6 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 // maxUnmeasuredKeys items cannot exceed MaxReplyBytes, even if encoding doubles their size.
@@ -39,6 +40,8 @@ type readRequest struct {
 	syncMember *syncMember
 	// readTs is the reading of the clock of R1, or 0 for a ReadAt.
 	readTs hlc.Timestamp
+	// stateTickets holds the bounds of the states in reply, before its ownership check (N5).
+	stateTickets sequencer.Bounds
 	// reservation is set if the request has a reserver.
 	reservation *reservation
 	// arrivalCheckCount is the number of ownership checks that had started when the request arrived (O7).
@@ -125,6 +128,7 @@ func (r *readRequest) makeProgress() {
 		if r.syncMember != nil && !r.syncMember.finishRead() {
 			return
 		}
+		r.addTicketBounds()
 		r.extendValidity()
 		r.repeatGrant()
 		r.finishWithReply(r.reply)
@@ -354,6 +358,7 @@ func (r *readRequest) buildReply() *message.Message {
 			})
 		}
 	}
+	r.stateTickets = r.findStateTickets(reply.OriginTs)
 	return &parts.message
 }
 

@@ -17,6 +17,8 @@ type refresh struct {
 	awaited   []*version
 	// coversKey reports that no undecided version of the key was left out of awaited, unless it commits above timestamp.
 	coversKey bool
+	// skippedSequencer is that of the requests.
+	skippedSequencer uint64
 	// isForOrdering reports that the requests need no outcome, only a clock at or above each commitTs (C2).
 	isForOrdering bool
 	// isOptional reports that the requests need the outcomes only for the item's version, and may proceed without them (R1).
@@ -34,8 +36,9 @@ type refresh struct {
 // below refreshTs, and is not skipped. shared, unless it is nil, holds the latest refresh of the
 // requests that select the same versions.
 func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSkipped func(*version) bool, shared **refresh) {
-	//mutation:R1.sharedRefresh true 3 of 3
-	if shared != nil && *shared != nil && (*shared).timestamp == r.refreshTs {
+	//mutation:R1.sharedRefresh true 3 of 4
+	//mutation:N7.sharedRefresh true 4 of 4
+	if shared != nil && *shared != nil && (*shared).timestamp == r.refreshTs && (*shared).skippedSequencer == r.skippedSequencer {
 		r.refreshes = append(r.refreshes, *shared)
 		return
 	}
@@ -67,7 +70,7 @@ func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSki
 }
 
 func (r *keyRequest) addRefresh(k *keyState) *refresh {
-	added := &refresh{key: k, timestamp: r.refreshTs}
+	added := &refresh{key: k, timestamp: r.refreshTs, skippedSequencer: r.skippedSequencer}
 	added.awaited, added.waiters = added.inlineAwaited[:0], added.inlineWaiter[:0]
 	r.refreshes = append(r.refreshes, added)
 	return added

@@ -28,7 +28,7 @@ type Statistics struct {
 	// IsRestoring reports that the shard is closed (S8).
 	IsRestoring bool
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
-	// ran. Paths that never ran are present with the count 0.
+	// ran. Paths that never ran are present with the count 0, except those of tickets.
 	PathCounts map[string]uint64
 }
 
@@ -53,7 +53,9 @@ func (a *Agent) GetStatistics() Statistics {
 		statistics.PinnedSnapshots = append(statistics.PinnedSnapshots, pin.SnapshotTs)
 	}
 	for index, count := range a.pathCounts {
-		statistics.PathCounts[pathNames[index]] = count
+		if count > 0 || index < int(pathCommitOrdered) {
+			statistics.PathCounts[pathNames[index]] = count
+		}
 	}
 	if a.intentLog.mayListDeletedKey() {
 		statistics.Tombstones++

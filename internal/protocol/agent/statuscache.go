@@ -26,6 +26,7 @@ type statusState struct {
 	waiters       []*task
 	// ballot is that of the attempt with the latest vote, or nil (C11).
 	ballot *ballot
+	commitOrder
 }
 
 type statusCache struct {
@@ -117,7 +118,7 @@ func (a *Agent) writeStatus(t *task, status *statusState, next *record.Status) {
 func (a *Agent) completeStatusOperation(status *statusState, version kv.Version, horizonMs int64) {
 	status.storeVersion, status.horizonMs, status.isLoaded, status.isBusy = version, horizonMs, true, false
 	if status.record.GetState() == record.Status_COMMITTED {
-		a.learnOutcome(status.getAttempt(), status.record.CommitTs)
+		a.learnOutcome(status.getAttempt(), status.record.CommitTs, status.getTicketBounds())
 		a.resolveWaitingShards(status)
 	}
 	a.wakeTasks(&status.waiters)
@@ -151,6 +152,7 @@ func (s *statusState) getOutcome(attempt record.Attempt) *message.Outcome {
 	switch {
 	case state == record.Status_COMMITTED:
 		outcome.State, outcome.CommitTs, outcome.Digest = message.Outcome_COMMITTED, s.record.CommitTs, s.record.Digest
+		outcome.TicketBounds = s.getTicketBounds()
 		if order != 0 {
 			outcome.State, outcome.RecordAttemptNumber = message.Outcome_ABORTED, s.record.AttemptNumber
 		}

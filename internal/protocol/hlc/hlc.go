@@ -81,3 +81,8 @@ func MinBound(first, second Timestamp) Timestamp {
 	}
 	return min(first, second)
 }
+
+// SubtractTimestamps returns the duration by which later exceeds earlier, or 0 if it does not.
+func SubtractTimestamps(later, earlier Timestamp) time.Duration {
+	return time.Duration((max(later, earlier)-earlier)>>shardBits) * time.Microsecond
+}

@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 // Base is the folded state of a key (G4), with an undo log that gives its recent states.
@@ -22,6 +23,7 @@ type Base struct {
 // undoRecord reverts one folded version.
 type undoRecord struct {
 	commitTs, originTs hlc.Timestamp
+	tickets            sequencer.Bounds
 	footprint          Footprint
 	foldedAt           time.Duration
 	item               *Item           // If footprint is whole: the previous item.
@@ -49,7 +51,7 @@ func (b *Base) GetFloorTs() hlc.Timestamp { return b.floorTs }
 
 // Fold applies a committed write. Writes that overlap must be folded in commit timestamp order.
 func (b *Base) Fold(write *Write, now time.Duration) {
-	undo := undoRecord{commitTs: write.CommitTs, originTs: write.OriginTs, footprint: write.Footprint, foldedAt: now}
+	undo := undoRecord{commitTs: write.CommitTs, originTs: write.OriginTs, tickets: write.Tickets, footprint: write.Footprint, foldedAt: now}
 	if undo.footprint.IsWhole() {
 		undo.item, b.item = b.item, nil
 	}

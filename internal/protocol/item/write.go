@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 // Write is the operations of one attempt on one key.
@@ -19,6 +20,8 @@ type Write struct {
 	// OriginTs is above every watermark that the shard issued before the origin of the write (V1). Once the
 	// attempt is committed, it is at most CommitTs.
 	OriginTs hlc.Timestamp
+	// Tickets holds what the agent knows of the origin and the acknowledgment of a committed write (N4).
+	Tickets sequencer.Bounds
 	// growthBytes bounds the size that Operations add to any item.
 	growthBytes int
 	// largeDeltaCount counts the counter additions beyond maxSmallDelta.

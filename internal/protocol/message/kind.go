@@ -4,7 +4,7 @@ package message
 func IsReply(m *Message) bool {
 	switch m.Body.(type) {
 	case *Message_ReadReply, *Message_PrepareReply, *Message_Outcome,
-		*Message_StatusReply, *Message_SnapshotReply, *Message_SyncReply, *Message_Failure:
+		*Message_StatusReply, *Message_SnapshotReply, *Message_SyncReply, *Message_TicketReply, *Message_Failure:
 		return true
 	}
 	return false

@@ -290,7 +290,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type SnapshotRequest_Action int32
@@ -385,7 +385,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Failure_Reason int32
@@ -474,7 +474,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -533,6 +533,8 @@ type Message struct {
 	//	*Message_Vote
 	//	*Message_SyncReport
 	//	*Message_SyncReply
+	//	*Message_Ticket
+	//	*Message_TicketReply
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -854,6 +856,24 @@ func (x *Message) GetSyncReply() *SyncReply {
 	return nil
 }
 
+func (x *Message) GetTicket() *TicketRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Ticket); ok {
+			return x.Ticket
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetTicketReply() *TicketReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_TicketReply); ok {
+			return x.TicketReply
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -928,6 +948,14 @@ type Message_SyncReply struct {
 	SyncReply *SyncReply `protobuf:"bytes,35,opt,name=sync_reply,json=syncReply,proto3,oneof"`
 }
 
+type Message_Ticket struct {
+	Ticket *TicketRequest `protobuf:"bytes,36,opt,name=ticket,proto3,oneof"`
+}
+
+type Message_TicketReply struct {
+	TicketReply *TicketReply `protobuf:"bytes,37,opt,name=ticket_reply,json=ticketReply,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -961,6 +989,10 @@ func (*Message_Vote) isMessage_Body() {}
 func (*Message_SyncReport) isMessage_Body() {}
 
 func (*Message_SyncReply) isMessage_Body() {}
+
+func (*Message_Ticket) isMessage_Body() {}
+
+func (*Message_TicketReply) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -1177,8 +1209,10 @@ type ReadRequest struct {
 	// ReadAt (V3): the shards, in ascending order, whose clocks snapshot_ts may not cover. The request fails with
 	// SNAPSHOT_TOO_OLD if one of them may have committed a write of a key above snapshot_ts.
 	UnsynchronizedShards []uint32 `protobuf:"varint,7,rep,packed,name=unsynchronized_shards,json=unsynchronizedShards,proto3" json:"unsynchronized_shards,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The reply should have ticket_bounds (N5).
+	RequestsTickets bool `protobuf:"varint,8,opt,name=requests_tickets,json=requestsTickets,proto3" json:"requests_tickets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -1244,6 +1278,13 @@ func (x *ReadRequest) GetUnsynchronizedShards() []uint32 {
 		return x.UnsynchronizedShards
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetRequestsTickets() bool {
+	if x != nil {
+		return x.RequestsTickets
+	}
+	return false
 }
 
 // SyncMember identifies one of the Reads of a synchronized round (V5).
@@ -1476,6 +1517,176 @@ func (x *SyncReply) GetWatermarkTs() uint64 {
 	return 0
 }
 
+// TicketRequest asks for a ticket that the sequencer issues after the request was sent (N1).
+type TicketRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How far the ticket should be above the sequencer's clock (N2). It affects only progress.
+	LeadUs        uint32 `protobuf:"varint,1,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketRequest) Reset() {
+	*x = TicketRequest{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketRequest) ProtoMessage() {}
+
+func (x *TicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
+func (*TicketRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TicketRequest) GetLeadUs() uint32 {
+	if x != nil {
+		return x.LeadUs
+	}
+	return 0
+}
+
+type TicketReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The random ID of the agent that issued the ticket. Tickets of different sequencers are incomparable.
+	Sequencer     uint64 `protobuf:"fixed64,1,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Ticket        uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	LeadUs        uint32 `protobuf:"varint,3,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketReply) Reset() {
+	*x = TicketReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketReply) ProtoMessage() {}
+
+func (x *TicketReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
+func (*TicketReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TicketReply) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *TicketReply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *TicketReply) GetLeadUs() uint32 {
+	if x != nil {
+		return x.LeadUs
+	}
+	return 0
+}
+
+// TicketBounds relates a commit (N4), or the states in a ReadReply (N5), to the tickets of one sequencer. A ticket of 0 is absent.
+type TicketBounds struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sequencer uint64                 `protobuf:"fixed64,1,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	// It was issued after the origin of the commit, or of every write in the states.
+	OriginTicket uint64 `protobuf:"fixed64,2,opt,name=origin_ticket,json=originTicket,proto3" json:"origin_ticket,omitempty"`
+	// It was issued before the acknowledgment of the commit, or of every write that the states omit.
+	KnownTicket   uint64 `protobuf:"fixed64,3,opt,name=known_ticket,json=knownTicket,proto3" json:"known_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TicketBounds) Reset() {
+	*x = TicketBounds{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TicketBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TicketBounds) ProtoMessage() {}
+
+func (x *TicketBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TicketBounds.ProtoReflect.Descriptor instead.
+func (*TicketBounds) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TicketBounds) GetSequencer() uint64 {
+	if x != nil {
+		return x.Sequencer
+	}
+	return 0
+}
+
+func (x *TicketBounds) GetOriginTicket() uint64 {
+	if x != nil {
+		return x.OriginTicket
+	}
+	return 0
+}
+
+func (x *TicketBounds) GetKnownTicket() uint64 {
+	if x != nil {
+		return x.KnownTicket
+	}
+	return 0
+}
+
 // KeyState is the selected part of one item.
 type KeyState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1501,7 +1712,7 @@ type KeyState struct {
 
 func (x *KeyState) Reset() {
 	*x = KeyState{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1724,7 @@ func (x *KeyState) String() string {
 func (*KeyState) ProtoMessage() {}
 
 func (x *KeyState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[7]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1737,7 @@ func (x *KeyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyState.ProtoReflect.Descriptor instead.
 func (*KeyState) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyState) GetExists() bool {
@@ -1604,14 +1815,15 @@ type ReadReply struct {
 	// Other transactions wait for such a lock, and the reserver's ID is far from expiring (C11). It affects only progress.
 	SuggestsDelegation bool `protobuf:"varint,11,opt,name=suggests_delegation,json=suggestsDelegation,proto3" json:"suggests_delegation,omitempty"`
 	// The reservation waited behind one with was_parked (Q6).
-	WaitedForBacklog bool `protobuf:"varint,14,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
+	WaitedForBacklog bool          `protobuf:"varint,14,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
+	TicketBounds     *TicketBounds `protobuf:"bytes,15,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1835,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[8]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1848,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetStates() []*KeyState {
@@ -1702,6 +1914,13 @@ func (x *ReadReply) GetWaitedForBacklog() bool {
 	return false
 }
 
+func (x *ReadReply) GetTicketBounds() *TicketBounds {
+	if x != nil {
+		return x.TicketBounds
+	}
+	return nil
+}
+
 // KeyPrepare holds the conditions on one key, and its operations in the order to apply them.
 type KeyPrepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1714,7 +1933,7 @@ type KeyPrepare struct {
 
 func (x *KeyPrepare) Reset() {
 	*x = KeyPrepare{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1945,7 @@ func (x *KeyPrepare) String() string {
 func (*KeyPrepare) ProtoMessage() {}
 
 func (x *KeyPrepare) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[9]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1958,7 @@ func (x *KeyPrepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPrepare.ProtoReflect.Descriptor instead.
 func (*KeyPrepare) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyPrepare) GetKey() string {
@@ -1783,13 +2002,15 @@ type PrepareRequest struct {
 	Delegation *Delegation `protobuf:"bytes,12,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	// A ReadReply to the closure had that field set, so the duration of its other locks is not typical (Q6).
 	WaitedForBacklog bool `protobuf:"varint,19,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
+	// The reply may have a required_sequencer (N7).
+	AcceptsSequencer bool `protobuf:"varint,25,opt,name=accepts_sequencer,json=acceptsSequencer,proto3" json:"accepts_sequencer,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2022,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[10]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2035,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrepareRequest) GetAttempt() *record.AttemptRef {
@@ -1887,6 +2108,13 @@ func (x *PrepareRequest) GetWaitedForBacklog() bool {
 	return false
 }
 
+func (x *PrepareRequest) GetAcceptsSequencer() bool {
+	if x != nil {
+		return x.AcceptsSequencer
+	}
+	return false
+}
+
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
 type Delegation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1900,7 +2128,7 @@ type Delegation struct {
 
 func (x *Delegation) Reset() {
 	*x = Delegation{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2140,7 @@ func (x *Delegation) String() string {
 func (*Delegation) ProtoMessage() {}
 
 func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[11]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2153,7 @@ func (x *Delegation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
 func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delegation) GetShardCount() uint32 {
@@ -1960,7 +2188,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2200,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[12]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2213,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Vote) GetAttempt() *record.AttemptRef {
@@ -2043,7 +2271,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2283,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[13]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2296,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FailedCondition) GetKeyIndex() uint32 {
@@ -2104,14 +2332,16 @@ type PrepareReply struct {
 	// Indexes of the keys that are written so often that status keys should be on other shards (T3).
 	BusyKeyIndexes []uint32 `protobuf:"varint,5,rep,packed,name=busy_key_indexes,json=busyKeyIndexes,proto3" json:"busy_key_indexes,omitempty"`
 	// At least every originTs above known_ts of the writes that the conditions saw (V4).
-	OriginTs      uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginTs uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
+	// If not 0, the reply is valid only for a commit that is ordered by this sequencer (N7).
+	RequiredSequencer uint64 `protobuf:"fixed64,13,opt,name=required_sequencer,json=requiredSequencer,proto3" json:"required_sequencer,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2353,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[14]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2366,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PrepareReply) GetFailedCondition() *FailedCondition {
@@ -2181,6 +2411,13 @@ func (x *PrepareReply) GetOriginTs() uint64 {
 	return 0
 }
 
+func (x *PrepareReply) GetRequiredSequencer() uint64 {
+	if x != nil {
+		return x.RequiredSequencer
+	}
+	return 0
+}
+
 // BeginRequest implements C1. The reply UNDECIDED means that the record is PENDING(attempt).
 type BeginRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2194,7 +2431,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2443,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[15]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2456,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BeginRequest) GetAttempt() *record.AttemptRef {
@@ -2249,14 +2486,18 @@ type CommitRequest struct {
 	Attempt     *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	MinCommitTs uint64                 `protobuf:"fixed64,2,opt,name=min_commit_ts,json=minCommitTs,proto3" json:"min_commit_ts,omitempty"`
 	// 0 means no bound.
-	MaxCommitTs   uint64 `protobuf:"fixed64,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxCommitTs uint64 `protobuf:"fixed64,3,opt,name=max_commit_ts,json=maxCommitTs,proto3" json:"max_commit_ts,omitempty"`
+	// The origin of the attempt precedes the first copy of its Begin (N4).
+	HasOriginBeforeBegin bool `protobuf:"varint,4,opt,name=has_origin_before_begin,json=hasOriginBeforeBegin,proto3" json:"has_origin_before_begin,omitempty"`
+	// That of every PrepareReply that has one (N7).
+	RequiredSequencer uint64 `protobuf:"fixed64,5,opt,name=required_sequencer,json=requiredSequencer,proto3" json:"required_sequencer,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2509,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[16]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2522,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitRequest) GetAttempt() *record.AttemptRef {
@@ -2305,6 +2546,20 @@ func (x *CommitRequest) GetMaxCommitTs() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetHasOriginBeforeBegin() bool {
+	if x != nil {
+		return x.HasOriginBeforeBegin
+	}
+	return false
+}
+
+func (x *CommitRequest) GetRequiredSequencer() uint64 {
+	if x != nil {
+		return x.RequiredSequencer
+	}
+	return 0
+}
+
 // StatusQuery is Status (R2), or Abort (G1) if should_abort is set. A query for the final attempt
 // concerns the whole ID: with should_abort it settles the ID.
 type StatusQuery struct {
@@ -2317,7 +2572,7 @@ type StatusQuery struct {
 
 func (x *StatusQuery) Reset() {
 	*x = StatusQuery{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2584,7 @@ func (x *StatusQuery) String() string {
 func (*StatusQuery) ProtoMessage() {}
 
 func (x *StatusQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[17]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2597,7 @@ func (x *StatusQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusQuery.ProtoReflect.Descriptor instead.
 func (*StatusQuery) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusQuery) GetAttempt() *record.AttemptRef {
@@ -2371,7 +2626,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2638,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[18]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2651,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetQueries() []*StatusQuery {
@@ -2429,13 +2684,15 @@ type Outcome struct {
 	ClusterTimeMs int64 `protobuf:"varint,6,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// With UNDECIDED: the ID may be below idHorizon, so a delayed CAS may have recreated the record (O6).
 	MayBeRecreated bool `protobuf:"varint,7,opt,name=may_be_recreated,json=mayBeRecreated,proto3" json:"may_be_recreated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With COMMITTED, optionally (N4).
+	TicketBounds  *TicketBounds `protobuf:"bytes,12,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2704,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[19]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2717,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -2512,6 +2769,13 @@ func (x *Outcome) GetMayBeRecreated() bool {
 	return false
 }
 
+func (x *Outcome) GetTicketBounds() *TicketBounds {
+	if x != nil {
+		return x.TicketBounds
+	}
+	return nil
+}
+
 // StatusReply has one outcome per query, in order.
 type StatusReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2522,7 +2786,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2798,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[20]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2811,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusReply) GetOutcomes() []*Outcome {
@@ -2567,13 +2831,15 @@ type Resolve struct {
 	KeepsReservations bool `protobuf:"varint,3,opt,name=keeps_reservations,json=keepsReservations,proto3" json:"keeps_reservations,omitempty"`
 	// A read of the transaction failed, so it had no chance to use its reservations (Q5).
 	IsInterrupted bool `protobuf:"varint,4,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
+	// That of the Outcome (N4).
+	TicketBounds  *TicketBounds `protobuf:"bytes,8,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2851,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[21]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2864,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolve) GetAttempt() *record.AttemptRef {
@@ -2629,6 +2895,13 @@ func (x *Resolve) GetIsInterrupted() bool {
 	return false
 }
 
+func (x *Resolve) GetTicketBounds() *TicketBounds {
+	if x != nil {
+		return x.TicketBounds
+	}
+	return nil
+}
+
 // Inheritance lets the waiting Prepare of an attempt pass the locks of the calls that started at or after start_time_us,
 // because such a call waits for the attempt on another shard (Q8). It has no reply, and affects only progress.
 type Inheritance struct {
@@ -2641,7 +2914,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2926,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2939,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inheritance) GetAttempt() *record.AttemptRef {
@@ -2701,7 +2974,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2986,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2999,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -2807,7 +3080,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +3092,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +3105,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -2916,7 +3189,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3201,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3214,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -3025,7 +3298,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb9\r\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xbc\x0e\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3071,7 +3344,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vsync_report\x18\" \x01(\v2\x1e.jubilee.message.v1.SyncReportH\x00R\n" +
 	"syncReport\x12>\n" +
 	"\n" +
-	"sync_reply\x18# \x01(\v2\x1d.jubilee.message.v1.SyncReplyH\x00R\tsyncReplyB\x06\n" +
+	"sync_reply\x18# \x01(\v2\x1d.jubilee.message.v1.SyncReplyH\x00R\tsyncReply\x12;\n" +
+	"\x06ticket\x18$ \x01(\v2!.jubilee.message.v1.TicketRequestH\x00R\x06ticket\x12D\n" +
+	"\fticket_reply\x18% \x01(\v2\x1f.jubilee.message.v1.TicketReplyH\x00R\vticketReplyB\x06\n" +
 	"\x04body\"\xa2\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -3102,7 +3377,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x14locks_contended_keys\x18\x05 \x01(\bR\x12locksContendedKeys\x12\"\n" +
 	"\ris_first_read\x18\x06 \x01(\bR\visFirstRead\x12\x1d\n" +
 	"\n" +
-	"was_parked\x18\t \x01(\bR\twasParked\"\x95\x02\n" +
+	"was_parked\x18\t \x01(\bR\twasParked\"\xc0\x02\n" +
 	"\vReadRequest\x12/\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1b.jubilee.message.v1.KeyReadR\x04keys\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -3110,7 +3385,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\breserver\x18\x03 \x01(\v2\x1c.jubilee.message.v1.ReserverR\breserver\x12?\n" +
 	"\vsync_member\x18\x06 \x01(\v2\x1e.jubilee.message.v1.SyncMemberR\n" +
 	"syncMember\x123\n" +
-	"\x15unsynchronized_shards\x18\a \x03(\rR\x14unsynchronizedShardsJ\x04\b\x05\x10\x06\"\x7f\n" +
+	"\x15unsynchronized_shards\x18\a \x03(\rR\x14unsynchronizedShards\x12)\n" +
+	"\x10requests_tickets\x18\b \x01(\bR\x0frequestsTicketsJ\x04\b\x05\x10\x06\"\x7f\n" +
 	"\n" +
 	"SyncMember\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1d\n" +
@@ -3131,7 +3407,17 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vsnapshot_ts\x18\x03 \x01(\x06R\n" +
 	"snapshotTs\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\x06R\x05owner\x12!\n" +
-	"\fwatermark_ts\x18\x05 \x01(\x06R\vwatermarkTs\"\x91\x02\n" +
+	"\fwatermark_ts\x18\x05 \x01(\x06R\vwatermarkTs\"(\n" +
+	"\rTicketRequest\x12\x17\n" +
+	"\alead_us\x18\x01 \x01(\rR\x06leadUs\"\\\n" +
+	"\vTicketReply\x12\x1c\n" +
+	"\tsequencer\x18\x01 \x01(\x06R\tsequencer\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x17\n" +
+	"\alead_us\x18\x03 \x01(\rR\x06leadUs\"t\n" +
+	"\fTicketBounds\x12\x1c\n" +
+	"\tsequencer\x18\x01 \x01(\x06R\tsequencer\x12#\n" +
+	"\rorigin_ticket\x18\x02 \x01(\x06R\foriginTicket\x12!\n" +
+	"\fknown_ticket\x18\x03 \x01(\x06R\vknownTicket\"\x91\x02\n" +
 	"\bKeyState\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +
@@ -3140,7 +3426,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tnext_name\x18\x06 \x01(\tR\bnextName\x12#\n" +
 	"\ris_difference\x18\a \x01(\bR\fisDifference\x12,\n" +
-	"\x12is_version_unknown\x18\b \x01(\bR\x10isVersionUnknown\"\xee\x02\n" +
+	"\x12is_version_unknown\x18\b \x01(\bR\x10isVersionUnknown\"\xb5\x03\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
@@ -3152,7 +3438,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isReserved\x12/\n" +
 	"\x13suggests_delegation\x18\v \x01(\bR\x12suggestsDelegation\x12,\n" +
-	"\x12waited_for_backlog\x18\x0e \x01(\bR\x10waitedForBacklog\"\x9a\x01\n" +
+	"\x12waited_for_backlog\x18\x0e \x01(\bR\x10waitedForBacklog\x12E\n" +
+	"\rticket_bounds\x18\x0f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\"\x9a\x01\n" +
 	"\n" +
 	"KeyPrepare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -3161,7 +3448,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xb6\x03\n" +
+	"operations\"\xe3\x03\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -3177,7 +3464,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"delegation\x18\f \x01(\v2\x1e.jubilee.message.v1.DelegationR\n" +
 	"delegation\x12,\n" +
-	"\x12waited_for_backlog\x18\x13 \x01(\bR\x10waitedForBacklog\"Q\n" +
+	"\x12waited_for_backlog\x18\x13 \x01(\bR\x10waitedForBacklog\x12+\n" +
+	"\x11accepts_sequencer\x18\x19 \x01(\bR\x10acceptsSequencer\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -3195,28 +3483,31 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\x95\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xc4\x02\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
 	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x12&\n" +
 	"\x0fhot_key_indexes\x18\x04 \x03(\rR\rhotKeyIndexes\x12(\n" +
 	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12\x1b\n" +
-	"\torigin_ts\x18\a \x01(\x06R\boriginTs\"\x86\x01\n" +
+	"\torigin_ts\x18\a \x01(\x06R\boriginTs\x12-\n" +
+	"\x12required_sequencer\x18\r \x01(\x06R\x11requiredSequencer\"\x86\x01\n" +
 	"\fBeginRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12%\n" +
 	"\x0ewritten_shards\x18\x02 \x03(\rR\rwrittenShards\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x90\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\"\xf6\x01\n" +
 	"\rCommitRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
-	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\"i\n" +
+	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x125\n" +
+	"\x17has_origin_before_begin\x18\x04 \x01(\bR\x14hasOriginBeforeBegin\x12-\n" +
+	"\x12required_sequencer\x18\x05 \x01(\x06R\x11requiredSequencer\"i\n" +
 	"\vStatusQuery\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12!\n" +
 	"\fshould_abort\x18\x02 \x01(\bR\vshouldAbort\"c\n" +
 	"\rStatusRequest\x129\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1f.jubilee.message.v1.StatusQueryR\aqueries\x12\x17\n" +
-	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xe3\x02\n" +
+	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xaa\x03\n" +
 	"\aOutcome\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.jubilee.message.v1.Outcome.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
@@ -3224,19 +3515,21 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x15record_attempt_number\x18\x04 \x01(\rR\x13recordAttemptNumber\x12#\n" +
 	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\x12&\n" +
 	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12(\n" +
-	"\x10may_be_recreated\x18\a \x01(\bR\x0emayBeRecreated\"?\n" +
+	"\x10may_be_recreated\x18\a \x01(\bR\x0emayBeRecreated\x12E\n" +
+	"\rticket_bounds\x18\f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\"?\n" +
 	"\x05State\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\"F\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xb5\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xfc\x01\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
 	"\x12keeps_reservations\x18\x03 \x01(\bR\x11keepsReservations\x12%\n" +
-	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\"j\n" +
+	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\x12E\n" +
+	"\rticket_bounds\x18\b \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\"j\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\xaa\x04\n" +
@@ -3336,7 +3629,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
@@ -3352,89 +3645,97 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*SyncMember)(nil),          // 11: jubilee.message.v1.SyncMember
 	(*SyncReport)(nil),          // 12: jubilee.message.v1.SyncReport
 	(*SyncReply)(nil),           // 13: jubilee.message.v1.SyncReply
-	(*KeyState)(nil),            // 14: jubilee.message.v1.KeyState
-	(*ReadReply)(nil),           // 15: jubilee.message.v1.ReadReply
-	(*KeyPrepare)(nil),          // 16: jubilee.message.v1.KeyPrepare
-	(*PrepareRequest)(nil),      // 17: jubilee.message.v1.PrepareRequest
-	(*Delegation)(nil),          // 18: jubilee.message.v1.Delegation
-	(*Vote)(nil),                // 19: jubilee.message.v1.Vote
-	(*FailedCondition)(nil),     // 20: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),        // 21: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),        // 22: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),       // 23: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),         // 24: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),       // 25: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),             // 26: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 27: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 28: jubilee.message.v1.Resolve
-	(*Inheritance)(nil),         // 29: jubilee.message.v1.Inheritance
-	(*SnapshotRequest)(nil),     // 30: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 31: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 32: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 33: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 34: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 35: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 36: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 37: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 38: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 39: jubilee.record.v1.SnapshotPin
+	(*TicketRequest)(nil),       // 14: jubilee.message.v1.TicketRequest
+	(*TicketReply)(nil),         // 15: jubilee.message.v1.TicketReply
+	(*TicketBounds)(nil),        // 16: jubilee.message.v1.TicketBounds
+	(*KeyState)(nil),            // 17: jubilee.message.v1.KeyState
+	(*ReadReply)(nil),           // 18: jubilee.message.v1.ReadReply
+	(*KeyPrepare)(nil),          // 19: jubilee.message.v1.KeyPrepare
+	(*PrepareRequest)(nil),      // 20: jubilee.message.v1.PrepareRequest
+	(*Delegation)(nil),          // 21: jubilee.message.v1.Delegation
+	(*Vote)(nil),                // 22: jubilee.message.v1.Vote
+	(*FailedCondition)(nil),     // 23: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),        // 24: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),        // 25: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),       // 26: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),         // 27: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),       // 28: jubilee.message.v1.StatusRequest
+	(*Outcome)(nil),             // 29: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 30: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 31: jubilee.message.v1.Resolve
+	(*Inheritance)(nil),         // 32: jubilee.message.v1.Inheritance
+	(*SnapshotRequest)(nil),     // 33: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 34: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 35: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 36: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 37: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 38: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 39: jubilee.record.v1.Operation
+	(*record.DecidedId)(nil),    // 40: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 41: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 42: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
 	10, // 1: jubilee.message.v1.Message.read:type_name -> jubilee.message.v1.ReadRequest
-	17, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
-	22, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
-	23, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
-	25, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	28, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
-	15, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
-	21, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	26, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	27, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	32, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	30, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	31, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
-	29, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
-	19, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
+	20, // 2: jubilee.message.v1.Message.prepare:type_name -> jubilee.message.v1.PrepareRequest
+	25, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
+	26, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
+	28, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
+	31, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	18, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
+	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
+	29, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	30, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	35, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	33, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	34, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	32, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
+	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
 	13, // 17: jubilee.message.v1.Message.sync_reply:type_name -> jubilee.message.v1.SyncReply
-	2,  // 18: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	3,  // 19: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	33, // 20: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	8,  // 21: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	9,  // 22: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	11, // 23: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
-	11, // 24: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
-	1,  // 25: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
-	1,  // 26: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	34, // 27: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	14, // 28: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	35, // 29: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	36, // 30: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	33, // 31: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 32: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	18, // 33: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	33, // 34: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	20, // 35: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	33, // 36: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	33, // 37: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	33, // 38: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	24, // 39: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	4,  // 40: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	26, // 41: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	33, // 42: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	33, // 43: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	5,  // 44: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	37, // 45: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	38, // 46: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	37, // 47: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	39, // 48: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	6,  // 49: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	14, // 18: jubilee.message.v1.Message.ticket:type_name -> jubilee.message.v1.TicketRequest
+	15, // 19: jubilee.message.v1.Message.ticket_reply:type_name -> jubilee.message.v1.TicketReply
+	2,  // 20: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	3,  // 21: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	36, // 22: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	8,  // 23: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	9,  // 24: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	11, // 25: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
+	11, // 26: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
+	1,  // 27: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
+	1,  // 28: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
+	37, // 29: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	17, // 30: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	16, // 31: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	38, // 32: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	39, // 33: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	36, // 34: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	19, // 35: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	21, // 36: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	36, // 37: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 38: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	36, // 39: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	36, // 40: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	36, // 41: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	27, // 42: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	4,  // 43: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	16, // 44: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	29, // 45: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	36, // 46: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 47: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	36, // 48: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	5,  // 49: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	40, // 50: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	41, // 51: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	40, // 52: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	42, // 53: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	6,  // 54: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -3460,6 +3761,8 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_Vote)(nil),
 		(*Message_SyncReport)(nil),
 		(*Message_SyncReply)(nil),
+		(*Message_Ticket)(nil),
+		(*Message_TicketReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3467,7 +3770,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

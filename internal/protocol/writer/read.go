@@ -6,6 +6,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 // Read is a snapshot read (R4), or the extension of a Transaction's snapshot (R5).
@@ -42,6 +43,8 @@ type Read struct {
 	isFetching bool
 	// isCheckingToken means that the current round is that of sendTokenCheck.
 	isCheckingToken bool
+	// ticketRound is the number of the latest round of selectUncoveredLookups (N5).
+	ticketRound int
 }
 
 // ReadResult has one state per key, in request order. The caller owns the states.
@@ -190,11 +193,15 @@ func (r *Read) startRound() {
 	case hasOmittedLookups && r.selectLookups(func(candidate *lookup) bool { return !candidate.isVolatile }):
 		r.sendStableReads()
 	//mutation:V5.round false
-	case r.Result.RoundCount-r.lastSyncRound >= r.writer.config.MaxOrdinaryRounds && (s.views.selectStale() || r.selectLookups(isOutdated)):
+	case r.Result.RoundCount-r.lastSyncRound >= r.getMaxOrdinaryRounds() && (s.needsValidation() || r.selectLookups(isOutdated)):
 		r.sendSyncRound(false)
+	//mutation:N5.readAt false
+	case r.selectUncoveredLookups():
+		r.writer.countPath("N5 ReadAt for tickets")
+		r.sendRound(s.timestamp)
 	//mutation:V2.validation false
-	//mutation:V2.repeated replace s.views.selectStale() => r.Result.RoundCount < 2 && s.views.selectStale()
-	case s.views.selectStale():
+	//mutation:V2.repeated replace s.needsValidation() => r.Result.RoundCount < 2 && s.needsValidation()
+	case s.needsValidation():
 		r.sendValidation()
 	case r.selectLookups(isOutdated):
 		r.writer.countPath("R4 ReadAt")
@@ -294,7 +301,7 @@ func (r *Read) sendRound(snapshotTs uint64) {
 		}
 		call := &calls[0]
 		call.read.Keys, call.read.SnapshotTs, call.shard, call.request.index = keys[start:end:end], snapshotTs, shard, start
-		call.read.UnsynchronizedShards = unsynchronizedShards
+		call.read.UnsynchronizedShards, call.read.RequestsTickets = unsynchronizedShards, r.writer.usesTickets()
 		if call.read.Reserver = reserver; reserver != nil {
 			r.setLockModes(call.read.Keys, r.roundLookups[start:end])
 		}
@@ -345,6 +352,10 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 		target := &s.lookups[r.roundLookups[request.index+offset]]
 		if !r.isFetching && (state.Version != target.state.Version || !state.Exists) {
 			target.isVolatile = true
+		}
+		//mutation:N5.tokenCheck true
+		if !r.isCheckingToken {
+			target.tickets = sequencer.DecodeBounds(result.TicketBounds)
 		}
 		switch {
 		case r.isFetching:

@@ -8,6 +8,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 // snapshot is a set of reads. It is consistent when every lookup has a state that is valid at
@@ -35,6 +36,8 @@ type lookup struct {
 	validUntilTs uint64
 	shard        int
 	viewIndex    int
+	// tickets holds the bounds of the latest reply that validUntilTs comes from (N5).
+	tickets sequencer.Bounds
 	// hasView means that viewIndex is set.
 	hasView bool
 	// needsExistence means that a closure sees whether the item of a NAMES selection exists.

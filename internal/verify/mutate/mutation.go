@@ -16,6 +16,9 @@ const (
 	nodePackage       = "./internal/server/node"
 	offlinePackage    = "./internal/tools/offline"
 	simulationPackage = "./internal/verify/simulation"
+	agentPackage      = "./internal/protocol/agent"
+	sequencerPackage  = "./internal/protocol/sequencer"
+	writerPackage     = "./internal/protocol/writer"
 	storagePackage    = "./internal/storage"
 )
 
@@ -44,6 +47,7 @@ func listMutations() []mutation {
 		chunkMutations,
 		snapshotMutations,
 		realTimeMutations,
+		ticketMutations,
 		recoveryMutations,
 		offlineMutations,
 		dataLossMutations,

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -31,6 +32,9 @@ func newClientHost(c *cluster, m *machine, index int) *clientHost {
 	// A client that has run for long knows a watermark of every shard. No clock is below the simulated time.
 	for shard, host := range c.shards {
 		config.ShardClocks.RecordWatermark(shard, host.owner, hlc.ConvertDuration(c.now))
+	}
+	if float64(index) < c.OldClientFraction*float64(c.Clients) {
+		config.VersionGate = &version.Gate{}
 	}
 	h.writer = writer.New(config, h)
 	h.runTimers = func() time.Duration {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 const (
@@ -29,12 +31,14 @@ func newCluster(settings options) *cluster {
 	c := &cluster{options: settings, loadTime: 200*time.Millisecond + 20*settings.Hop}
 	c.startTime = c.loadTime + c.WarmUp
 	c.endTime = c.startTime + c.Duration
+	var link *sequencer.Link
 	for shard := range c.Shards {
 		if shard%shardsPerNode == 0 {
 			node := c.addMachine()
 			node.isSlow = node.random.Float64() < c.SlowNodeFraction
+			link = sequencer.NewLink(sequencer.NewConfig(c.Shards), node.random.Uint64())
 		}
-		c.shards = append(c.shards, newShardHost(c, c.machines[shard/shardsPerNode], shard))
+		c.shards = append(c.shards, newShardHost(c, c.machines[shard/shardsPerNode], link, shard))
 	}
 	c.runUntil(c.loadTime)
 	for index := range c.Clients {
@@ -65,6 +69,10 @@ func (c *cluster) runUntil(endTime time.Duration) {
 		}
 		workers.Wait()
 	}
+}
+
+func (c *cluster) isSequencerCutOff(now time.Duration) bool {
+	return now >= c.loadTime+c.OutageAt && now < c.loadTime+c.OutageAt+c.Outage
 }
 
 // countHops returns 0 within a node, 1 within a cell, and 2 through a relay.

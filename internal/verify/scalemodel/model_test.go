@@ -32,3 +32,8 @@ func TestReadLatencyFollowsSlowdown(t *testing.T) {
 	normalMs := runSmallModel(t, "").LatenciesMs["read"].P50
 	require.InEpsilon(t, 2*normalMs, runSmallModel(t, "--slowdown 2").LatenciesMs["read"].P50, 0.25)
 }
+
+func TestTicketsLetSmallClientsReadInOneRound(t *testing.T) {
+	require.Greater(t, runSmallModel(t, "--shards 30 --clients 200").ReadRoundPercents[0], 95.0)
+	require.Less(t, runSmallModel(t, "--shards 30 --clients 200 --outage 1h").ReadRoundPercents[0], 60.0)
+}

@@ -6,6 +6,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -42,6 +43,9 @@ func (p *process) SendRequest(request *message.Message, _ bool) {
 	if p.isMeasuring() {
 		p.requestCounts[getRequestKind(request)]++
 	}
+	if request.GetTicket() != nil && request.Shard == sequencer.RootShard && p.cluster.isSequencerCutOff(p.now) {
+		return
+	}
 	p.sendMessage(&p.cluster.shards[request.Shard].process, request)
 }
 
@@ -63,7 +67,11 @@ func (p *process) sendMessage(target *process, m *message.Message) {
 		p.counts[countMessages]++
 		p.messageCount++
 	}
-	latency := p.cluster.drawHopLatency(p.machine, target.machine, p.cluster.countHops(p.machine, target.machine))
+	hopCount := p.cluster.countHops(p.machine, target.machine)
+	if m.GetTicket() != nil || m.GetTicketReply() != nil { // They use no relay.
+		hopCount = min(hopCount, 1)
+	}
+	latency := p.cluster.drawHopLatency(p.machine, target.machine, hopCount)
 	arrivalTime := max(p.lastArrivals[target.address], p.now+latency)
 	p.lastArrivals[target.address] = arrivalTime
 	p.scheduleOn(target.machine, arrivalTime, func() {

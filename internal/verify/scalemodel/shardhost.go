@@ -8,6 +8,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 	"jubilee.example/jubilee/internal/verify/workload"
 	"jubilee.example/jubilee/kv"
 )
@@ -29,11 +30,12 @@ type shardHost struct {
 	hasCycle    bool
 }
 
-func newShardHost(c *cluster, node *machine, shard int) *shardHost {
+func newShardHost(c *cluster, node *machine, link *sequencer.Link, shard int) *shardHost {
 	h := &shardHost{process: newProcess(c, node, shard), records: map[string]kv.Result{}}
 	config := agent.NewConfig(shard, c.Shards, h.random.Uint64()|1, time.Hour)
 	// Both only save memory: a load takes no time, and no Resolve is lost.
 	config.CacheBytes, config.OutcomeRetention = 8<<20, 0
+	config.TicketLink = link
 	h.agent = agent.New(config, h)
 	h.runTimers = h.agent.Flush
 	h.receiveMessage = func(from agent.Address, m *message.Message) {

@@ -77,7 +77,7 @@ func (s *simulation) sendMessage(e envelope) {
 	if s.interceptMessage != nil && s.interceptMessage(e) {
 		return
 	}
-	if e.message.GetResolve() != nil && s.drawFault(s.resolveDropRate) {
+	if e.message.GetResolve() != nil && s.drawFault(s.resolveDropRate) || s.injectTicketFault(e) {
 		return
 	}
 	if isKeyRequest := e.message.GetRead() != nil || e.message.GetPrepare() != nil; isKeyRequest && s.drawFault(s.slowKeyRequestRate) {

@@ -23,6 +23,8 @@ type transaction struct {
 	// commitSequence is the time of the commit CAS, and acknowledgeSequence the first time at which
 	// a client heard of it. Each is 0 until then.
 	commitSequence, acknowledgeSequence uint64
+	// revealSequence is the first time at which an agent sent the outcome COMMITTED, or 0.
+	revealSequence uint64
 	// hasFinalAbort reports that the store has held an ABORTED record with the final attempt.
 	hasFinalAbort     bool
 	isReportedAborted bool
@@ -108,10 +110,12 @@ type oracle struct {
 	writes       map[string][]keyWrite
 	observations []observation
 	views        []view
+	ticketLog
 }
 
 func newOracle(s *scheduler) *oracle {
 	return &oracle{
+		ticketLog: ticketLog{map[uint64][]issuedTicket{}, map[uint64]uint64{}},
 		scheduler: s, transactions: map[record.ID]*transaction{},
 		attempts: map[record.Attempt]*submission{}, retractedAttempts: map[record.Attempt]bool{}, writes: map[string][]keyWrite{},
 	}

@@ -39,11 +39,16 @@ func (h *agentHost) checkReadReply(to agent.Address, reply *message.Message) {
 		call.startSequence = read.startSequence
 	}
 	for index, key := range read.body.Keys {
-		state := result.States[index]
-		h.oracle.recordObservation(observation{
-			callContext: call, key: key.Key, snapshotTs: result.ValidUntilTs, read: key, state: h.oracle.convertReplyState(key, state), hasMore: state.HasMore,
-			requiresVersion: !key.IgnoresVersion && !state.IsVersionUnknown,
-		})
+		observed := h.oracle.newReplyObservation(key, result.States[index], result.ValidUntilTs)
+		observed.callContext = call
+		h.oracle.recordObservation(observed)
+	}
+}
+
+func (o *oracle) newReplyObservation(key *message.KeyRead, state *message.KeyState, snapshotTs uint64) observation {
+	return observation{
+		key: key.Key, snapshotTs: snapshotTs, read: key, state: o.convertReplyState(key, state), hasMore: state.HasMore,
+		requiresVersion: !key.IgnoresVersion && !state.IsVersionUnknown,
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"jubilee.example/jubilee/internal/cluster/clustertime"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -37,6 +38,11 @@ type simulation struct {
 	resolvedStateCopies [maxShardCount][]*record.ResolvedState
 	// wallTimeOffset is added to the wall time.
 	wallTimeOffset time.Duration
+
+	// sharedTicketLink is used by all agents, unless it is nil.
+	sharedTicketLink *sequencer.Link
+	// ticketOutageEnds holds the time until which the ticket messages of each shard are lost.
+	ticketOutageEnds [maxShardCount]time.Duration
 
 	knownIDs   []record.ID
 	valueCount int64

@@ -72,6 +72,10 @@ func TestQuickSeedsWithForwarding(t *testing.T) {
 	runQuickProfile(t, "forwarding", "agent: G12 outcome forwarded", "writer: G12 Resolve repeated")
 }
 
+func TestQuickSeedsWithTickets(t *testing.T) {
+	runQuickProfile(t, "tickets", "writer: N5 ReadAt for tickets", "oracle: ordered commit reported", "fault: tickets lost")
+}
+
 // expectedPaths holds the paths that are absent from the counts unless they run.
 var expectedPaths = []string{
 	"client: ID retried after an unknown outcome", "client: ID reused with different writes",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -34,6 +35,9 @@ func (s *simulation) startWriter() *writerHost {
 	config.MinTimeout, config.MaxTimeout, config.DownTimeout = s.minWriterTimeout, 4*s.minWriterTimeout, s.downTimeout
 	if s.maxOrdinaryRounds != 0 {
 		config.MaxOrdinaryRounds = s.maxOrdinaryRounds
+	}
+	if s.drawChance(s.oldWriterRate) {
+		config.VersionGate = &version.Gate{}
 	}
 	if !s.sendsEarlyCopies {
 		config.MaxEarlyCopies = 0

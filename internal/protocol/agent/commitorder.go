@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file holds the agent's side of ordered commits (N4, N6, N7).
+
+// commitOrder is the part of a statusState that relates its attempts to tickets.
+type commitOrder struct {
+	// beginTs is a reading of the clock after the arrival of the Begin of begunAttempt.
+	begunAttempt record.Attempt
+	beginTs      hlc.Timestamp
+	// ticketBounds belongs to this agent's commit CAS with boundedCommitTs.
+	ticketBounds    *message.TicketBounds
+	boundedCommitTs hlc.Timestamp
+}
+
+// getTicketBounds requires a COMMITTED record. It returns nil if another CAS than that of ticketBounds has written it.
+func (s *statusState) getTicketBounds() *message.TicketBounds {
+	//mutation:N4.otherCAS false
+	if s.record.CommitTs != s.boundedCommitTs {
+		return nil
+	}
+	return s.ticketBounds
+}
+
+// waitForTickets reports whether the commit should be decided now (N6). If not, the request is woken later.
+func (r *commitRequest) waitForTickets(status *statusState) bool {
+	a := r.agent
+	if r.beginTs == 0 {
+		r.beginTs = a.flushTs
+		//mutation:N4.otherAttempt replace status.begunAttempt == r.attempt => status.beginTs != 0
+		if status.begunAttempt == r.attempt {
+			r.beginTs = status.beginTs
+			a.tickets.RecordFirstRound(hlc.SubtractTimestamps(a.flushTs, r.beginTs))
+		}
+	}
+	if isUseful := r.body.HasOriginBeforeBegin && a.tickets.IsOrdering(); !isUseful && r.body.RequiredSequencer == 0 {
+		return true
+	}
+	delay := a.tickets.GetCommitDelay(r.beginTs, r.body.MaxCommitTs, a.now-r.arrivedAt)
+	if delay > 0 {
+		r.hasWaited = true
+		a.wakeTaskAt(&r.task, a.now+delay)
+	}
+	return delay == 0
+}
+
+func (r *commitRequest) hasRequiredOrder(commitTs hlc.Timestamp) bool {
+	return r.body.RequiredSequencer == 0 || r.agent.tickets.GetCommitBounds(r.beginTs).IsOrdered(r.body.RequiredSequencer, commitTs)
+}
+
+// recordTicketBounds must precede the commit CAS, since another owner may report its result first (N4).
+func (r *commitRequest) recordTicketBounds(status *statusState, commitTs hlc.Timestamp) {
+	if !r.agent.tickets.IsOrdering() && r.body.RequiredSequencer == 0 {
+		return
+	}
+	bounds := r.agent.tickets.GetCommitBounds(r.beginTs)
+	if bounds.IsOrdered(bounds.Sequencer, commitTs) {
+		r.agent.countPath(pathCommitOrdered)
+	}
+	//mutation:N4.lateOrigin false
+	if !r.body.HasOriginBeforeBegin {
+		bounds.OriginTicket = 0
+	}
+	status.ticketBounds, status.boundedCommitTs = bounds.EncodeBounds(), commitTs
+}
+
+// chooseSequencer requires an ordered commit of an attempt that writes a key concurrently with another (N7). It must precede
+// the addition of the versions. No agent may have replied for a version of the attempt without that requirement.
+func (r *prepareRequest) chooseSequencer() {
+	attempt, tickets := r.attempt, r.agent.tickets
+	//mutation:N7.earlierReply true 2 of 2
+	isNew := attempt.requiredSequencer == 0 && !attempt.hasReplied
+	isContended := func(pin keyPin) bool { return len(pin.key.undecided) > 0 }
+	//mutation:N7.accepts true 1 of 4
+	if r.body.AcceptsSequencer && isNew && tickets.IsOrdering() && slices.ContainsFunc(r.pins, isContended) {
+		r.agent.countPath(pathOrderRequired)
+		attempt.requiredSequencer = tickets.GetSequencer()
+	}
+	r.skippedSequencer = attempt.requiredSequencer
+}
+
+// isOrderedAfter reports whether the attempt commits above v if v was acknowledged before its Begin (N7). A version whose
+// status shard does not answer is still refreshed, so that the Prepare fails instead of filling the key.
+func (r *prepareRequest) isOrderedAfter(v *version) bool {
+	//mutation:N7.unorderedPrepare replace r.skippedSequencer != 0 && v.attempt.requiredSequencer == r.skippedSequencer => v.attempt.requiredSequencer != 0
+	//mutation:N7.unorderedVersion true 2 of 3
+	return r.skippedSequencer != 0 && v.attempt.requiredSequencer == r.skippedSequencer && !v.attempt.hasLateQuery()
+}

@@ -1,0 +1,131 @@
+package agent
+
+import (
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
+)
+
+// This file computes the ticket bounds of a ReadReply (N5).
+
+// findStateTickets returns the bounds that follow from the writes in memory. It must run in one step with the selection of
+// the states, whose largest originTs is originTs.
+func (r *readRequest) findStateTickets(originTs hlc.Timestamp) (bounds sequencer.Bounds) {
+	if bounds.Sequencer = r.agent.tickets.GetSequencer(); bounds.Sequencer == 0 || !r.body.RequestsTickets {
+		return sequencer.Bounds{}
+	}
+	if r.refreshTs != r.readTs { // Otherwise readTs gives about the same ticket.
+		bounds.KnownTicket = r.findKnownTicket()
+	}
+	if r.agent.tickets.IsOrdering() {
+		bounds.OriginTicket = r.findOriginTicket(originTs)
+	}
+	return bounds
+}
+
+// addTicketBounds must follow the ownership check of the reply.
+func (r *readRequest) addTicketBounds() {
+	tickets, reply := r.agent.tickets, r.reply.GetReadReply()
+	if reply == nil || !r.body.RequestsTickets {
+		return
+	}
+	// A later owner may have acknowledged writes since the start of the check.
+	//mutation:N5.check replace r.agent.passedCheck.clockTs => hlc.Infinity
+	checkedTicket := tickets.FindTicketBefore(r.agent.passedCheck.clockTs)
+	bounds := sequencer.Bounds{Sequencer: tickets.GetSequencer()}
+	bounds.OriginTicket = hlc.MinBound(tickets.FindTicketAfter(reply.OriginTs), r.stateTickets.GetOriginTicket(bounds.Sequencer))
+	//mutation:N5.readTs replace reply.ReadTs => hlc.Infinity
+	bounds.KnownTicket = tickets.FindTicketBefore(reply.ReadTs)
+	bounds.KnownTicket = max(bounds.KnownTicket, min(checkedTicket, r.stateTickets.GetKnownTicket(bounds.Sequencer)))
+	reply.TicketBounds = bounds.EncodeBounds()
+}
+
+// visitWritesAbove calls visit for each committed write of k above timestamp and the floor of its history.
+func (k *keyState) visitWritesAbove(timestamp hlc.Timestamp, visit func(item.WriteOrder)) {
+	for _, v := range k.committed {
+		if v.CommitTs > timestamp {
+			//mutation:N5.unfolded skip
+			visit(v.GetOrder())
+		}
+	}
+	for write := range k.base.IterateWritesBackward() {
+		if write.CommitTs <= timestamp {
+			return
+		}
+		//mutation:N5.folded skip
+		visit(write)
+	}
+}
+
+// findOriginTicket uses the origin tickets of the commits that have one, which are usually lower than those of their originTs.
+// It returns 0 if there is no ticket yet. newestTs is the largest originTs in the states.
+func (r *readRequest) findOriginTicket(newestTs hlc.Timestamp) sequencer.Ticket {
+	tickets := r.agent.tickets
+	// Older writes are not visited. originTs covers them, since it starts at or above their commitTs.
+	originTs, originTicket := newestTs-min(newestTs, hlc.ConvertDuration(tickets.GetLead())), sequencer.Ticket(0)
+	for _, pin := range r.pins {
+		//mutation:N5.originOfBase skip
+		originTs = max(originTs, pin.key.base.GetFloorTs())
+		pin.key.visitWritesAbove(originTs, func(write item.WriteOrder) {
+			switch ticket := write.Tickets.GetOriginTicket(tickets.GetSequencer()); {
+			case write.CommitTs > r.refreshTs:
+			case ticket != hlc.Infinity:
+				//mutation:N5.originTicket skip
+				originTicket = max(originTicket, ticket)
+			default:
+				//mutation:N5.originTs skip
+				originTs = max(originTs, write.OriginTs)
+			}
+		})
+	}
+	//mutation:N5.pendingOrigin true
+	if ticket := tickets.FindTicketAfter(originTs); ticket != 0 {
+		return max(originTicket, ticket)
+	}
+	return 0
+}
+
+// findKnownTicket returns a ticket that was issued before the acknowledgment of every write that the states omit, or 0.
+// It assumes that the agent still owns the shard.
+func (r *readRequest) findKnownTicket() sequencer.Ticket {
+	tickets := r.agent.tickets
+	undecidedTs, knownTicket := hlc.Infinity, hlc.Infinity
+	for index, pin := range r.pins {
+		k, footprint := pin.key, &wholeFootprint
+		//mutation:N5.version true 2 of 3
+		//mutation:N5.existence true 3 of 3
+		if read := r.body.Keys[index]; read.Selection == message.KeyRead_NAMES && read.IgnoresVersion && k.isCertainToExist(r.refreshTs) {
+			footprint = &r.footprints[index]
+		}
+		for v := range k.iterateOverlapping(footprint) {
+			//mutation:N5.undecided skip
+			undecidedTs = min(undecidedTs, v.getUndecidedTs())
+		}
+		k.visitWritesAbove(r.refreshTs, func(write item.WriteOrder) {
+			//mutation:N5.emptySelection false 1 of 2
+			if write.Footprint.IsWhole() || write.Footprint.Overlaps(footprint) { // A selection of no names still reads the existence.
+				//mutation:N5.committed skip
+				knownTicket = min(knownTicket, write.Tickets.GetKnownTicket(tickets.GetSequencer()))
+			}
+		})
+	}
+	return min(knownTicket, tickets.FindTicketBefore(undecidedTs))
+}
+
+// getUndecidedTs returns a timestamp that the clock had reached before anyone could acknowledge v, unless the agent was deposed, or 0.
+func (v *version) getUndecidedTs() hlc.Timestamp {
+	if v.state != versionUndecided {
+		return 0
+	}
+	//mutation:N5.loadedVersion replace v.acknowledgedTs => v.acknowledgedTs-1
+	return max(v.acknowledgedTs, v.attempt.undecidedAtTs)
+}
+
+// setTickets must precede the resolution of v. Without bounds from the status agent, it derives a lower known ticket (N4).
+func (v *version) setTickets(tickets *sequencer.Member, bounds *message.TicketBounds) {
+	if v.Tickets = sequencer.DecodeBounds(bounds); bounds == nil {
+		//mutation:N4.resolveTime replace v.getUndecidedTs() => hlc.Infinity
+		v.Tickets = sequencer.Bounds{Sequencer: tickets.GetSequencer(), KnownTicket: tickets.FindTicketBefore(v.getUndecidedTs())}
+	}
+}

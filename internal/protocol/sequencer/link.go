@@ -1,0 +1,163 @@
+package sequencer
+
+import (
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	// silentRequestCount is the number of unanswered requests after which a Link has no sequencer, and asks another aggregator.
+	silentRequestCount = 32
+	// silentPeriodFactor lengthens the period of a Link that gets no answers.
+	silentPeriodFactor = 8
+	// A server's queueing beyond maxNormalQueueing, times queueingPeriodFactor, is added to the period. Clients also slow down from there on.
+	maxNormalQueueing    = 40 * time.Millisecond
+	queueingPeriodFactor = 8
+	maxPeriod            = time.Second
+)
+
+// Link obtains tickets for the agents of one process, which must have one origin of elapsed time. It is safe for concurrent use.
+type Link struct {
+	config Config
+	// The ID of the request with a number is firstRequestID plus that number.
+	firstRequestID uint64
+	// requestCount is incremented before a request is sent. It is the number of the next request.
+	requestCount  atomic.Uint64
+	nextRequestAt atomic.Int64
+	// demandCount is the demand since the latest request.
+	demandCount atomic.Int64
+	state       atomic.Pointer[linkState]
+
+	mutex       sync.Mutex
+	targetIndex uint64
+	// sentAt holds the times of the latest requests, by number.
+	sentAt [maxHistoryLength]time.Duration
+	// issuedAtTs is the sequencer's clock in the latest answer, whose request was sent at answeredSentAt.
+	issuedAtTs     hlc.Timestamp
+	answeredSentAt time.Duration
+	// backoff is added to the period.
+	backoff time.Duration
+	// age is that of a ticket when the next replaces it. ticketDelay is as in linkState.
+	age, ticketDelay, firstRound durationEstimate
+}
+
+// linkState is immutable.
+type linkState struct {
+	// sequencer is 0 while the Link gets no answers.
+	sequencer uint64
+	// answers is ordered by number and by ticket.
+	answers []answer
+	// lead is that of the latest answer. ticketDelay is the mean time from an event until the clock passes its ticket.
+	lead, ticketDelay time.Duration
+	isDelayAcceptable bool
+}
+
+// answer is a ticket that was issued after the request with number was sent.
+type answer struct {
+	number uint64
+	ticket Ticket
+}
+
+// NewLink returns a Link without tickets. firstRequestID is random.
+func NewLink(config Config, firstRequestID uint64) *Link {
+	l := &Link{config: config, firstRequestID: firstRequestID, targetIndex: firstRequestID >> 32}
+	l.requestCount.Store(1)
+	l.state.Store(&linkState{})
+	return l
+}
+
+func (s *linkState) getLatestAnswer() answer {
+	if len(s.answers) == 0 {
+		return answer{}
+	}
+	return s.answers[len(s.answers)-1]
+}
+
+// findTicket returns the least ticket that is known to follow the request with number, or 0.
+func (s *linkState) findTicket(number uint64) Ticket {
+	//mutation:N3.earlierAnswer replace s.answers[index].number => s.answers[index].number+1
+	index := sort.Search(len(s.answers), func(index int) bool { return s.answers[index].number >= number })
+	if index == len(s.answers) {
+		return 0
+	}
+	return s.answers[index].ticket
+}
+
+func (l *Link) getNextRequestTime() time.Duration { return time.Duration(l.nextRequestAt.Load()) }
+
+// addDemand reports whether count is positive and completes the demand for a request.
+func (l *Link) addDemand(count int) bool {
+	if count == 0 {
+		return false
+	}
+	totalCount := l.demandCount.Add(int64(count))
+	//mutation:N1.demand true
+	return totalCount >= int64(l.config.DemandPerTicket)
+}
+
+// startRequest returns the next request, or nil if that is not due. It asks for a lead of at least minLead.
+func (l *Link) startRequest(now, minLead time.Duration) (request *message.Message, isRetry bool) {
+	if now < l.getNextRequestTime() {
+		return nil, false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now < l.getNextRequestTime() {
+		return nil, false
+	}
+	number, period := l.requestCount.Add(1)-1, l.config.Period
+	state := l.state.Load()
+	isRetry = number > state.getLatestAnswer().number+silentRequestCount
+	if isRetry {
+		l.targetIndex, period = l.targetIndex+1, period*silentPeriodFactor
+		//mutation:N1.silentLink skip
+		l.state.Store(&linkState{answers: state.answers})
+	}
+	//mutation:N1.backoff replace l.backoff => 0
+	l.nextRequestAt.Store(int64(now + min(period+l.backoff, maxPeriod)))
+	l.demandCount.Store(0)
+	l.sentAt[number%maxHistoryLength] = now
+	body := &message.TicketRequest{LeadUs: uint32(max(minLead, l.age.getUpperBound()).Microseconds())}
+	request = &message.Message{Shard: RootShard, RequestId: l.firstRequestID + number, Body: &message.Message_Ticket{Ticket: body}}
+	if shards := l.config.AggregatorShards; len(shards) > 0 {
+		request.Shard = uint32(shards[l.targetIndex%uint64(len(shards))])
+	}
+	return request, isRetry
+}
+
+// handleReply ignores a reply to another Link, and one that a later answer has overtaken.
+func (l *Link) handleReply(m *message.Message, now time.Duration, clockTs hlc.Timestamp) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	next, reply, number := *l.state.Load(), m.GetTicketReply(), m.RequestId-l.firstRequestID
+	//mutation:N1.otherLink false 1 of 2
+	if number >= l.requestCount.Load() || number <= next.getLatestAnswer().number {
+		return
+	}
+	if reply.Sequencer != next.sequencer {
+		//mutation:N1.keepAnswers replace nil => next.answers
+		next.sequencer, next.answers = reply.Sequencer, nil
+	}
+	sentAt := l.sentAt[number%maxHistoryLength]
+	roundTrip, interval := now-sentAt, sentAt-l.answeredSentAt
+	margin := 2 * (roundTrip + l.config.Period)
+	l.age.addSample(hlc.SubtractTimestamps(clockTs, l.issuedAtTs), margin)
+	l.ticketDelay.addSample(interval/2+roundTrip+hlc.SubtractTimestamps(reply.Ticket, clockTs), margin)
+	l.backoff = queueingPeriodFactor * max(time.Duration(m.QueueingMs)*time.Millisecond-maxNormalQueueing, 0)
+	next.answers = appendBounded(next.answers, answer{number, max(reply.Ticket, next.getLatestAnswer().ticket)})
+	next.lead, next.ticketDelay = time.Duration(reply.LeadUs)*time.Microsecond, l.ticketDelay.mean
+	next.isDelayAcceptable = 100*next.ticketDelay <= time.Duration(l.config.MaxDelayPercent)*l.firstRound.mean
+	l.issuedAtTs, l.answeredSentAt = reply.Ticket-min(hlc.ConvertDuration(next.lead), reply.Ticket), sentAt
+	l.state.Store(&next)
+}
+
+func (l *Link) addFirstRoundSample(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.firstRound.addSample(duration, l.ticketDelay.mean)
+}

@@ -1,0 +1,205 @@
+package sequencer
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// testNode is a busy Member and the sequencer, with one clock and a constant latency.
+type testNode struct {
+	*Member
+	root         *Member
+	clock        hlc.Clock
+	now, latency time.Duration
+	firstRound   time.Duration
+	isCutOff     bool
+	queueingMs   uint32
+	demandPerMs  int
+	events       map[time.Duration][]func()
+	targetShards []uint32
+}
+
+func newTestNode(config Config, gate *version.Gate) *testNode {
+	n := &testNode{latency: 10 * time.Millisecond, firstRound: time.Second, demandPerMs: 50, events: map[time.Duration][]func(){}}
+	n.root = NewMember(MemberConfig{Link: NewLink(config, 0), Shard: RootShard, Owner: 1, Clock: &n.clock})
+	n.Member = NewMember(MemberConfig{
+		Link: NewLink(config, 0), VersionGate: gate, Shard: 1, Owner: 2, Clock: &n.clock, SendRequest: n.sendRequest,
+	})
+	return n
+}
+
+func wrapReply(request *message.Message, reply *message.TicketReply, queueingMs uint32) *message.Message {
+	return &message.Message{RequestId: request.RequestId, QueueingMs: queueingMs, Body: &message.Message_TicketReply{TicketReply: reply}}
+}
+
+func (n *testNode) deliverLater(callback func()) {
+	n.events[n.now+n.latency] = append(n.events[n.now+n.latency], callback)
+}
+
+func (n *testNode) sendRequest(request *message.Message, _ bool) {
+	n.targetShards = append(n.targetShards, request.Shard)
+	if n.isCutOff {
+		return
+	}
+	n.deliverLater(func() {
+		n.root.HandleRequest(request.GetTicket(), func(reply *message.TicketReply) {
+			n.deliverLater(func() { n.HandleReply(wrapReply(request, reply, n.queueingMs), n.now) })
+		})
+	})
+}
+
+func (n *testNode) runFor(duration time.Duration) {
+	for end := n.now + duration; n.now < end; {
+		n.now += time.Millisecond
+		n.clock.Advance(n.now)
+		for _, callback := range n.events[n.now] {
+			callback()
+		}
+		for range n.demandPerMs {
+			n.RecordDemand()
+		}
+		n.RecordFirstRound(n.firstRound)
+		n.StartFlush(n.clock.Tick())
+		n.FinishFlush(n.clock.Read(), n.now)
+	}
+}
+
+func TestLeadFollowsLatency(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	for _, latency := range []time.Duration{10 * time.Millisecond, 80 * time.Millisecond, 2 * time.Millisecond} {
+		n.latency = latency
+		n.runFor(3 * time.Second)
+		require.InEpsilon(t, latency+NewConfig(10).Period, n.GetLead(), 0.05)
+	}
+}
+
+func TestClockJumpHardlyChangesLead(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.runFor(3 * time.Second)
+	n.clock.Observe(n.clock.Read() + hlc.ConvertDuration(time.Hour))
+	n.runFor(200 * time.Millisecond)
+	require.True(t, n.IsOrdering())
+	require.Less(t, n.GetLead(), 100*time.Millisecond)
+}
+
+func TestOneStalledRequesterDoesNotRaiseLead(t *testing.T) {
+	var quantile leadQuantile
+	for index := range 200 {
+		if index%20 == 0 {
+			quantile.addSample(time.Second)
+		} else {
+			quantile.addSample(time.Millisecond)
+		}
+	}
+	require.Equal(t, time.Millisecond, quantile.lead)
+}
+
+func TestNoRequestPrecedesFinalization(t *testing.T) {
+	gate := &version.Gate{}
+	n := newTestNode(NewConfig(10), gate)
+	n.runFor(time.Second)
+	require.Empty(t, n.targetShards)
+	gate.RaiseVersion(version.Current)
+	n.runFor(time.Second)
+	require.Len(t, n.targetShards, 100)
+}
+
+func TestRequestRateFollowsLowLoad(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	for demandPerMs := range 2 {
+		n.demandPerMs = demandPerMs
+		n.runFor(time.Second)
+		require.Len(t, n.targetShards, 1000*demandPerMs/NewConfig(10).DemandPerTicket)
+	}
+}
+
+func TestOverloadedServerGetsFewRequests(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.queueingMs = 100
+	n.runFor(time.Second)
+	require.Less(t, len(n.targetShards), 10)
+}
+
+func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {
+	n := newTestNode(NewConfig(2000), nil)
+	n.runFor(3 * time.Second)
+	require.True(t, n.IsOrdering())
+	n.isCutOff = true
+	n.runFor(60 * time.Millisecond)
+	require.False(t, n.IsOrdering())
+	require.Zero(t, n.GetCommitDelay(n.clock.Read(), 0, 0))
+	n.runFor(time.Second)
+	require.Zero(t, n.GetSequencer())
+	require.NotEqual(t, n.targetShards[0], n.targetShards[len(n.targetShards)-1])
+	n.isCutOff = false
+	n.runFor(200 * time.Millisecond)
+	require.True(t, n.IsOrdering())
+}
+
+func TestFastCommitsAreNotOrdered(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.latency, n.firstRound = time.Millisecond, 5*time.Millisecond
+	n.runFor(time.Second)
+	require.NotZero(t, n.GetSequencer())
+	require.False(t, n.IsOrdering())
+}
+
+func TestCommitDelayIsBounded(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.runFor(time.Second)
+	beginTs, startTime := n.clock.Tick(), n.now
+	require.Zero(t, n.GetCommitDelay(beginTs, 0, time.Second))
+	require.Zero(t, n.GetCommitDelay(beginTs, beginTs+hlc.ConvertDuration(time.Millisecond), 0))
+	for n.GetCommitDelay(beginTs, 0, n.now-startTime) > 0 {
+		n.runFor(time.Millisecond)
+	}
+	require.True(t, n.GetCommitBounds(beginTs).IsOrdered(1, n.clock.TickForShard(1)))
+}
+
+func TestBoundsOfAnotherSequencerProveNothing(t *testing.T) {
+	bounds := Bounds{Sequencer: 1, OriginTicket: 10, KnownTicket: 20}
+	require.Equal(t, []Ticket{hlc.Infinity, 0}, []Ticket{bounds.GetOriginTicket(2), bounds.GetKnownTicket(2)})
+}
+
+func TestOrderedCommitIsBetweenItsTickets(t *testing.T) {
+	bounds := Bounds{Sequencer: 1, OriginTicket: 10, KnownTicket: 20}
+	for commitTs, isOrdered := range map[hlc.Timestamp]bool{10: false, 11: true, 20: true, 21: false} {
+		require.Equal(t, isOrdered, bounds.IsOrdered(1, commitTs), "commitTs %d", commitTs)
+	}
+}
+
+func TestConcurrentMembersShareLink(t *testing.T) {
+	link := NewLink(Config{Period: time.Microsecond}, 0)
+	var lastTicket, elapsedUs atomic.Uint64
+	var agents sync.WaitGroup
+	for range 4 {
+		agents.Go(func() {
+			var clock hlc.Clock
+			var member *Member
+			member = NewMember(MemberConfig{Link: link, Clock: &clock, SendRequest: func(request *message.Message, _ bool) {
+				member.HandleReply(wrapReply(request, &message.TicketReply{Sequencer: 1, Ticket: lastTicket.Add(1)}, 0), 0)
+			}})
+			for range 5000 {
+				earlierTicket, eventTs := lastTicket.Load(), clock.Tick()
+				laterTicket := lastTicket.Load()
+				for member.FindTicketAfter(eventTs) == 0 {
+					member.RecordDemand()
+					member.FinishFlush(clock.Read(), time.Duration(elapsedUs.Add(1))*time.Microsecond)
+					member.StartFlush(clock.Tick())
+				}
+				assert.Greater(t, member.FindTicketAfter(eventTs), earlierTicket)
+				assert.LessOrEqual(t, member.FindTicketBefore(eventTs), laterTicket)
+			}
+		})
+	}
+	agents.Wait()
+}

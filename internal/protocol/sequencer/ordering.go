@@ -1,0 +1,55 @@
+package sequencer
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+)
+
+// This file decides how long a Commit waits to become ordered (N6). It affects only progress.
+
+// IsOrdering reports whether tickets arrive in time, and whether commits would wait little for them.
+func (m *Member) IsOrdering() bool {
+	//mutation:N6.longDelay true 1 of 2
+	return m.state.isDelayAcceptable && m.hasRecentTicket()
+}
+
+func (m *Member) hasRecentTicket() bool {
+	//mutation:N6.outage true
+	return m.config.Clock.Read() <= m.state.getLatestAnswer().ticket+hlc.ConvertDuration(m.state.lead/2)
+}
+
+// RecordFirstRound takes the time from the arrival of a Begin to that of its Commit.
+func (m *Member) RecordFirstRound(duration time.Duration) {
+	if m.config.Link != nil {
+		m.config.Link.addFirstRoundSample(duration)
+	}
+}
+
+// GetCommitBounds returns the bounds of a commit that is decided now, and whose origin precedes the reading beginTs (N4).
+func (m *Member) GetCommitBounds(beginTs hlc.Timestamp) Bounds {
+	return Bounds{m.GetSequencer(), m.FindTicketAfter(beginTs), m.FindTicketBefore(hlc.Infinity)}
+}
+
+// GetCommitDelay returns the time after which a Commit that has waited for waitedDuration should ask again, or 0 if it
+// should be decided now. maxCommitTs is 0 for no bound.
+func (m *Member) GetCommitDelay(beginTs, maxCommitTs hlc.Timestamp, waitedDuration time.Duration) time.Duration {
+	if !m.hasRecentTicket() {
+		return 0
+	}
+	clock, bounds, delay := m.config.Clock, m.GetCommitBounds(beginTs), m.config.Link.config.Period/4
+	if bounds.OriginTicket > clock.Read() {
+		delay = clock.GetTimeUntil(bounds.OriginTicket)
+	} else if bounds.IsOrdered(bounds.Sequencer, clock.Read()+hlc.MaxShardCount) {
+		return 0
+	}
+	//mutation:N6.timeout false 1 of 3
+	//mutation:N6.maxCommitTs false 3 of 3
+	if waitedDuration+delay > 2*m.state.ticketDelay || maxCommitTs != 0 && clock.Read()+hlc.ConvertDuration(2*delay) > maxCommitTs {
+		return 0
+	}
+	return delay
+}
+
+// GetLead returns how far the latest ticket was above the sequencer's clock.
+func (m *Member) GetLead() time.Duration { return m.state.lead }

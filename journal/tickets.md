@@ -1,0 +1,75 @@
+# Tickets: real-time order without validations
+
+The rules are N1 to N7 of [tickets.md](../docs/internals/protocol/tickets.md). Latencies are p50/p99 in ms.
+
+## The problem
+
+[Clock-free real-time order](real-time-order.md) makes a reader validate whenever it sees a write that is newer than its watermark of that shard. A review by a model
+measured the cost in a latency model of 400 nodes, 1,000 clients and 300,000 transactions/s, with hops of 7 ms. It found two causes:
+
+- **Small clients have old watermarks.** On real processes, 100 clients got 43 to 49% of their reads in one round.
+- **Hot keys defeat validation.** About 9,000 reads per second needed a synchronized round, and those paused a third of all commits.
+
+It tried these designs, with one run each:
+
+| Design | 1 / 2 / more rounds, % | Commits paused, % | Messages per transaction | Busiest shard, messages/s | Read | Commit |
+|---|---|---|---|---|---|---|
+| V1 to V6 | 28 / 49 / 23 | 32 | 29.5 | 76,000 | 126/994 | 130/305 |
+| All watermarks at most 50 ms old, at no cost | 79 / 17 / 3.6 | 30 | 23.4 | 63,000 | 68/777 | 129/308 |
+| A max-register on five shards that every commit needs, with R3's lookahead at 250% | 82 / 18 / 0 | 0 | 16.9 | 33,000 | 66/201 | 114/150 |
+| An optional register, lead of 70 ms, same lookahead | 69 / 27 / 4 | 7 | 18.7 | 36,000 | 70/267 | 134/254 |
+| The same, lead of 45 ms | 54 / 26 / 20 | 39 | 29.5 | 82,000 | 101/996 | 145/356 |
+| The same, with a register that never answers | 30 / 50 / 20 | 37 | 29.0 | 75,000 | 128/1,013 | 269/778 |
+
+Those counts omit the register's own messages. The mandatory register is unacceptable, since a transaction on healthy shards must commit whatever else is cut off.
+The optional one fixed a mode for each attempt in advance, and stored it. It needed quorums of four of five, a new field in every data record and a tuned lead, and it
+found outages by timeouts. The loss of three register shards could break P7 on all others. 14 of its 22 mutations went undetected.
+
+## The model
+
+`internal/verify/scalemodel` is that model, ported. No message between machines takes less than half a hop, so all machines can run for half a hop in parallel.
+A run then took 74 s and 270 s of CPU on a busy machine, where the sequential one took 3 to 13 minutes. It gives 29 / 47 / 24%, 28.2 messages, 129/1,033 and 128/299 for the first row above.
+It counts waits for a pause instead of paused commits: 1.3 to 1.6 per commit correspond to the 32%.
+
+## The design
+
+The register needed quorums and durability because commits *relied* on it. I asked instead what a reader has to *prove*: that each write which it sees had its origin before
+each write which it omits was acknowledged. A counter in one process's memory proves that. If the counter is lost, its successor has another ID, and old proofs are only incomparable.
+Restores, `accept-loss`, old disks and outside stores then need no rule, and no stored format changes.
+
+The design has three layers:
+
+1. **N1, N3 and N5 change only reads.** Agents translate their originTs into tickets, which gives every client fresh watermarks. A ReadAt also says up to which ticket it omits nothing.
+   Unlike a validation it does not raise the snapshot, so it usually ends the read.
+2. **N2, N4 and N6 make that ReadAt succeed for hot keys.** Commits wait until their commitTs lies between their two tickets. The tickets are recorded afterwards as facts, and a late one
+   only widens the interval. Nothing aborts or changes its mode, so a wrong lead costs a few third rounds.
+3. **N7 skips C2's refresh.** It is the only promise made in advance. Its failure costs one attempt, without a timeout.
+
+I first hoped for a design without any lead. But commitTs must exceed the status agent's clock (R2), and a ticket is already old when it arrives. So tickets must be ahead of the clocks by their
+age, which each node can measure. An all-reduce of every clock would need no lead. I rejected it without a prototype: it takes eight hops, and one silent node disables it.
+
+## Safety argument
+
+Let t(x) be the time at which a sequencer issued x. Its tickets increase, so x <= y implies t(x) <= t(y). *Acknowledged* includes any agent's report of the outcome.
+
+1. **The ticket after a timestamp was issued after a watermark at or above it.** The agent reads the number of the node's next request after it takes the watermark. That number is incremented before
+   the request is sent. An aggregator treats its own requests alike. A later answer or a higher ticket only makes t later.
+2. **So the ticket after an originTs was issued after the origin,** by V1. That holds for loaded and folded writes, deposed agents and old clients, because V1 does.
+3. **The ticket before a timestamp was issued before the clock reached it.** Its entry has a tick from after its arrival.
+4. **A commit's origin ticket follows its origin.** Begin is sent after the submission. The watermarks of V4 are sampled before Begin, so whatever they cover had its origin earlier too.
+5. **A commit's known ticket precedes its acknowledgment,** since it was known before the commit CAS was sent. It is reported only if the record has the commitTs of that CAS, which is unique.
+   A ticket from the CAS's completion would be wrong: a successor can report the outcome first.
+6. **A reply's known ticket precedes the acknowledgment of every omitted write A.** For a Read, that is R1 with step 3. Otherwise let A be acknowledged before the ticket was issued, and so before a passed ownership check
+   began. Then A was prepared by this agent or an earlier one, and the keys, which were loaded after the takeover, have it. The history reaches the reply's timestamp (R4), so A is among the versions or in the undo log.
+   It is not a later arrival, since the bound is computed with the states, from tickets known then. Its own bound is true by step 5, or because it cannot commit before this agent's first reply, or by R2.
+   A false answer "undecided" needs a later owner, which the second check of O6 excludes. So the minimum precedes A's acknowledgment, a contradiction.
+7. **The reader.** V2 justifies each pair of a key and a shard with a seen write by a watermark. N5 may justify a pair by origin ticket <= known ticket instead: origin <= t(origin ticket) <= t(known ticket) < acknowledgment.
+   Each key uses the bounds of its latest reply, which has every write up to the snapshot. The snapshot only rises, so a known ticket stays true. A reply at the session token is above the snapshot, and is therefore ignored.
+8. **N7.** Let B's Prepare skip A, and let A be acknowledged before B was submitted. The reply that A's writer used came from this agent: the version was not loaded, and B's ownership check excludes a later owner.
+   So A's Commit had the requirement, and commitTs(A) <= known(A). If B commits with this reply, commitTs(B) is above a ticket of the same sequencer from after its Begin, which is above known(A).
+
+The argument uses no duration. It does assume that the sequencer's memory is not rolled back, as V1 assumes of every agent, and as the fault model says.
+A node never lowers its ticket while the sequencer stays the same, and a sequencer follows the clocks of its requesters. That narrows the gap, but I have not tested it.
+
+The oracle checks each ticket and bound when an agent sends it, not only the results of reads. It found one bug, in 2 of the first 10,000 seeds: a read of *no* names overlaps no write, but does
+read the item's existence, so its known ticket ignored a deletion. Neither seed had a wrong result.
