@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/replication"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -61,33 +62,25 @@ func (r *replica) holdUncommittedAppend(peer *replicaPeer, message *raftpb.Messa
 	//mutation:learner.committedPrefix false
 	if message.GetIndex() < r.commitIndex {
 		var committed *raftpb.Message
-		committed, message = splitAppend(message, r.commitIndex)
+		message.Commit = new(r.commitIndex)
+		committed, message = replication.SplitAppend(message, r.commitIndex)
 		r.routeMessage(committed)
 	}
-	if len(peer.uncommittedAppends) < maxHeldResponses {
-		peer.uncommittedAppends = append(peer.uncommittedAppends, message)
-	}
+	peer.uncommittedAppends.AddAppend(message, 2*maxInflightBytes)
 	return true
 }
 
-// splitAppend returns the appends of the entries up to index and after it. message must have the entry at index.
-func splitAppend(message *raftpb.Message, index uint64) (prefix, suffix *raftpb.Message) {
-	newAppend := func(previous position, entries []*raftpb.Entry) *raftpb.Message {
-		return &raftpb.Message{
-			Type: message.Type, To: message.To, Term: message.Term, Commit: &index, Index: &previous.Index, LogTerm: &previous.Term, Entries: entries,
-		}
-	}
-	entryCount := index - message.GetIndex()
-	return newAppend(position{Index: message.GetIndex(), Term: message.GetLogTerm()}, message.Entries[:entryCount]),
-		newAppend(getEntryPosition(message.Entries[entryCount-1]), message.Entries[entryCount:])
-}
-
-// releaseCommittedAppends follows updateLeadership. It sends the held appends in order, and holds those again that need a later commit.
+// releaseCommittedAppends follows updateLeadership. It routes the held appends whose first entry is committed.
 func (r *replica) releaseCommittedAppends() {
+	isReady := func(message *raftpb.Message) bool {
+		return r.leadership == nil || min(message.GetIndex()+1, replication.GetLastIndex(message)) <= r.commitIndex
+	}
 	for _, peer := range r.peers {
-		held := peer.uncommittedAppends
-		peer.uncommittedAppends = nil
-		for _, message := range held {
+		for range peer.uncommittedAppends.GetLength() {
+			message := peer.uncommittedAppends.TakeAppend(isReady)
+			if message == nil {
+				break
+			}
 			if r.leadership != nil && r.leadership.term == message.GetTerm() {
 				r.routeMessage(message)
 			}

@@ -1,67 +1,24 @@
 package storage
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // Raft repairs a lost append only after the next append or heartbeat, and the updates of one key send no next append until
 // this one commits. So a leader repeats the messages of an overdue round. journal/bug-hot-update-under-faults.md has the measurements.
-const (
-	minHedgeDelay = 2 * time.Millisecond
-	maxHedgeCount = 4
-	// maxHedgeBytes excludes the followers with a backlog.
-	maxHedgeBytes = 32 << 10
-)
 
-// roundTimer follows the oldest proposal, or the oldest read round, of a leader.
-type roundTimer struct {
-	// startTime is zero if no round is in progress.
-	startTime time.Time
-	// hedgeTime is when the next hedged request is due, or zero if none is.
-	hedgeTime  time.Time
-	hedgeCount int
-	// medianDuration moves by a fixed ratio toward the duration of each round, so lost messages have little effect on it.
-	medianDuration time.Duration
-}
-
-// setOldestRound treats a change of startTime as the end of the previous round.
-func (t *roundTimer) setOldestRound(startTime, now time.Time) {
-	if startTime.Equal(t.startTime) {
-		return
-	}
-	if !t.startTime.IsZero() {
-		duration := now.Sub(t.startTime)
-		median := cmp.Or(t.medianDuration, duration)
-		t.medianDuration = min(max(duration, median-median/8), median+median/8+1)
-	}
-	t.startTime, t.hedgeCount = startTime, 0
-	t.scheduleHedge(startTime)
-}
-
-func (t *roundTimer) scheduleHedge(lastSendTime time.Time) {
-	if t.hedgeTime = (time.Time{}); !t.startTime.IsZero() && t.hedgeCount < maxHedgeCount {
-		t.hedgeTime = lastSendTime.Add(max(minHedgeDelay, 2*t.medianDuration) << (t.hedgeCount / 2))
-	}
-}
-
-// takeDueHedge reports whether a hedged request is due, and counts it.
-func (t *roundTimer) takeDueHedge(now time.Time) bool {
-	if t.hedgeTime.IsZero() || now.Before(t.hedgeTime) {
-		return false
-	}
-	t.hedgeCount++
-	t.scheduleHedge(now)
-	return true
-}
+// maxRetransmittedBytes excludes the followers with a backlog.
+const maxRetransmittedBytes = 32 << 10
 
 func (p *pipeline) hasScheduledHedge() bool {
-	return !p.proposalTimer.hedgeTime.IsZero() || !p.readTimer.hedgeTime.IsZero()
+	return !p.proposalTimer.GetHedgeTime().IsZero() || !p.readTimer.GetHedgeTime().IsZero()
 }
 
 // updateRoundTimers must follow processReady.
@@ -78,8 +35,8 @@ func (r *replica) updateRoundTimers() {
 		readTime = l.readRounds[0].startTime
 	}
 	now := time.Now()
-	l.proposalTimer.setOldestRound(proposalTime, now)
-	l.readTimer.setOldestRound(readTime, now)
+	l.proposalTimer.SetOldestRound(proposalTime, now)
+	l.readTimer.SetOldestRound(readTime, now)
 	if p := r.partition; l.hasScheduledHedge() && !slices.Contains(p.timedLeaders, r) {
 		p.timedLeaders = append(p.timedLeaders, r)
 	}
@@ -94,13 +51,15 @@ func (p *partition) sendHedgedRequests() {
 	now := time.Now()
 	for _, r := range p.timedLeaders {
 		l := r.leadership
-		if l.proposalTimer.takeDueHedge(now) {
-			r.repeatAppends()
+		if l.proposalTimer.TakeDueHedge(now) {
+			for _, peer := range r.peers {
+				r.retransmitEntries(peer)
+			}
 		}
-		if l.readTimer.takeDueHedge(now) {
+		if l.readTimer.TakeDueHedge(now) {
 			r.sendReadHeartbeats()
 		}
-		for _, hedgeTime := range [...]time.Time{l.proposalTimer.hedgeTime, l.readTimer.hedgeTime} {
+		for _, hedgeTime := range [...]time.Time{l.proposalTimer.GetHedgeTime(), l.readTimer.GetHedgeTime()} {
 			if !hedgeTime.IsZero() && (nextTime.IsZero() || hedgeTime.Before(nextTime)) {
 				nextTime = hedgeTime
 			}
@@ -111,22 +70,35 @@ func (p *partition) sendHedgedRequests() {
 	}
 }
 
-// repeatAppends sends each voter the entries that it has not acknowledged. Raft permits a leader to send any range of its log at any time.
-func (r *replica) repeatAppends() {
-	status, firstTailIndex := r.raft.BasicStatus(), r.log.getFirstTailIndex()
-	if status.RaftState != raft.StateLeader || status.GetTerm() != r.leadership.term {
-		return
+// repairGap answers the rejection of a follower whose log ends in this term, and thus only lacks entries. If it returns
+// false, Raft must probe, which suspends the appends for a round trip.
+func (r *replica) repairGap(peer *replicaPeer, rejection *storagepb.RaftMessage) bool {
+	progress, _ := r.getProgress(peer)
+	//mutation:replication.repairGap true
+	if rejection.Term != r.log.term || rejection.LogTerm != rejection.Term || rejection.Index <= progress.Match {
+		return false
 	}
-	r.raft.WithProgress(func(id NodeID, _ raft.ProgressType, progress tracker.Progress) {
-		if r.findPeer(id) == nil || progress.IsLearner || progress.State == tracker.StateSnapshot || progress.Match < firstTailIndex || progress.Match >= r.log.last.Index {
-			return
-		}
-		matched, entries := r.log.tail[progress.Match-firstTailIndex], r.log.tail[progress.Match-firstTailIndex+1:]
-		if len(entries) <= recentEntryCount && getEntriesBytes(entries) <= maxHedgeBytes && !slices.ContainsFunc(entries, r.isLargeEntry) {
-			r.routeMessage(&raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), To: new(id), Term: status.Term, Commit: status.Commit,
-				Index: matched.Index, LogTerm: matched.Term, Entries: slices.Clone(entries),
-			})
-		}
+	return r.retransmitEntries(peer)
+}
+
+// retransmitEntries sends a voter the entries that it has not acknowledged, and reports whether it has done so. Raft
+// permits a leader to send any range of its log at any time.
+func (r *replica) retransmitEntries(peer *replicaPeer) bool {
+	status, firstTailIndex := r.raft.BasicStatus(), r.log.getFirstTailIndex()
+	if r.leadership == nil || status.RaftState != raft.StateLeader || status.GetTerm() != r.leadership.term {
+		return false
+	}
+	progress, _ := r.getProgress(peer)
+	if progress.IsLearner || progress.State == tracker.StateSnapshot || progress.Match < firstTailIndex || progress.Match >= r.log.last.Index {
+		return false
+	}
+	matched, entries := r.log.tail[progress.Match-firstTailIndex], r.log.tail[progress.Match-firstTailIndex+1:]
+	if len(entries) > recentEntryCount || getEntriesBytes(entries) > maxRetransmittedBytes || slices.ContainsFunc(entries, r.isLargeEntry) {
+		return false
+	}
+	r.routeMessage(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), To: new(peer.session.peer), Term: status.Term, Commit: status.Commit,
+		Index: matched.Index, LogTerm: matched.Term, Entries: slices.Clone(entries),
 	})
+	return true
 }

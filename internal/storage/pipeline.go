@@ -3,6 +3,7 @@ package storage
 import (
 	"slices"
 
+	"jubilee.example/jubilee/internal/storage/replication"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -27,9 +28,8 @@ type pipeline struct {
 	readRounds     []readRound
 	readRoundCount uint64
 	// pruneTick is the tick at which expired requests were last removed from the waiting lists.
-	pruneTick uint64
-	// See hedging.go.
-	proposalTimer, readTimer roundTimer
+	pruneTick                uint64
+	proposalTimer, readTimer replication.RoundTimer
 }
 
 // submitRequest is safe for concurrent use.

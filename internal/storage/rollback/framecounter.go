@@ -30,6 +30,7 @@ type FrameCounter struct {
 
 	mutex sync.Mutex
 	CounterState
+	gaps       frameGaps
 	comparison clockComparison
 	// firstLoss belongs to the frame that arrived at comparison.lossTime.
 	firstLoss frameTimes
@@ -88,11 +89,16 @@ func (c *FrameCounter) receiveFrame(frame *storagepb.Frame) (clockLoss time.Dura
 	case !c.comparison.lossTime.IsZero():
 		return c.computeClockLoss(c.firstLoss), ErrClockLoss
 	case frame.Number <= c.receivedNumber || frame.ReceivedNumber < c.confirmedNumber:
+		isAccepted := c.gaps.fillGap(frame, now)
+		if isAccepted {
+			break
+		}
 		frame.Fragments = nil
 		frame.RaftMessages = slices.DeleteFunc(frame.RaftMessages, func(message *storagepb.RaftMessage) bool {
 			return raftpb.MessageType(message.Type) == raftpb.MsgApp
 		})
 	default:
+		c.gaps.addGap(frameNumbers{c.receivedNumber, c.confirmedNumber}, frameNumbers{frame.Number, frame.ReceivedNumber}, now)
 		c.receivedNumber, c.received = frame.Number, times
 		if frame.ReceivedNumber > c.confirmedNumber {
 			c.confirmedNumber, c.confirmed = frame.ReceivedNumber, frameTimes{departureUs: frame.ReceivedClockUs, arrivalUs: frame.ArrivalClockUs}

@@ -1,0 +1,65 @@
+# Replication over a network that reorders frames
+
+## Problem
+
+Three nodes with 100 shards failed 69 to 76% of 750 transactions/s when each node delayed every frame that it sent or received by a random time of up to 14 ms.
+A constant delay of 14 ms, which is the same mean between two nodes, failed none. Random delays of up to 0, 2 and 4 ms gave commit medians of 12, 80 and 137 ms.
+
+**The first guess was half right.** It was that Raft rejects each append that arrives early, and then probes. Temporary counters agreed: 25 to 37% of the append responses
+were rejections, and a round took 75 to 190 ms instead of the round trip of 28 ms. But a reorder buffer alone changed nothing, because the missing appends never arrived.
+The [frame numbers](bug-memory-snapshot-skips-recovery.md) removed the appends of every overtaken frame, which turned reordering into loss.
+
+Reading the library showed a third cause. A follower ignores a whole append that starts before its commit index, so a hedged append could be useless.
+
+## Design
+
+No message changes, so nothing depends on the cluster version.
+
+| Part | Function |
+|---|---|
+| Frame gaps (`rollback`) | An overtaken frame keeps its appends if it fits between its neighbors. |
+| Reorder buffer (`replication.Receiver`) | A follower delivers appends in log order, without the entries that it has. Each shard has its own, so a gap blocks no other. |
+| Gap repair | After a tick, the follower rejects one append. The leader answers with the unacknowledged entries, as for an overdue round, and keeps its pipeline open. |
+
+The appends that wait for their commit before they go to a learner use the same queue and the same split. That rule itself stays, because it is one of safety.
+The hedge timer moved into the package, with `TestEarlyCopiesFollowTheLatency`. It remains the only repair of a lost *last* append. The writers' early copies belong to another protocol, and are unchanged.
+
+## Safety
+
+**Frame gaps.** The old rule accepts frames whose `Number` rises and whose `ReceivedNumber` does not fall. The new one also accepts a late frame if its `Number` is unused, and its
+`ReceivedNumber` lies between those of the nearest accepted frames on both sides. So the accepted frames, sorted by number, are a sequence that the old rule accepts whole,
+and that the network could have delivered by delaying the early ones. No set of appends reaches Raft that could not before.
+
+That argument needs no clock. The limit of 250 ms keeps the likelihood too: without it, a leader that resumes from a snapshot could fill the gap of a frame that was merely lost, at any later time.
+
+**The buffer** delays, drops and splits appends, after the checksum comparison. It holds only appends within the leader's own term, which have no checksums. A restart of either node discards it.
+
+**Gap repair** drops a rejection and sends a range of the log. Raft permits both. A rejection of the repair itself goes to Raft, so the two cannot loop.
+
+## Options that were not built
+
+| Option | Reason |
+|---|---|
+| Deliver whole frames in order | Each frame waits for the slowest earlier one, and one lost frame stalls all shards of the link. |
+| Each append carries all unacknowledged entries | Up to six times the bytes on a healthy link, or a second mode |
+| Acknowledge and retransmit frames | A new format and a copy of each frame, although the log already has the entries |
+
+## Measurements
+
+Each part alone, selected by temporary switches: checked `boards` at 750/s on 20,000 keys for 10 s, with random delays of up to 14 ms. One run each, on four cores of a host with a load
+average of 80 to 125, where the constant delay had a commit median of 215 ms. So only the counters, which include the preload, are reliable. *Loss* adds 1% of drops and 1% of duplicates.
+
+| Parts | Rejections, of the responses | Entries received per entry (ideal: 2) | Failed calls | Commit p50, ms |
+|---|---|---|---|---|
+| None | 27% | 2.7 | 87% | 586 |
+| Buffer | 18% | 2.8 | 92% | 774 |
+| Gap repair | 34% | 3.2 | 91% | 756 |
+| Frame gaps | 12% | 3.9 | 27% | 967 |
+| **All** | 0.02% | 2.5 | 23% | 293 |
+| Loss: frame gaps | 11% | 3.6 | 51% | 1,119 |
+| Loss: frame gaps and buffer | 1.1% | 2.8 | 45% | 379 |
+| Loss: all | 1.0% | 2.5 | 71% | 433 |
+
+Nearly all failures were refusals by flow control.
+
+**Tests.** `TestReorderedFramesCauseNoRejection`, `TestLostAppendDoesNotSuspendLaterOnes`, `TestOvertakenFrameKeepsItsAppendsOnlyIfItFitsItsGap` and `TestReceiverDeliversEachEntryOnceAndInOrder`, with eight mutations.
