@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -10,11 +11,15 @@ import (
 
 // This file holds the agent's side of ordered commits (N4, N6, N7).
 
+// ticketWaitDivisor is the ratio of OrphanTimeout to the longest wait of a Commit for tickets.
+const ticketWaitDivisor = 8
+
 // commitOrder is the part of a statusState that relates its attempts to tickets.
 type commitOrder struct {
-	// beginTs is a reading of the clock after the arrival of the Begin of begunAttempt.
+	// beginTs and begunAt follow the arrival of the Begin of begunAttempt.
 	begunAttempt record.Attempt
 	beginTs      hlc.Timestamp
+	begunAt      time.Duration
 	// ticketBounds belongs to this agent's commit CAS with boundedCommitTs.
 	ticketBounds    *message.TicketBounds
 	boundedCommitTs hlc.Timestamp
@@ -37,18 +42,22 @@ func (r *commitRequest) waitForTickets(status *statusState) bool {
 		//mutation:N4.otherAttempt replace status.begunAttempt == r.attempt => status.beginTs != 0
 		if status.begunAttempt == r.attempt {
 			r.beginTs = status.beginTs
-			a.tickets.RecordFirstRound(hlc.SubtractTimestamps(a.flushTs, r.beginTs))
+			a.tickets.RecordFirstRound(a.now - status.begunAt)
 		}
 	}
-	if isUseful := r.body.HasOriginBeforeBegin && a.tickets.IsOrdering(); !isUseful && r.body.RequiredSequencer == 0 {
+	//mutation:N6.retry true 1 of 3
+	isUseful := r.attempt.Number == 1 && r.body.HasOriginBeforeBegin && a.tickets.IsOrdering()
+	if !isUseful && r.body.RequiredSequencer == 0 {
 		return true
 	}
 	delay := a.tickets.GetCommitDelay(r.beginTs, r.body.MaxCommitTs, a.now-r.arrivedAt)
-	if delay > 0 {
-		r.hasWaited = true
-		a.wakeTaskAt(&r.task, a.now+delay)
+	//mutation:N6.orphanTimeout false 2 of 2
+	if delay == 0 || a.now+delay > r.arrivedAt+a.config.OrphanTimeout/ticketWaitDivisor {
+		return true
 	}
-	return delay == 0
+	r.hasWaited = true
+	a.wakeTaskAt(&r.task, a.now+delay)
+	return false
 }
 
 func (r *commitRequest) hasRequiredOrder(commitTs hlc.Timestamp) bool {
@@ -79,7 +88,7 @@ func (r *prepareRequest) chooseSequencer() {
 	isNew := attempt.requiredSequencer == 0 && !attempt.hasReplied
 	isContended := func(pin keyPin) bool { return len(pin.key.undecided) > 0 }
 	//mutation:N7.accepts true 1 of 4
-	if r.body.AcceptsSequencer && isNew && tickets.IsOrdering() && slices.ContainsFunc(r.pins, isContended) {
+	if r.body.AcceptsSequencer && isNew && tickets.CanRequireOrder() && slices.ContainsFunc(r.pins, isContended) {
 		r.agent.countPath(pathOrderRequired)
 		attempt.requiredSequencer = tickets.GetSequencer()
 	}

@@ -21,8 +21,8 @@ func newOrderingHarness(t *testing.T) *harness {
 		config.TicketLink = sequencer.NewLink(sequencer.Config{Period: time.Millisecond, MaxDelayPercent: 100_000}, 0)
 		config.ValidityLookaheadPercent = 0
 	})
-	h.issueTickets(50)
-	require.True(t, h.agent.tickets.IsOrdering())
+	h.issueTickets(80)
+	require.True(t, h.agent.tickets.CanRequireOrder())
 	return h
 }
 
@@ -189,4 +189,23 @@ func TestKnownTicketOfExistencePrecedesDeletion(t *testing.T) {
 	h.sendBegin() // Its ownership check follows laterTicket.
 	key := &message.KeyRead{Key: testKey, Selection: message.KeyRead_NAMES, IgnoresVersion: true}
 	require.Less(t, h.readKnownTicket(key, snapshotTs), laterTicket)
+}
+
+func TestOnlyFirstAttemptWaitsForTicketsAndOnlyBriefly(t *testing.T) {
+	for name, test := range map[string]struct {
+		attemptNumber uint32
+		orphanTimeout time.Duration
+		isDelayed     bool
+	}{
+		"first attempt":        {1, time.Second, true},
+		"retry":                {2, time.Second, false},
+		"short orphan timeout": {1, time.Millisecond, false},
+	} {
+		h, attempt := newOrderingHarness(t), newLocalAttempt(test.attemptNumber)
+		h.agent.config.OrphanTimeout = test.orphanTimeout
+		t1.sendMessage(newBegin(&message.BeginRequest{Attempt: attempt})).run(h)
+		commit := &message.CommitRequest{Attempt: attempt, MinCommitTs: 1, HasOriginBeforeBegin: true}
+		t1.sendMessage(&message.Message{Body: &message.Message_Commit{Commit: commit}}).run(h)
+		require.Equal(t, test.isDelayed, h.lastReply.GetOutcome().State != message.Outcome_COMMITTED, name)
+	}
 }

@@ -55,6 +55,8 @@ type linkState struct {
 	// lead is that of the latest answer. ticketDelay is the mean time from an event until the clock passes its ticket.
 	lead, ticketDelay time.Duration
 	isDelayAcceptable bool
+	// timelyAnswerCount counts the latest answers that arrived while hasRecentTicket held.
+	timelyAnswerCount int
 }
 
 // answer is a ticket that was issued after the request with number was sent.
@@ -142,6 +144,11 @@ func (l *Link) handleReply(m *message.Message, now time.Duration, clockTs hlc.Ti
 	if reply.Sequencer != next.sequencer {
 		//mutation:N1.keepAnswers replace nil => next.answers
 		next.sequencer, next.answers = reply.Sequencer, nil
+	}
+	next.timelyAnswerCount++
+	//mutation:N7.lateTicket false
+	if !next.hasRecentTicket(clockTs) {
+		next.timelyAnswerCount = 0
 	}
 	sentAt := l.sentAt[number%maxHistoryLength]
 	roundTrip, interval := now-sentAt, sentAt-l.answeredSentAt

@@ -143,6 +143,9 @@ func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {
 	n.isCutOff = false
 	n.runFor(200 * time.Millisecond)
 	require.True(t, n.IsOrdering())
+	require.False(t, n.CanRequireOrder())
+	n.runFor(time.Second)
+	require.True(t, n.CanRequireOrder())
 }
 
 func TestFastCommitsAreNotOrdered(t *testing.T) {

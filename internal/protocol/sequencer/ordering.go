@@ -11,12 +11,18 @@ import (
 // IsOrdering reports whether tickets arrive in time, and whether commits would wait little for them.
 func (m *Member) IsOrdering() bool {
 	//mutation:N6.longDelay true 1 of 2
-	return m.state.isDelayAcceptable && m.hasRecentTicket()
+	return m.state.isDelayAcceptable && m.state.hasRecentTicket(m.config.Clock.Read())
 }
 
-func (m *Member) hasRecentTicket() bool {
+// CanRequireOrder reports whether tickets have also been regular for a while. A late one would abort the attempt (N7).
+func (m *Member) CanRequireOrder() bool {
+	const minTimelyAnswerCount = 50
+	return m.state.timelyAnswerCount >= minTimelyAnswerCount && m.IsOrdering()
+}
+
+func (s *linkState) hasRecentTicket(clockTs hlc.Timestamp) bool {
 	//mutation:N6.outage true
-	return m.config.Clock.Read() <= m.state.getLatestAnswer().ticket+hlc.ConvertDuration(m.state.lead/2)
+	return clockTs <= s.getLatestAnswer().ticket+hlc.ConvertDuration(s.lead/2)
 }
 
 // RecordFirstRound takes the time from the arrival of a Begin to that of its Commit.
@@ -34,7 +40,7 @@ func (m *Member) GetCommitBounds(beginTs hlc.Timestamp) Bounds {
 // GetCommitDelay returns the time after which a Commit that has waited for waitedDuration should ask again, or 0 if it
 // should be decided now. maxCommitTs is 0 for no bound.
 func (m *Member) GetCommitDelay(beginTs, maxCommitTs hlc.Timestamp, waitedDuration time.Duration) time.Duration {
-	if !m.hasRecentTicket() {
+	if !m.state.hasRecentTicket(m.config.Clock.Read()) {
 		return 0
 	}
 	clock, bounds, delay := m.config.Clock, m.GetCommitBounds(beginTs), m.config.Link.config.Period/4
