@@ -73,3 +73,52 @@ A node never lowers its ticket while the sequencer stays the same, and a sequenc
 
 The oracle checks each ticket and bound when an agent sends it, not only the results of reads. It found one bug, in 2 of the first 10,000 seeds: a read of *no* names overlaps no write, but does
 read the item's existence, so its known ticket ignored a deletion. Neither seed had a wrong result.
+
+## Measurements in the model
+
+Each row is one run at full scale, with R3's lookahead at 100%. Ticket messages are included: 0.28 per transaction. The lead is the mean age of a ticket plus some mean deviations.
+
+| Variant | 1 / 2 / more rounds, % | Pauses per commit | Messages | Busiest shard | Read | Commit |
+|---|---|---|---|---|---|---|
+| No tickets | 29 / 47 / 24 | 1.56 | 28.2 | 67,000 | 129/1,033 | 128/299 |
+| Layer 1 alone | 76 / 22 / 2.4 | 0.03 | 18.7 | 41,000 | 68/351 | 122/250 |
+| Layers 1 and 2, four deviations | 76 / 24 / 0 | 0 | 18.3 | 37,000 | 69/206 | 137/199 |
+| All layers, four deviations | 72 / 28 / 0.01 | 0 | 18.6 | 36,000 | 69/222 | 131/168 |
+| Two deviations | 70 / 30 / 0.10 | 0 | 18.8 | 36,000 | 67/213 | 119/165 |
+| **Three deviations (kept)** | **71 / 29 / 0.04** | **0** | **18.7** | **36,000** | **68/220** | **126/166** |
+| Four deviations, period of 20 ms | 70 / 29 / 0.40 | 0 | 19.4 | 40,000 | 75/236 | 173/317 |
+
+- **N7 by itself** lowers the median of a commit on the list from 164 to 130 ms, and the p99 of all commits from 199 to 168 ms. It costs four points of one-round reads, probably since readers used the writers' status queries.
+- **The period of 20 ms** put the cluster at the threshold of N6, then 200% of round 1. Nodes disagreed, and 2% of the attempts were aborted under N7. The threshold is now 150%, and a status agent waits for a required order in any case.
+- **I expected 80% in one round, and think now that an optional design cannot reach that with today's R3.** A Read of a hot key is raised to commits that began only about 20 ms before it arrived. No message from them
+  can have reached the other shards before those were read. The mandatory register needs no such proof.
+
+These runs changed no setting. Those above the line for 200,000/s had four deviations.
+
+| Condition | 1 / 2 / more rounds, % | Pauses per commit | Read | Commit |
+|---|---|---|---|---|
+| All hops double, 0.1 s before the measurement | 62 / 38 / 0.003 | 0 | 151/443 | 228/324 |
+| A tenth of the nodes have doubled hops | 68 / 31 / 0.4 | 0.006 | 96/343 | 163/255 |
+| A tenth have fourfold hops | 62 / 35 / 2.8 | 0 | 177/1,118 | 259/561 |
+| 1% of the commits come from old clients | 72 / 28 / 0.11 | 0 | 69/220 | 131/173 |
+| Those clients also read, and so synchronize as before | 73 / 26 / 0.26 | 0.13 | 70/225 | 133/248 |
+| The sequencer has been cut off for 2 s | 27 / 50 / 23 | 1.15 | 129/996 | 130/315 |
+| It returned 0.7 s ago | 72 / 28 / 0.07 | 0.24, from earlier rounds | 70/221 | 133/204 |
+| 200,000/s | 76 / 24 / 0.07 | 0 | 64/214 | 126/167 |
+| 100,000/s | 81 / 19 / 0.14 | 0 | 61/215 | 138/175 |
+| 100,000/s without tickets | 32 / 53 / 14 | 0.58 | 110/950 | 118/267 |
+| 30,000/s, where commits are not ordered | 76 / 15 / 8.8 | 0 | 58/310 | 112/230 |
+
+No call failed in any of them. At 100,000/s the median commit pays 20 ms for the shorter tails, since tickets are then less frequent.
+
+**Packets at 400 nodes, by calculation.** A node sends and receives 100 per second. The sequencer has 2,000 each way, and so has each of the 20 aggregators. The median node sent 5,400 on
+400 real nodes, so those 21 nodes have up to 40% more packets. The model has no processor costs, and nothing has run on a large cluster.
+
+## What failed on the way
+
+- **Old tickets wasted rounds during an outage.** Replies still named the sequencer, so readers tried a ReadAt before each validation, and 68% took more than two rounds. A silent link now has no sequencer.
+- **Ticket requests ignored overload.** Two tests of saturated nodes failed: at 33 calls per second and node, tickets were 97% of the requests that the saturated sequencer received, and it completed 8% of its calls.
+  A node now sends at most one per 32 other requests, and backs off when a reply reports queueing. The tests are unchanged.
+- **A wait could outlast the orphan timeout.** That limit made tickets rare in a quiet simulation, so the lead grew. Round 1 was measured on the logical clock, whose jumps made the wait look acceptable.
+  Every attempt of a call then waited until it was aborted: seeds 773 and 105655 failed `progress`. Round 1 now uses elapsed time, the wait is at most an eighth of the orphan timeout, and retries never wait.
+- **Irregular tickets aborted attempts.** On three overloaded processes, N7 aborted 395 attempts beside 913 ordered commits. An agent now requires order only after 50 timely answers in a row.
