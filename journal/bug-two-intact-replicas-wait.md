@@ -24,3 +24,4 @@ That is safe only if no later process of B votes without C. If either peer may c
 B then returned to its old disk, and served the old value with C, in what is now `TestOrderlyShutdownDoesNotProveADiskCurrent`. Today that shard waits, so I did not keep it.
 
 `TestRestartBeforeADemotionResumesWithoutAnOperator`, `TestRebootOfOneOfTwoRestartedVotersResumesWithoutAnOperator` and `TestVoterAndDemotedReplicaResumeWithoutAnOperator` are expected to fail.
+All three cases resume with [the setting that excludes rollbacks](assume-no-disk-rollback.md).

@@ -198,10 +198,12 @@ type nodeConfigureCommand struct {
 	changeFlags
 	DeadNodeTimeout *time.Duration `placeholder:"5m" help:"How long a node is out of service before its replicas are rebuilt elsewhere. 0s disables that."`
 	MaxMoves        *uint32        `placeholder:"16" help:"Replicas that move at a time in the cluster. 0 pauses all moves, rebuilds included."`
+
+	AssumeNoDiskRollback *bool `help:"Let any two intact replicas of a shard serve. A restored disk image can then lose saved writes. Disable it with =false."`
 }
 
 func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error {
-	request := &topologypb.Change_SetSettings{MaxMoves: c.MaxMoves}
+	request := &topologypb.Change_SetSettings{MaxMoves: c.MaxMoves, AssumesNoDiskRollback: c.AssumeNoDiskRollback}
 	if timeout := c.DeadNodeTimeout; timeout != nil {
 		if err := checkFlagMinimum("dead-node-timeout", timeout, topology.MinDeadNodeTimeout); err != nil && *timeout != 0 {
 			return withExitCode(exitUsage, err)
@@ -212,10 +214,17 @@ func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error 
 		if err := client.Configure(ctx, request); err != nil {
 			return err
 		}
+		if expected := c.AssumeNoDiskRollback; expected != nil {
+			if err := client.WaitForRollbackSetting(ctx, *expected); err != nil {
+				return fmt.Errorf("--assume-no-disk-rollback=%t is not in effect yet, so restore no disk: %w", *expected, err)
+			}
+		}
 		settings := client.GetPlacement().GetTable().Settings
 		timeout := time.Duration(settings.GetDeadNodeTimeoutMs()) * time.Millisecond
-		return env.printResult(map[string]any{"dead_node_timeout_seconds": timeout.Seconds(), "max_moves": settings.GetMaxMoves()},
-			fmt.Sprintf("dead node timeout %s, max moves %d", timeout, settings.GetMaxMoves()))
+		return env.printResult(map[string]any{
+			"dead_node_timeout_seconds": timeout.Seconds(), "max_moves": settings.GetMaxMoves(),
+			"assume_no_disk_rollback": settings.GetAssumesNoDiskRollback(),
+		}, admin.FormatSettings(timeout, settings.GetMaxMoves(), settings.GetAssumesNoDiskRollback()))
 	})
 }
 

@@ -126,7 +126,10 @@ func validateConfiguration(c *configuration) error {
 
 // newSuccessor returns the configuration after c with the same members and voters, and not joint.
 func newSuccessor(c *configuration) *configuration {
-	return &configuration{Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion, Members: c.Members, Voters: c.Voters}
+	return &configuration{
+		Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion,
+		Members: c.Members, Voters: c.Voters, TrustedPosition: c.TrustedPosition,
+	}
 }
 
 func addLearner(c *configuration, id NodeID) *configuration {

@@ -25,7 +25,8 @@ const (
 func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
 	r := m.replica
 	peer, config := r.findPeer(id), r.incarnation.config
-	if peer == nil {
+	//mutation:intact.noDemotion false 2 of 2
+	if peer == nil || r.configuration.TrustedPosition != nil { // A trusted voter restarts without the silent one.
 		return false
 	}
 	raftTick, nodeTick := max(peer.receiveTick, peer.startTick, r.leadership.startTick), max(peer.session.receiveTick, peer.indirectReceiveTick)

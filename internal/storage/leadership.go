@@ -30,8 +30,10 @@ type leadership struct {
 	pipeline
 	// configurationIndex is the index of the last configuration that it has proposed.
 	configurationIndex uint64
-	progress           []ReplicaProgress
-	quorumMonitor      quorumMonitor
+	// revokedPosition is a TrustedPosition that a voter's former disk may have reached.
+	revokedPosition position
+	progress        []ReplicaProgress
+	quorumMonitor   quorumMonitor
 	// requestRate is a moving average of Config.TakeRequestCount, per second.
 	requestRate     float64
 	rateSampleCount int

@@ -119,7 +119,8 @@ func (inc *incarnation) attachReplica(r *replica) {
 	r.setConfiguration(r.configuration)
 	r.updatePreference()
 	r.applier.lifetime, r.applier.stop = context.WithCancel(inc.lifetime)
-	r.applyProgressTick = inc.tickCount
+	r.applyProgressTick, r.recovery.startTick = inc.tickCount, inc.tickCount
+	r.recovery.isAssumptionStored = r.configuration.TrustedPosition != nil
 	inc.replicas[r.shard], inc.checkpointOrder = r, append(inc.checkpointOrder, r)
 	r.hosted.replica.Store(r)
 }

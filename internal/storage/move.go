@@ -44,6 +44,9 @@ func (m *movePlanner) planConfiguration() *configuration {
 	case version < c.PlacementVersion:
 		return m.planVoterChange(c.Voters) // An old table moves nothing, but nodes still fail and return.
 	}
+	if next := m.planTrustedPosition(); next != nil {
+		return next
+	}
 	assigned := r.getAssignedNodes()
 	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !c.IsVoter(id) || m.canDemote(id, false) }) {
 		return nil

@@ -12,6 +12,10 @@ type Placement struct {
 	Version uint64
 	// Shards is indexed by shard.
 	Shards []Assignment
+	// AssumesNoDiskRollback lets any intact majority of a shard serve, as in standard Raft. It is off by default, since
+	// one restored disk image can then lose writes. Set it where no node can start on an earlier state of its disk.
+	// journal/assume-no-disk-rollback.md has the measurements.
+	AssumesNoDiskRollback bool
 }
 
 // Assignment is the entry of one shard in a Placement.

@@ -18,8 +18,12 @@ const bootstrapWarningTicks = 20 * electionTicks
 type recoveryDriver struct {
 	recovery.State
 	replica *replica
-	// joinTick is the tick at which the replica entered Raft.
-	joinTick uint64
+	// startTick is the tick at which the replica was opened, and joinTick that at which it entered Raft.
+	startTick, joinTick uint64
+	// leaderTick is the last tick of the recovery at which it knew a leader.
+	leaderTick uint64
+	// isAssumptionStored means that the configuration on the disk has a TrustedPosition.
+	isAssumptionStored bool
 	// haltTick is the first tick at which the reports called for an operator, or zero.
 	haltTick     uint64
 	isHaltLogged bool
@@ -83,11 +87,17 @@ func (d *recoveryDriver) collectInput() *recovery.Input {
 	input := &recovery.Input{
 		Configuration: r.configuration, Node: inc.config.NodeID, Incarnation: inc.id, Local: d.newLocalReport(),
 		HasJoined: r.raft != nil, HasLearnerTimeoutExpired: true, Peers: make([]recovery.Peer, len(r.peers)),
+		HasReportTimeoutExpired: inc.tickCount > d.startTick+electionTicks,
+		IsElectionStalled:       r.raft != nil && inc.tickCount > max(d.joinTick, d.leaderTick)+contactTicks,
 	}
 	for index, peer := range r.peers {
 		input.Peers[index] = recovery.Peer{Node: peer.session.peer, Report: d.getReport(peer)}
 		if peer.isVoter && inc.tickCount <= peer.startTick+contactTicks {
 			input.HasLearnerTimeoutExpired = false
+		}
+		// A move must not end with two voters that cannot reach each other.
+		if !r.isVoter && peer.isVoter && d.getReport(peer) == nil && slices.Contains(r.getAssignedNodes(), peer.session.peer) {
+			input.HasReportTimeoutExpired = false
 		}
 	}
 	if r.log.last.Index == 0 {
@@ -186,7 +196,11 @@ func (d *recoveryDriver) handleReport(from NodeID, report *recovery.Report) {
 
 // advanceRecovery requests reports. It runs on every tick until the replica has caught up.
 func (d *recoveryDriver) advanceRecovery() {
-	r, input := d.replica, d.collectInput()
+	r := d.replica
+	if r.leader != 0 {
+		d.leaderTick = r.incarnation.tickCount
+	}
+	input := d.collectInput()
 	for _, peer := range r.peers {
 		if r.raft == nil || (input.IsReportNeeded(peer.session.peer) && !input.IsReportUsable(d.getReport(peer))) {
 			d.requestReport(peer.session)

@@ -10,12 +10,14 @@ import (
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
-// simulatedFaults receive all nodes in random order. A fault lasts until a later one replaces or removes it.
-var simulatedFaults = []struct {
+type simulatedFault struct {
 	name   string
 	weight int
 	inject func(s *simulation, nodes []*simulatedNode)
-}{
+}
+
+// simulatedFaults receive all nodes in random order. A fault lasts until a later one replaces or removes it.
+var simulatedFaults = []simulatedFault{
 	{"remove all faults", 5, func(s *simulation, _ []*simulatedNode) { s.removeFaults() }},
 	{"recover", 3, func(s *simulation, _ []*simulatedNode) { s.removeFaults(); s.waitForWrite(progressTimeout) }},
 	{"lossy messages", 2, func(s *simulation, _ []*simulatedNode) { s.network.isLossy = true }},
@@ -42,9 +44,11 @@ var simulatedFaults = []struct {
 	{"return a disk after a bootstrap", 1, (*simulation).returnDiskAfterBootstrap},
 }
 
-func (s *simulation) injectRandomFaults() {
+func (s *simulation) injectRandomFaults() { s.injectFaults(simulatedFaults) }
+
+func (s *simulation) injectFaults(faults []simulatedFault) {
 	var candidates []int
-	for index, fault := range simulatedFaults {
+	for index, fault := range faults {
 		candidates = append(candidates, slices.Repeat([]int{index}, fault.weight)...)
 	}
 	// The first election survives a power failure at any instant.
@@ -53,7 +57,7 @@ func (s *simulation) injectRandomFaults() {
 	s.restartNodes(s.nodes...)
 	s.waitUntilConverged()
 	for range 30 {
-		fault, nodes := simulatedFaults[candidates[s.random.IntN(len(candidates))]], slices.Clone(s.nodes)
+		fault, nodes := faults[candidates[s.random.IntN(len(candidates))]], slices.Clone(s.nodes)
 		s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		s.copyDisks()
 		s.logEvent("fault %q, nodes %d, %d, %d", fault.name, nodes[0].id, nodes[1].id, nodes[2].id)
@@ -160,7 +164,7 @@ func (s *simulation) reassignShard(nodes []*simulatedNode) {
 		assignment.Configuration = describeConfiguration(s.history.latest).Encoded
 	}
 	s.logEvent("assign nodes %v", assignment.Replicas)
-	s.placement = Placement{Version: s.placement.Version + 1, Shards: []Assignment{assignment}}
+	s.placement.Version, s.placement.Shards = s.placement.Version+1, []Assignment{assignment}
 	s.deliverPlacement(nodes[s.random.IntN(2):])
 }
 

@@ -60,6 +60,8 @@ type ShardStatus struct {
 	IsIncomplete bool
 	// IsUnconfirmedCopy means that the node found the files to be copies at any start, and that the replica has not caught up since.
 	IsUnconfirmedCopy bool
+	// AssumesNoDiskRollback is the value of Placement.AssumesNoDiskRollback that the replica has synced.
+	AssumesNoDiskRollback bool
 	// IsQuorumIncomplete means that a majority of the voters is incomplete, so acknowledged writes may be lost.
 	// The shard waits until one of them has its data again, or for Node.ForceConfiguration.
 	IsQuorumIncomplete bool

@@ -21,6 +21,7 @@ type Membership struct {
 	PendingWork            string  `json:"pending_work"`
 	DeadNodeTimeoutSeconds float64 `json:"dead_node_timeout_seconds"`
 	MaxMoves               uint32  `json:"max_moves"`
+	AssumesNoDiskRollback  bool    `json:"assume_no_disk_rollback"`
 	Moves                  []Move  `json:"moves"`
 }
 
@@ -38,6 +39,7 @@ func (s *ClusterStatus) addMembership(table *topologypb.Table, leaders []*adminp
 	s.Membership = Membership{
 		Version: table.Version, Moves: []Move{},
 		DeadNodeTimeoutSeconds: float64(table.Settings.GetDeadNodeTimeoutMs()) / 1000, MaxMoves: table.Settings.GetMaxMoves(),
+		AssumesNoDiskRollback: table.Settings.GetAssumesNoDiskRollback(),
 	}
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
@@ -61,7 +63,8 @@ func (m *Membership) writeSummary(table io.Writer) {
 		return
 	}
 	fmt.Fprintf(table, "placement\tversion %d, controller on node %d: %s\n", m.Version, m.Controller, cmp.Or(m.PendingWork, "balanced"))
-	fmt.Fprintf(table, "placement settings\tdead node timeout %s, max moves %d\n", time.Duration(m.DeadNodeTimeoutSeconds*float64(time.Second)), m.MaxMoves)
+	fmt.Fprintf(table, "placement settings\t%s\n",
+		FormatSettings(time.Duration(m.DeadNodeTimeoutSeconds*float64(time.Second)), m.MaxMoves, m.AssumesNoDiskRollback))
 }
 
 func (m *Membership) writeMoves(table io.Writer) {

@@ -31,6 +31,8 @@ func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topol
 		table.Settings = &topologypb.Settings{
 			DeadNodeTimeoutMs: *cmp.Or(body.SetSettings.DeadNodeTimeoutMs, new(table.Settings.GetDeadNodeTimeoutMs())),
 			MaxMoves:          *cmp.Or(body.SetSettings.MaxMoves, new(table.Settings.GetMaxMoves())),
+			AssumesNoDiskRollback: *cmp.Or(
+				body.SetSettings.AssumesNoDiskRollback, new(table.Settings.GetAssumesNoDiskRollback())),
 		}
 	case *topologypb.Change_SetLeaderPolicy_:
 		err = setLeaderPolicy(table, body.SetLeaderPolicy.GetPolicy())

@@ -90,6 +90,11 @@ func (n *Node) ChangeMembership(ctx context.Context, change *topologypb.Change) 
 	if n.store.Load() == nil {
 		return errors.New("a cluster with an outside store has a fixed membership")
 	}
+	if change.GetSetSettings().GetAssumesNoDiskRollback() {
+		if err := n.transport.GetVersionGate().CheckFeature(storage.NoDiskRollbackFeature); err != nil {
+			return err
+		}
+	}
 	_, err := n.membership.controller.Change(ctx, change)
 	if change.GetSetAddress() != nil && errors.Is(err, placement.ErrUnavailable) {
 		n.announceFallbackAddress(change.GetSetAddress())
@@ -143,6 +148,7 @@ func listMembers(current *topology.Placement, self topology.NodeID) (members []t
 
 func convertPlacement(current *topology.Placement) storage.Placement {
 	converted := storage.Placement{Version: current.GetVersion(), Shards: make([]storage.Assignment, current.GetShardCount())}
+	converted.AssumesNoDiskRollback = current.GetTable().Settings.GetAssumesNoDiskRollback()
 	for index, shard := range current.GetTable().Shards {
 		converted.Shards[index] = storage.Assignment{Replicas: convertNodeIDs[storage.NodeID](shard.Replicas), Configuration: shard.Configuration}
 		converted.Shards[index].AvoidedLeaders = convertNodeIDs[storage.NodeID](current.ListAvoidedLeaders(index))

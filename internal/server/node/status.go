@@ -78,8 +78,8 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			WaitingFor: convertNodeIDs[topology.NodeID](shard.WaitingFor), IsAwaitingBootstrap: shard.IsAwaitingBootstrap,
 			IsIncomplete: shard.IsIncomplete, IsQuorumIncomplete: shard.IsQuorumIncomplete, LastTerm: shard.LastTerm, LastIndex: shard.LastIndex,
 			LacksKnownCommit:  shard.LacksKnownCommit,
-			IsUnconfirmedCopy: shard.IsUnconfirmedCopy,
-			Generation:        configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
+			IsUnconfirmedCopy: shard.IsUnconfirmedCopy, AssumesNoDiskRollback: shard.AssumesNoDiskRollback,
+			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
 			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
 		}
 		for _, progress := range shard.Progress {

@@ -8,7 +8,7 @@
 //   - The latest reported log, the floor, has every committed entry. The replica votes only for a candidate that has
 //     reached the floor, and campaigns only after it has reached it.
 //   - No leader relies on an earlier acknowledgment, because every possible leader has reported, and a replica resets
-//     its record of a peer when it accepts a new incarnation.
+//     its record of a peer when it accepts a new incarnation. canIgnoreSilentPeers has the exceptions.
 //
 // A new replica follows the same procedure, since its node may have had one before.
 // journal/recovery-decision.md has the argument.
@@ -58,6 +58,11 @@ func DecideRecovery(in *Input) Decision {
 	if in.isLateForBootstrap() {
 		// With a term of this history, its empty log is also intact after a restart.
 		return Decision{Action: JoinBootstrap, Term: in.findHighestTerm()}
+	}
+	//mutation:intact.stalledElection false
+	//mutation:intact.keepFloor true 2 of 2
+	if in.IsElectionStalled && in.isAssumedIntact(in.Local) {
+		return Decision{Action: Join} // The log of the floor may be on a node that has since failed.
 	}
 	//mutation:decision.reports false
 	if len(in.ListMissingReports()) > 0 {

@@ -37,3 +37,29 @@ func TestAnnouncedCommitHaltsOnlyIfItNeededTheReporterOrTheReplica(t *testing.T)
 		require.Equal(t, expected, DecideRecovery(s.newInput()).Action)
 	}
 }
+
+func TestLearnerNeedsOnlyAnIntactQuorumUntilItsPromotionIsProposed(t *testing.T) {
+	voters := []uint64{2, 3, 4}
+	s := newScenario(voters, emptyDisk, noFault, noFault, noAnswer)
+	s.configuration.TrustedPosition = s.configuration.Position
+	require.Equal(t, Join, DecideRecovery(s.newInput()).Action)
+	s.members[1].report.ProposedVoters = []uint64{1, 2, 3}
+	require.Equal(t, Wait, DecideRecovery(s.newInput()).Action)
+}
+
+func TestOnlyATrustedReplicaDropsItsFloor(t *testing.T) {
+	for localFault, expected := range map[fault]Position{restart: {}, partialDisk: newPosition(3), currentCopy: newPosition(3)} {
+		input := newScenario([]uint64{1, 2, 3}, localFault, noFault, noFault).newInput()
+		input.HasJoined, input.IsElectionStalled = true, true
+		require.Equal(t, newPosition(3), DecideRecovery(input).Floor, "fault %q without the setting", localFault)
+		input.Configuration.TrustedPosition = input.Configuration.Position
+		require.Equal(t, expected, DecideRecovery(input).Floor, "fault %q", localFault)
+	}
+}
+
+// The silent voter may be a leader that still counts an acknowledgment of the lost disk.
+func TestEmptyVoterWaitsForEveryPossibleLeader(t *testing.T) {
+	s := newScenario([]uint64{1, 2, 3, 4, 5}, emptyDisk, noFault, noFault, noFault, noAnswer)
+	s.configuration.TrustedPosition = s.configuration.Position
+	require.Equal(t, Wait, DecideRecovery(s.newInput()).Action)
+}

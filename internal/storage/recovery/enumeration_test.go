@@ -118,7 +118,7 @@ func listScenarios(c *storagepb.Configuration, maxIndex uint64) iter.Seq[scenari
 func (s scenario) newInput() *Input {
 	input := &Input{
 		Configuration: s.configuration, Node: 1, Local: s.members[0].report, Peers: make([]Peer, len(s.members)-1),
-		HasLearnerTimeoutExpired: true, IsPlacementConfirmed: true,
+		HasReportTimeoutExpired: true, HasLearnerTimeoutExpired: true, IsPlacementConfirmed: true,
 	}
 	for index, member := range s.members[1:] {
 		input.Peers[index] = Peer{Node: uint64(index + 2), Report: member.report}
@@ -219,5 +219,71 @@ func (s scenario) checkDecision(decision Decision, replicaCount int) string {
 		return "the replica can follow a deposed leader"
 	default:
 		return ""
+	}
+}
+
+// isIntact reports whether the member runs on its own disk, and that has the entry at trustedIndex.
+func (m memberFacts) isIntact(trustedIndex uint64) bool {
+	return m.fault == noFault || (m.fault == restart && m.acknowledgedIndex >= trustedIndex)
+}
+
+func (s scenario) hasIntactMajorities(trustedIndex uint64) bool {
+	for _, voters := range [][]uint64{s.configuration.Voters, s.configuration.OutgoingVoters} {
+		others := slices.DeleteFunc(slices.Clone(voters), func(node uint64) bool { return s.members[node-1].isIntact(trustedIndex) })
+		if len(others) > 0 && 2*len(others) >= len(voters) {
+			return false
+		}
+	}
+	return true
+}
+
+// The assumption excludes only the images that have the trusted entry.
+func TestEveryIntactMajorityResumesWithoutDiskRollback(t *testing.T) {
+	const trustedIndex = configurationIndex + 1
+	isExcluded := func(m memberFacts) bool { return m.fault == oldImage && m.report.Last.Index >= trustedIndex }
+	for name, test := range enumeratedConfigurations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newConfiguration(test.memberCount, test.voters, test.outgoingVoters)
+			c.TrustedPosition = storagepb.EncodePosition(newPosition(trustedIndex))
+			for s := range listScenarios(c, test.maxIndex) {
+				if slices.ContainsFunc(s.members, isExcluded) {
+					continue
+				}
+				decision := DecideRecovery(s.newInput())
+				problem := s.checkDecision(decision, test.replicaCount)
+				if decision.Action == Wait && s.members[0].isIntact(trustedIndex) && s.hasIntactMajorities(trustedIndex) {
+					problem = "an intact majority waits"
+				}
+				if problem != "" {
+					t.Fatalf("%s with the setting: members %v, decision %+v", problem, s.members, decision)
+				}
+			}
+		})
+	}
+}
+
+// The default cannot be more available: whenever one of three voters waits for a silent one, the same reports also
+// arise where a single lost disk and the silent voter held a commit.
+func TestEveryWaitOfThreeVotersIsNecessary(t *testing.T) {
+	const maxIndex = 4
+	isNecessary := map[string]bool{}
+	for s := range listScenarios(newConfiguration(3, []uint64{1, 2, 3}, nil), maxIndex) {
+		lastIndex := uint64(0)
+		for index, member := range s.members {
+			lastIndex = max(lastIndex, member.report.GetLast().GetIndex())
+			if member.fault == oldImage { // It may lack any number of entries.
+				s.members[index].acknowledgedIndex = maxIndex
+			}
+		}
+		isSingleLoss := s.countVoters(currentCopy, oldCopy, partialDisk, recordedLoss) == 0 && s.countVoters(emptyDisk, oldImage) <= 1
+		if isSingleLoss && lastIndex < maxIndex && DecideRecovery(s.newInput()).Action == Wait {
+			reports := fmt.Sprint(s.members[0].report, "|", s.members[1].report, "|", s.members[2].report)
+			isNecessary[reports] = isNecessary[reports] || lastIndex < s.findCommitIndex()
+		}
+	}
+	require.NotEmpty(t, isNecessary)
+	for reports, isWaitNecessary := range isNecessary {
+		require.True(t, isWaitNecessary, "reports %s", reports)
 	}
 }

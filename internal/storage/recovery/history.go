@@ -10,6 +10,9 @@ import (
 // of configurations, terms and placement tables that the abandoned replicas can have used alone.
 const MinHistoryStep = 1 << 20
 
+// isOfLaterHistory relies on a history raising the term by at least MinHistoryStep, and State.RecordMemoryRollback by half of that.
+func isOfLaterHistory(floor Position, term uint64) bool { return floor.Term > term+MinHistoryStep*3/4 }
+
 // Log describes the log of a replica, with all updates so far.
 type Log struct {
 	// Configuration may be later than Last.

@@ -30,6 +30,10 @@ type Input struct {
 	Peers             []Peer
 	// HasJoined means that the replica has entered Raft by an earlier decision.
 	HasJoined bool
+	// HasReportTimeoutExpired means that the replica has given all peers time to answer, which may expose an old disk.
+	HasReportTimeoutExpired bool
+	// IsElectionStalled means that the replica has joined, and has known no leader for several election timeouts.
+	IsElectionStalled bool
 	// HasLearnerTimeoutExpired means that a running learner would have answered since the last start of a voter.
 	HasLearnerTimeoutExpired bool
 	// IsPlacementConfirmed means that the nodes of a current placement table know no later configuration.
@@ -103,6 +107,9 @@ func (in *Input) needsLearnerReports() bool {
 // ListMissingReports returns the nodes that have not answered. Only if there are none does it return those whose
 // reports are unusable, because a node that is down makes the reports of all others so.
 func (in *Input) ListMissingReports() []uint64 {
+	if in.canIgnoreSilentPeers() {
+		return nil
+	}
 	var absent, unusable []uint64
 	for _, peer := range in.Peers {
 		switch {

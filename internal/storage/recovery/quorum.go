@@ -42,8 +42,7 @@ func (in *Input) mayHaveLostCommit(highestTerm uint64) bool {
 	}
 	// Each report is later than a recorded commit, because its sender has accepted the incarnation that read the record.
 	hasLostRecordedCommit := func(report *Report) bool { return report.GetLostCommitIndex() > latest.Index }
-	// A history raises the term by at least MinHistoryStep, and State.RecordMemoryRollback by half of that.
-	hasLostLaterHistory := in.Local.RollbackFloor.GetTerm() > highestTerm+MinHistoryStep*3/4
+	hasLostLaterHistory := isOfLaterHistory(in.Local.RollbackFloor.DecodePosition(), highestTerm)
 	//mutation:decision.recordedCommit false 2,3 of 4
 	return slices.ContainsFunc(in.listVoterSets(), hasLostQuorum) ||
 		hasLostRecordedCommit(in.Local) || in.hasOtherVoter(hasLostRecordedCommit) || hasLostLaterHistory

@@ -127,6 +127,10 @@ func (record SyncRecord) RevokeProof() SyncRecord {
 // has everything that it has ever acknowledged.
 func (s *State) NewSyncRecord(log Log, commitIndex uint64, hasJoined bool) SyncRecord {
 	rollbackFloor, lostCommitIndex := s.getRollback(log)
+	//mutation:record.abandonedCommit false
+	if isOfLaterHistory(rollbackFloor, log.Term) {
+		commitIndex = 0 // The record describes that history, which reuses the indexes of this log.
+	}
 	isComplete := s.IsCaughtUp || s.IsDiskCurrent || (hasJoined && !log.Last.IsBefore(s.Floor))
 	return SyncRecord{
 		Generation: log.Configuration.Generation, Term: log.Term, Last: cmp.Or(rollbackFloor, log.Last),

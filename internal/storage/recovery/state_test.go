@@ -20,3 +20,12 @@ func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
 		require.Equal(t, expected, state.IsDiskCurrent, "record %+v", record)
 	}
 }
+
+func TestAbandonedLogAddsNoCommitToTheRecordOfALaterHistory(t *testing.T) {
+	log := Log{Configuration: &storagepb.Configuration{}, Term: 2, Last: Position{Term: 2, Index: 400}}
+	for recordedTerm, expected := range map[uint64]uint64{3: 400, 3 + MinHistoryStep: 100} {
+		var state State
+		state.VerifyDisk(log, SyncRecord{Term: recordedTerm, Last: Position{Term: recordedTerm, Index: 401}, CommitIndex: 100})
+		require.Equal(t, expected, state.NewSyncRecord(log, 400, false).CommitIndex, "recorded term %d", recordedTerm)
+	}
+}

@@ -159,8 +159,10 @@ type Configuration struct {
 	ParentHistoryId uint64 `protobuf:"varint,8,opt,name=parent_history_id,json=parentHistoryId,proto3" json:"parent_history_id,omitempty"`
 	// In a forced configuration without data: the incarnations of the voters, which alone may start the shard empty.
 	BootstrapIncarnations []uint64 `protobuf:"fixed64,9,rep,packed,name=bootstrap_incarnations,json=bootstrapIncarnations,proto3" json:"bootstrap_incarnations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set if the operator excludes disk rollbacks: a log that reaches this entry, and knows of no loss, has lost nothing.
+	TrustedPosition *LogPosition `protobuf:"bytes,10,opt,name=trusted_position,json=trustedPosition,proto3" json:"trusted_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -252,6 +254,13 @@ func (x *Configuration) GetParentHistoryId() uint64 {
 func (x *Configuration) GetBootstrapIncarnations() []uint64 {
 	if x != nil {
 		return x.BootstrapIncarnations
+	}
+	return nil
+}
+
+func (x *Configuration) GetTrustedPosition() *LogPosition {
+	if x != nil {
+		return x.TrustedPosition
 	}
 	return nil
 }
@@ -1761,7 +1770,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"ShardState\x129\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\x92\x03\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xde\x03\n" +
 	"\rConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1774,7 +1783,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\a \x01(\x04R\thistoryId\x12*\n" +
 	"\x11parent_history_id\x18\b \x01(\x04R\x0fparentHistoryId\x125\n" +
-	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\"E\n" +
+	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\x12J\n" +
+	"\x10trusted_position\x18\n" +
+	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0ftrustedPosition\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
 	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xdd\x03\n" +
@@ -1967,42 +1978,43 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	2,  // 1: jubilee.storage.v1.ShardState.configuration:type_name -> jubilee.storage.v1.Configuration
 	0,  // 2: jubilee.storage.v1.Configuration.position:type_name -> jubilee.storage.v1.LogPosition
 	3,  // 3: jubilee.storage.v1.Configuration.members:type_name -> jubilee.storage.v1.Member
-	2,  // 4: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
-	2,  // 5: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
-	0,  // 6: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 7: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	12, // 8: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
-	8,  // 9: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	8,  // 10: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	9,  // 11: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	11, // 12: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	13, // 13: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	14, // 14: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	16, // 15: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	6,  // 16: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
-	7,  // 17: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
-	10, // 18: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	12, // 19: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
-	2,  // 20: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	12, // 21: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
-	12, // 22: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
-	0,  // 23: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 24: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 25: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 26: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 27: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 28: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 29: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
-	12, // 30: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
-	12, // 31: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
-	1,  // 32: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	15, // 33: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	12, // 34: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	0,  // 4: jubilee.storage.v1.Configuration.trusted_position:type_name -> jubilee.storage.v1.LogPosition
+	2,  // 5: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
+	2,  // 6: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
+	0,  // 7: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 8: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	12, // 9: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
+	8,  // 10: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	8,  // 11: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 12: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	11, // 13: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	13, // 14: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	14, // 15: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	16, // 16: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	6,  // 17: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	7,  // 18: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	10, // 19: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	12, // 20: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
+	2,  // 21: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	12, // 22: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
+	12, // 23: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
+	0,  // 24: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 25: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 26: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 27: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 28: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 29: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 30: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
+	12, // 31: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
+	12, // 32: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
+	1,  // 33: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	15, // 34: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	12, // 35: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }

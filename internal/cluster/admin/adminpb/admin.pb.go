@@ -1694,8 +1694,10 @@ type ReplicaStatus struct {
 	LacksKnownCommit bool `protobuf:"varint,30,opt,name=lacks_known_commit,json=lacksKnownCommit,proto3" json:"lacks_known_commit,omitempty"`
 	// Its node found its files to be copies at any start, and it has not caught up since.
 	IsUnconfirmedCopy bool `protobuf:"varint,33,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The configuration on its disk has Settings.assumes_no_disk_rollback.
+	AssumesNoDiskRollback bool `protobuf:"varint,120,opt,name=assumes_no_disk_rollback,json=assumesNoDiskRollback,proto3" json:"assumes_no_disk_rollback,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1871,6 +1873,13 @@ func (x *ReplicaStatus) GetLacksKnownCommit() bool {
 func (x *ReplicaStatus) GetIsUnconfirmedCopy() bool {
 	if x != nil {
 		return x.IsUnconfirmedCopy
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetAssumesNoDiskRollback() bool {
+	if x != nil {
+		return x.AssumesNoDiskRollback
 	}
 	return false
 }
@@ -2270,7 +2279,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\x94\x06\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xcd\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -2297,7 +2306,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
 	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12.\n" +
-	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopyJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xfe\x06\n" +
+	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\x127\n" +
+	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollbackJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xfe\x06\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

@@ -1697,6 +1697,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AssumesNoDiskRollback {
+		i--
+		if m.AssumesNoDiskRollback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsUnconfirmedCopy {
 		i--
 		if m.IsUnconfirmedCopy {
@@ -2888,6 +2900,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsUnconfirmedCopy {
+		n += 3
+	}
+	if m.AssumesNoDiskRollback {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7583,6 +7598,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnconfirmedCopy = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumesNoDiskRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AssumesNoDiskRollback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -518,9 +518,11 @@ type Settings struct {
 	// 0 disables the automatic rebuild.
 	DeadNodeTimeoutMs uint64 `protobuf:"varint,1,opt,name=dead_node_timeout_ms,json=deadNodeTimeoutMs,proto3" json:"dead_node_timeout_ms,omitempty"`
 	// Moves in progress in the cluster. 0 starts no further ones.
-	MaxMoves      uint32 `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3" json:"max_moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxMoves uint32 `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3" json:"max_moves,omitempty"`
+	// No node ever starts on an earlier state of its disk, so any intact majority of a shard may serve.
+	AssumesNoDiskRollback bool `protobuf:"varint,20,opt,name=assumes_no_disk_rollback,json=assumesNoDiskRollback,proto3" json:"assumes_no_disk_rollback,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -565,6 +567,13 @@ func (x *Settings) GetMaxMoves() uint32 {
 		return x.MaxMoves
 	}
 	return 0
+}
+
+func (x *Settings) GetAssumesNoDiskRollback() bool {
+	if x != nil {
+		return x.AssumesNoDiskRollback
+	}
+	return false
 }
 
 // Message is the payload of the placement channel. Each may be lost, repeated, delayed or reordered.
@@ -1128,11 +1137,12 @@ func (x *Change_SetAddress) GetListenAddress() string {
 }
 
 type Change_SetSettings struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	DeadNodeTimeoutMs *uint64                `protobuf:"varint,1,opt,name=dead_node_timeout_ms,json=deadNodeTimeoutMs,proto3,oneof" json:"dead_node_timeout_ms,omitempty"`
-	MaxMoves          *uint32                `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	DeadNodeTimeoutMs     *uint64                `protobuf:"varint,1,opt,name=dead_node_timeout_ms,json=deadNodeTimeoutMs,proto3,oneof" json:"dead_node_timeout_ms,omitempty"`
+	MaxMoves              *uint32                `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
+	AssumesNoDiskRollback *bool                  `protobuf:"varint,20,opt,name=assumes_no_disk_rollback,json=assumesNoDiskRollback,proto3,oneof" json:"assumes_no_disk_rollback,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Change_SetSettings) Reset() {
@@ -1177,6 +1187,13 @@ func (x *Change_SetSettings) GetMaxMoves() uint32 {
 		return *x.MaxMoves
 	}
 	return 0
+}
+
+func (x *Change_SetSettings) GetAssumesNoDiskRollback() bool {
+	if x != nil && x.AssumesNoDiskRollback != nil {
+		return *x.AssumesNoDiskRollback
+	}
+	return false
 }
 
 type Change_SetLeaderPolicy struct {
@@ -1268,10 +1285,11 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"E\n" +
 	"\fLeaderPolicy\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12!\n" +
-	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\"X\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\"\x91\x01\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
-	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\"\xfa\x03\n" +
+	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\x127\n" +
+	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bR\x15assumesNoDiskRollback\"\xfa\x03\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
@@ -1306,7 +1324,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"shardBytes\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf5\x06\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd0\a\n" +
 	"\x06Change\x12@\n" +
 	"\badd_node\x18\x01 \x01(\v2#.jubilee.topology.v1.Change.AddNodeH\x00R\aaddNode\x12C\n" +
 	"\tset_state\x18\x02 \x01(\v2$.jubilee.topology.v1.Change.SetStateH\x00R\bsetState\x12I\n" +
@@ -1326,13 +1344,15 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"SetAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0elisten_address\x18\x03 \x01(\tR\rlistenAddress\x1a\x8c\x01\n" +
+	"\x0elisten_address\x18\x03 \x01(\tR\rlistenAddress\x1a\xe7\x01\n" +
 	"\vSetSettings\x124\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04H\x00R\x11deadNodeTimeoutMs\x88\x01\x01\x12 \n" +
-	"\tmax_moves\x18\x02 \x01(\rH\x01R\bmaxMoves\x88\x01\x01B\x17\n" +
+	"\tmax_moves\x18\x02 \x01(\rH\x01R\bmaxMoves\x88\x01\x01\x12<\n" +
+	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bH\x02R\x15assumesNoDiskRollback\x88\x01\x01B\x17\n" +
 	"\x15_dead_node_timeout_msB\f\n" +
 	"\n" +
-	"_max_moves\x1aL\n" +
+	"_max_movesB\x1b\n" +
+	"\x19_assumes_no_disk_rollback\x1aL\n" +
 	"\x0fSetLeaderPolicy\x129\n" +
 	"\x06policy\x18\x01 \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\x06policyB\x06\n" +
 	"\x04bodyB=Z;jubilee.example/jubilee/internal/config/topology/topologypbb\x06proto3"

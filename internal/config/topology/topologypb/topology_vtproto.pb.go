@@ -471,6 +471,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AssumesNoDiskRollback {
+		i--
+		if m.AssumesNoDiskRollback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MaxMoves != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMoves))
 		i--
@@ -955,6 +967,18 @@ func (m *Change_SetSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AssumesNoDiskRollback != nil {
+		i--
+		if *m.AssumesNoDiskRollback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MaxMoves != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxMoves))
 		i--
@@ -1344,6 +1368,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.MaxMoves != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMoves))
 	}
+	if m.AssumesNoDiskRollback {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1528,6 +1555,9 @@ func (m *Change_SetSettings) SizeVT() (n int) {
 	}
 	if m.MaxMoves != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxMoves))
+	}
+	if m.AssumesNoDiskRollback != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2803,6 +2833,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumesNoDiskRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AssumesNoDiskRollback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4232,6 +4282,27 @@ func (m *Change_SetSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MaxMoves = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumesNoDiskRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.AssumesNoDiskRollback = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,54 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/config/topology"
+)
+
+// FormatSettings describes the settings of `jubilee node configure`.
+func FormatSettings(deadNodeTimeout time.Duration, maxMoves uint32, assumesNoDiskRollback bool) string {
+	text := fmt.Sprintf("dead node timeout %s, max moves %d", deadNodeTimeout, maxMoves)
+	if assumesNoDiskRollback {
+		text += ", assuming no disk rollback"
+	}
+	return text
+}
+
+// WaitForRollbackSetting waits until the replicas have stored the expected value of Settings.AssumesNoDiskRollback.
+func (c *Client) WaitForRollbackSetting(ctx context.Context, expected bool) error {
+	return repeatUntilSuccess(ctx, func() error {
+		current := c.GetPlacement()
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		reports := c.querySomeNodes(attemptContext, current.GetNodes(), nil, func(*adminpb.NodeStatus) {})
+		return checkRollbackSetting(current, reports, expected)
+	})
+}
+
+// checkRollbackSetting needs every node only if expected is false. A replica that still has the setting would form a
+// majority with a restored disk.
+func checkRollbackSetting(current *topology.Placement, reports []NodeReport, expected bool) error {
+	if current.GetTable().Settings.GetAssumesNoDiskRollback() != expected {
+		return fmt.Errorf("%w: another command has changed the setting, or the controller runs a release before 0.5.0", ErrRefused)
+	}
+	var silentNodes []topology.NodeID
+	for _, report := range reports {
+		if report.Error != "" || report.Status.DiskError != "" {
+			silentNodes = append(silentNodes, report.ID)
+			continue
+		}
+		isPending := func(replica *adminpb.ReplicaStatus) bool { return replica.AssumesNoDiskRollback != expected }
+		if index := slices.IndexFunc(report.Status.Replicas, isPending); index >= 0 {
+			return fmt.Errorf("the replica of shard %d on node %d has not stored it", report.Status.Replicas[index].Shard, report.ID)
+		}
+	}
+	if len(silentNodes) > 0 && (!expected || len(silentNodes) == len(reports)) {
+		return fmt.Errorf("nodes %v are out of service; start or remove them, and repeat the command", silentNodes)
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// Placement.AssumesNoDiskRollback takes effect through a configuration of each shard. So replicas that exchange
+// reports agree on it, and neither an old table nor an old disk can enable it against a later configuration.
+
+// NoDiskRollbackFeature gates Placement.AssumesNoDiskRollback.
+var NoDiskRollbackFeature = version.Feature{Name: "--assume-no-disk-rollback", Version: 5}
+
+// planTrustedPosition returns the configuration that applies the table's setting, or nil if the current one does.
+func (m *movePlanner) planTrustedPosition() *configuration {
+	r, table, current := m.replica, m.replica.incarnation.placement, m.replica.configuration.TrustedPosition
+	isEnabled := table != nil && table.AssumesNoDiskRollback && len(r.peers) > 0
+	//mutation:intact.revocation false
+	isRevoked := current != nil && current.DecodePosition() == r.leadership.revokedPosition
+	//mutation:intact.version false 3 of 3
+	if (isEnabled == (current != nil) && !isRevoked) || !r.incarnation.config.VersionGate.PermitsFeature(NoDiskRollbackFeature) {
+		return nil
+	}
+	next := newSuccessor(r.configuration)
+	next.PlacementVersion, next.TrustedPosition = table.getVersion(), nil
+	if isEnabled {
+		next.TrustedPosition = storagepb.EncodePosition(position{Index: r.log.last.Index + 1, Term: r.leadership.term})
+	}
+	return next
+}
+
+// recordRejection ends the trust in the former disk of a voter that rejects an append because its log is empty. That
+// disk may merely be unmounted, and is old by the time at which it returns.
+func (l *leadership) recordRejection(peer *replicaPeer, rejection *storagepb.RaftMessage, c *configuration) {
+	if l != nil && peer.isVoter && rejection.RejectHint == 0 && !peer.hasEmptyLog {
+		peer.hasEmptyLog, l.revokedPosition = true, c.TrustedPosition.DecodePosition()
+	}
+}
