@@ -81,13 +81,18 @@ func (a *Agent) isOldestVersionBlocked(k *keyState) bool {
 	return len(k.undecided) > 0 && a.isStatusUnreachable(k.undecided[0].attempt)
 }
 
-// getVersionLimit doubles MaxKeyVersions while the oldest undecided version of k has an unreachable status shard. Such versions may
-// have filled the key, and only further writes can free it (G9).
+// getVersionLimit returns MaxKeyVersions, or 0 if k has maxCommittedVersions. Both double while the oldest undecided version of k
+// has an unreachable status shard. Such versions may have filled the key, and only further writes can free it (G9).
 func (a *Agent) getVersionLimit(k *keyState) int {
+	factor := 1
 	if a.isOldestVersionBlocked(k) {
-		return 2 * a.config.MaxKeyVersions
+		factor = 2
 	}
-	return a.config.MaxKeyVersions
+	//mutation:C4.committedLimit false
+	if len(k.committed) >= factor*maxCommittedVersions {
+		return 0
+	}
+	return factor * a.config.MaxKeyVersions
 }
 
 // offerCapacity wakes the oldest writes that await capacity in k: those that fit, and one more.

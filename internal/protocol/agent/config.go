@@ -86,6 +86,8 @@ type Config struct {
 	MaxOvertakingDistance int
 	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int
+	// MinIndexedVersions is the number of undecided versions from which a key indexes them by name.
+	MinIndexedVersions int
 	// MaxUnresolvedVersions bounds the unresolved versions of G5. At the bound, resolvedTs waits until they are marked (G11).
 	MaxUnresolvedVersions int
 	// MaxMarkedAttempts bounds the attempts with marked versions (G11). At the bound, resolvedTs stops.
@@ -138,7 +140,8 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		MaxPendingRequests:       16384,
 		MaxTasksPerFlush:         1024,
 		MaxOvertakingDistance:    128,
-		MaxKeyVersions:           1024,
+		MaxKeyVersions:           8192,
+		MinIndexedVersions:       128,
 		MaxUnresolvedVersions:    1024,
 		MaxMarkedAttempts:        maxMarkedAttempts,
 		CacheBytes:               64 << 20,

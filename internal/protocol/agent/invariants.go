@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/item"
@@ -47,6 +48,11 @@ func (a *Agent) assertVersionInvariants(k *keyState) {
 	a.assertTrue(slices.IsSortedFunc(k.committed, func(x, y *version) int { return cmp.Compare(x.CommitTs, y.CommitTs) }), "committed is in commitTs order", k.key)
 	hasMask := func(v *version, mask item.Mask) bool { return v.Footprint.GetMask() == mask }
 	a.assertTrue(slices.EqualFunc(k.undecided, k.undecidedMasks, hasMask), "undecidedMasks matches undecided", k.key)
+	if actual := k.undecidedIndex; actual != nil {
+		expected := newVersionIndex(k.undecided)
+		isEqual := actual.wholeCount == expected.wholeCount && maps.EqualFunc(actual.versionsByName, expected.versionsByName, slices.Equal)
+		a.assertTrue(isEqual, "undecidedIndex matches undecided", k.key)
+	}
 	for _, v := range k.undecided {
 		a.assertTrue(v.state == versionExpired || v.state == versionUndecided && !v.attempt.isEnded, "an undecided version has a tracked attempt", k.key)
 		a.assertTrue(slices.Contains(k.unresolved, v), "an undecided version is in unresolved (G5)", k.key)

@@ -30,6 +30,7 @@ type keyState struct {
 	undecided []*version // In arrival order. It includes expired versions (G3).
 	// undecidedMasks has the masks of their footprints, so that a search of a hot key does not visit each version.
 	undecidedMasks []item.Mask
+	undecidedIndex *versionIndex
 	committed      []*version // Not yet folded, in commit timestamp order.
 	// versionTotals and versionBytes sum up undecided and committed.
 	versionTotals item.Totals
@@ -52,6 +53,8 @@ type keyState struct {
 	writingVersionCount       int
 	isDeleting                bool
 	isDirty, isWriteRequested bool
+	// isWriteDelayed reports that the pacing interval of the previous CAS has not ended.
+	isWriteDelayed bool
 	// isPreserving reports that a pre-image is being stored, and preservedTs is that of the last one (S3).
 	isPreserving bool
 	preservedTs  hlc.Timestamp

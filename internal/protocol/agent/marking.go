@@ -29,12 +29,6 @@ func (m *markedAttempts) addVersion(stored *record.Version) {
 	entry.PrepareTs = min(entry.PrepareTs, stored.PrepareTs)
 }
 
-func coversMarkedVersion(entry *record.UnresolvedVersion, stored *record.Version) bool {
-	//mutation:G11.keepMarked false
-	//mutation:G11.onlyMarked true 1 of 4
-	return stored.IsMarked && entry.Key == "" && entry.PrepareTs <= stored.PrepareTs && entry.Attempt.Decode() == stored.Attempt.Decode()
-}
-
 // marking marks versions after an ownership check. They and their intent records were stored before it, so every later owner loads them.
 type marking struct {
 	task

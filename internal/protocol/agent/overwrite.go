@@ -64,10 +64,10 @@ func (v *version) retainOperations(operations []*record.Operation) {
 	k.countVersion(v, -1)
 	write := item.NewWrite(operations)
 	write.OriginTs = v.OriginTs
-	v.Write, v.stored.Operations = write, operations
+	k.reduceUndecided(v, write)
+	v.stored.Operations = operations
 	v.sizeBytes = min(v.sizeBytes, v.stored.SizeVT())
 	k.countVersion(v, 1)
-	k.undecidedMasks[slices.Index(k.undecided, v)] = v.Footprint.GetMask()
 	k.markWaiters(&wholeFootprint, &wholeFootprint)
 }
 
@@ -80,7 +80,8 @@ func (a *Agent) discardHistory(k *keyState, commitTs hlc.Timestamp) {
 
 // compactVersions keeps the committed versions behind a blocked one from filling k (G4).
 func (a *Agent) compactVersions(k *keyState) {
-	isHalfFull := 2*(len(k.undecided)+len(k.committed)) >= a.config.MaxKeyVersions || 2*k.versionBytes >= maxVersionBytes
+	isHalfFull := 2*(len(k.undecided)+len(k.committed)) >= min(a.config.MaxKeyVersions, maxCommittedVersions) ||
+		2*k.versionBytes >= maxVersionBytes
 	if a.lateQueryCount == 0 || a.now < k.nextCompactionAt || len(k.committed) == 0 || !isHalfFull {
 		return
 	}

@@ -73,7 +73,8 @@ func (a *Agent) waitForPreImage(k *keyState) bool {
 // shouldYieldPin reports whether waiting longer for the outcome of blocker would stop writes to k,
 // or keep G9 from freeing it (S6).
 func (a *Agent) shouldYieldPin(k *keyState, blocker *version) bool {
-	isFull := 4*(len(k.committed)+len(k.undecided)) > 3*a.config.MaxKeyVersions || 4*k.versionBytes > 3*maxVersionBytes
+	isFull := 4*(len(k.committed)+len(k.undecided)) > 3*a.config.MaxKeyVersions || 4*k.versionBytes > 3*maxVersionBytes ||
+		4*len(k.committed) > 3*maxCommittedVersions
 	return isFull || a.isStatusUnreachable(blocker.attempt) && a.getTimeWithoutReply(blocker.attempt) >= 2*a.config.RequestTimeout
 }
 

@@ -266,6 +266,8 @@ func (r *prepareRequest) findRefusal() *message.Message {
 		if key.version != nil {
 			continue
 		}
+		//mutation:C4.netMeasuredAgain skip
+		key.measureGrowth()
 		//mutation:C4.limits false
 		if err := key.checkLimits(); err != nil {
 			r.agent.countPath(pathLimitRefused)

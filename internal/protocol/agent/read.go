@@ -42,6 +42,8 @@ type readRequest struct {
 	readTs hlc.Timestamp
 	// stateTickets holds the bounds of the states in reply, before its ownership check (N5).
 	stateTickets sequencer.Bounds
+	// startsAt is the end of the pacing interval in which the keys were loaded, or 0.
+	startsAt time.Duration
 	// reservation is set if the request has a reserver.
 	reservation *reservation
 	// arrivalCheckCount is the number of ownership checks that had started when the request arrived (O7).
@@ -98,7 +100,7 @@ func (r *readRequest) makeProgress() {
 		r.phase = readLoading
 	}
 	if r.phase == readLoading {
-		if !r.waitForLoads() || !r.waitForReservation() || !r.startRefresh() {
+		if !r.waitForLoads() || !r.waitForPacing() || !r.waitForReservation() || !r.startRefresh() {
 			return
 		}
 		//mutation:O6.reload replace r.isChecking => false

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"sort"
 
@@ -17,6 +16,9 @@ const maxVersionBytes = 20 << 20
 
 // maxQuietBacklog is the number of unfolded committed versions from which a key asks about their blockers.
 const maxQuietBacklog = 8
+
+// maxCommittedVersions bounds the committed versions of one key that cannot be folded, because each change of the key visits them.
+const maxCommittedVersions = 1024
 
 type versionState uint8
 
@@ -78,6 +80,8 @@ func (v *version) isAcknowledgedHere() bool {
 
 // addVersion adds the tentative version of a Prepare (C4).
 func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write, sizeBytes int) *version {
+	//mutation:C4.netRevoked skip
+	k.revokeNetGrowth(&write.Footprint)
 	added := &attempt.firstVersion
 	if added.version.key != nil {
 		added = &addedVersion{}
@@ -87,7 +91,7 @@ func (a *Agent) addVersion(k *keyState, attempt *attemptState, write item.Write,
 	stored.MaxCommitTs = stored.PrepareTs + hlc.ConvertDuration(attempt.scaleOrphanTimeout(a.config.CommitWindow))
 	*v = version{Write: write, stored: stored, sizeBytes: sizeBytes, key: k, acknowledgedTs: hlc.Infinity}
 	v.OriginTs = stored.PrepareTs
-	v.attachAttempt(attempt)
+	v.attachAttempt(attempt, a.config.MinIndexedVersions)
 	return v
 }
 
@@ -102,13 +106,13 @@ func (a *Agent) restoreVersion(k *keyState, stored *record.Version) {
 	}
 	attempt := a.trackAttempt(stored.Attempt)
 	attempt.markReplied(a.now)
-	v.attachAttempt(attempt)
+	v.attachAttempt(attempt, a.config.MinIndexedVersions)
 }
 
-func (v *version) attachAttempt(attempt *attemptState) {
+func (v *version) attachAttempt(attempt *attemptState, minIndexedCount int) {
 	v.attempt = attempt
 	attempt.versions = append(attempt.versions, v)
-	v.key.undecided, v.key.undecidedMasks = append(v.key.undecided, v), append(v.key.undecidedMasks, v.Footprint.GetMask())
+	v.key.appendUndecided(v, minIndexedCount)
 	v.key.countVersion(v, 1)
 	v.key.unresolved = append(v.key.unresolved, v)
 }
@@ -130,8 +134,7 @@ func (k *keyState) countVersion(v *version, sign int) {
 func (k *keyState) removeUndecided(v *version, state versionState) {
 	k.countVersion(v, -1)
 	if index := slices.Index(k.undecided, v); index >= 0 {
-		//mutation:R1.masks replace slices.Delete(k.undecidedMasks, index, index+1) => k.undecidedMasks[:len(k.undecidedMasks)-1]
-		k.undecided, k.undecidedMasks = slices.Delete(k.undecided, index, index+1), slices.Delete(k.undecidedMasks, index, index+1)
+		k.deleteUndecidedAt(index)
 	}
 	k.markReleasedWaiters(&emptyFootprint, &v.Footprint, v.attempt)
 	v.state, v.attempt = state, nil
@@ -195,9 +198,9 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	}
 	for _, v := range k.committed {
 		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
-		//mutation:G4.undecided false 2 of 3
+		//mutation:G4.undecided false 1 of 3
 		//mutation:G4.order replace unfolded => unfolded[:0]
-		if slices.ContainsFunc(unfolded, isBlocker) || v.CommitTs >= leastBoundTs && k.hasFoldBlocker(v) {
+		if v.CommitTs >= leastBoundTs && k.hasFoldBlocker(v) || slices.ContainsFunc(unfolded, isBlocker) {
 			a.countPath(pathFoldBlocked)
 			unfolded = append(unfolded, v)
 			continue
@@ -210,18 +213,6 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	}
 	clear(k.committed[len(unfolded):])
 	k.committed = unfolded
-}
-
-// iterateOverlapping yields the undecided versions that overlap footprint, in arrival order.
-func (k *keyState) iterateOverlapping(footprint *item.Footprint) iter.Seq[*version] {
-	return func(yield func(*version) bool) {
-		selected := footprint.GetMask()
-		for index, mask := range k.undecidedMasks {
-			if mask.MayOverlap(selected) && k.undecided[index].Footprint.Overlaps(footprint) && !yield(k.undecided[index]) {
-				return
-			}
-		}
-	}
 }
 
 // findLeastLowerBound returns a timestamp below which no undecided version can commit.
@@ -241,12 +232,6 @@ func (k *keyState) hasFoldBlocker(committed *version) bool {
 		}
 	}
 	return false
-}
-
-// hasWholeUndecided reports whether an undecided version puts or deletes the item.
-func (k *keyState) hasWholeUndecided() bool {
-	first := slices.Index(k.undecidedMasks, item.WholeMask)
-	return first >= 0 && slices.ContainsFunc(k.undecided[first:], func(v *version) bool { return v.Footprint.IsWhole() })
 }
 
 // refreshFoldBlockers asks about the versions that hold back the committed ones. Without this,

@@ -209,6 +209,9 @@ func (v *itemView) revertWrite(undo *undoRecord) {
 	if undo.footprint.IsWhole() {
 		v.item, v.isPrivate = undo.item, false
 	}
+	if !undo.footprint.mask.MayOverlap(v.footprint.mask) {
+		return
+	}
 	for _, entry := range undo.entries {
 		if v.item != nil && v.footprint.Contains(entry.Name) {
 			v.makePrivate()

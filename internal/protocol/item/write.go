@@ -24,6 +24,7 @@ type Write struct {
 	Tickets sequencer.Bounds
 	// growthBytes bounds the size that Operations add to any item.
 	growthBytes int
+	credit      growthCredit
 	// largeDeltaCount counts the counter additions beyond maxSmallDelta.
 	largeDeltaCount int
 	// additionSums caches getAdditionSums.
@@ -51,13 +52,18 @@ func NewWrite(operations []*record.Operation) Write {
 }
 
 // Totals sums up a set of writes, so that most limit checks need not visit them.
-type Totals struct{ growthBytes, operationCount, largeDeltaCount int }
+type Totals struct {
+	growthBytes, operationCount, largeDeltaCount int
+	credit                                       growthCredit
+}
 
 // Add adds write to the set if sign is 1, and removes it if sign is -1.
 func (t *Totals) Add(write *Write, sign int) {
 	t.growthBytes += sign * write.growthBytes
 	t.operationCount += sign * len(write.Operations)
 	t.largeDeltaCount += sign * write.largeDeltaCount
+	t.credit.sizeBytes += sign * write.credit.sizeBytes
+	t.credit.entryCount += sign * write.credit.entryCount
 }
 
 // IsFarFromLimits reports whether CheckLimits is certain to accept write, given the totals of pending.
@@ -70,8 +76,8 @@ func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
 		value := base.GetEntry(operation.Name).GetCounter()
 		return value > math.MaxInt64/2 || value < math.MinInt64/2
 	}
-	return len(base.GetValue())+base.SumEntryBytes()+pending.growthBytes <= record.MaxItemBytes &&
-		base.CountEntries()+pending.operationCount <= record.MaxItemEntries &&
+	return len(base.GetValue())+base.SumEntryBytes()+pending.growthBytes-pending.credit.sizeBytes <= record.MaxItemBytes &&
+		base.CountEntries()+pending.operationCount-pending.credit.entryCount <= record.MaxItemEntries &&
 		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
 }
 

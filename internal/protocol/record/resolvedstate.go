@@ -8,7 +8,11 @@ import (
 // ExcludesVersion reports whether an unresolved version of key is at or below resolvedTs without being listed (G6).
 func (s *ResolvedState) ExcludesVersion(key string, stored *Version) bool {
 	coversVersion := func(entry *UnresolvedVersion) bool {
+		//mutation:G5.prepareTs true 2 of 2
+		//mutation:G6.keepListed false 1 of 2
 		isListed := entry.Key == key && entry.PrepareTs == stored.PrepareTs
+		//mutation:G11.keepMarked false
+		//mutation:G11.onlyMarked true 1 of 3
 		isMarked := stored.IsMarked && entry.Key == "" && entry.PrepareTs <= stored.PrepareTs // G11
 		return (isListed || isMarked) && entry.Attempt.Decode() == stored.Attempt.Decode()
 	}
