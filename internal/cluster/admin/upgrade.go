@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,12 +109,19 @@ func (s *ClusterStatus) addVersions() {
 	}
 }
 
+func isFenced(node NodeReport) bool {
+	return node.Status.GetVersion().GetMinNodeVersion() >= uint32(version.Current)
+}
+
 func (s *ClusterStatus) writeVersions(table io.Writer) {
 	advice := ""
 	if oldNodes := listOldNodes(s.Nodes); len(oldNodes) > 0 {
 		advice = fmt.Sprintf("; %d of %d nodes run release %s", len(oldNodes), len(s.Nodes), version.Previous.GetRelease())
 	} else if s.ClusterVersion < version.Current {
 		advice = "; `jubilee upgrade finalize` completes the upgrade"
+	}
+	if advice != "" && slices.ContainsFunc(s.Nodes, isFenced) {
+		advice += "; the finalization has begun, so no node can go back"
 	}
 	fmt.Fprintf(table, "cluster version\t%d%s\n", s.ClusterVersion, advice)
 	if s.OldClientConnectionCount > 0 {

@@ -25,7 +25,10 @@ func (n *upgradingNode) GetStatus(context.Context, *adminpb.StatusOptions) (*adm
 	if n.isOld.Load() {
 		return &adminpb.NodeStatus{}, nil
 	}
-	return &adminpb.NodeStatus{Version: &adminpb.VersionStatus{MaxVersion: uint32(version.Current)}}, nil
+	state := n.gate.GetState()
+	return &adminpb.NodeStatus{Version: &adminpb.VersionStatus{
+		MaxVersion: uint32(version.Current), MinNodeVersion: uint32(state.MinNodeVersion), ClusterVersion: uint32(state.ClusterVersion),
+	}}, nil
 }
 
 func (n *upgradingNode) RaiseVersionState(_ context.Context, state version.State) error {
@@ -57,10 +60,12 @@ func TestNoNodeIsFinalizedUntilAllAreFenced(t *testing.T) {
 	nodes[2].isReverted.Store(true)
 	require.ErrorContains(t, client.finalizeNodes(t.Context(), client.GetPlacement(), reports), "storage node 3")
 	require.Equal(t, version.Fenced, nodes[0].gate.GetState())
+	require.Contains(t, client.GetClusterStatus(t.Context(), nil).Format(false), "no node can go back")
 
 	nodes[2].isReverted.Store(false)
 	require.NoError(t, client.FinalizeUpgrade(t.Context()))
 	for index := range nodes {
 		require.Equal(t, version.Finalized, nodes[index].gate.GetState())
 	}
+	require.NotContains(t, client.GetClusterStatus(t.Context(), nil).Format(false), "no node can go back")
 }

@@ -1,6 +1,9 @@
 package lease
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv/memory"
 )
 
@@ -40,4 +44,18 @@ func TestLeaseKeepsThePreviousFormatUntilTheFinalization(t *testing.T) {
 			require.NoError(t, guard.CheckVersionState(t.Context(), 0, state))
 		}
 	})
+}
+
+// An agent of release 0.4.0 saves this line after it has failed to decode the lease of a finalized store.
+func TestOldAgentThatHaltedOnAFinalizedLeaseCanBeUpgraded(t *testing.T) {
+	var isHalted bool
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		directory := t.TempDir()
+		line := fmt.Appendf(nil, `{"ClusterID":%q,"Positions":{},"IsHalted":true}`, nodes[0].cluster.ClusterID)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "agent-1.leases"), line, 0o600))
+		restartNodes(nodes, nodes[0].store.Load(), directory)
+		time.Sleep(time.Minute)
+		isHalted = nodes[1].getGuard().IsHalted()
+	})
+	knownbug.ExpectFailure(t, "old-agent-saves-false-halt", func(t require.TestingT) { require.False(t, isHalted) })
 }

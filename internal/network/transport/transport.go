@@ -99,6 +99,8 @@ type Transport struct {
 	protocolNames  []string
 	queuedVersions version.Gate
 	versionMutex   sync.Mutex // Serializes AdoptVersionState.
+	// adoptedState is the last that it has applied to the connections. A lease can raise the Gate beyond it.
+	adoptedState version.State
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

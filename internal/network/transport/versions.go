@@ -77,15 +77,17 @@ func (t *Transport) AdoptVersionState(next version.State) error {
 	defer t.versionMutex.Unlock()
 	known := t.config.VersionGate.GetState()
 	next = known.MergeState(next)
-	if next == known {
+	//mutation:upgrade.stateFromStore replace t.adoptedState => known
+	if next == t.adoptedState {
 		return nil
 	}
-	if t.config.SaveVersionState != nil {
+	if next != known && t.config.SaveVersionState != nil {
 		if err := t.config.SaveVersionState(next); err != nil {
 			return fmt.Errorf("save the cluster version: %w", err)
 		}
 	}
 	t.config.VersionGate.RaiseState(next)
+	t.adoptedState = next
 	for _, connection := range t.listConnections(isNode) {
 		if err := t.checkVersions(connection.session.Load()); err != nil {
 			connection.Refuse(err)

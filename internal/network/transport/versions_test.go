@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -51,6 +52,18 @@ func TestFencedNodeRefusesOldNodesButNotOldClients(t *testing.T) {
 	oldClient.Send(1, ChannelProtocol, Bytes("request"), 0)
 	node.expectPayload(t, "request")
 	require.Equal(t, 1, node.CountOldClients())
+}
+
+// An agent node that has restarted learns the state from a lease, which raises its Gate directly.
+func TestStateFromTheStoreDisconnectsOldNodes(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node := startNode(t, cluster, 1)
+	startOldNode(t, cluster, 2)
+	connection, err := node.Dial(t.Context(), 2, nil)
+	require.NoError(t, err)
+	node.GetVersionGate().RaiseState(version.Finalized)
+	require.NoError(t, node.AdoptVersionState(version.Unfinalized)) // As on each tick.
+	require.ErrorIs(t, context.Cause(connection.GetContext()), ErrIncompatibleVersion)
 }
 
 func TestNodeWithEmptyDiskSavesTheStateBeforeItsFirstFrame(t *testing.T) {

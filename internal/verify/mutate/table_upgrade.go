@@ -6,6 +6,7 @@ const transportPackage = "./internal/network/transport"
 var upgradeMutations = []mutation{
 	{name: "upgrade.fenceFirst", detector: "TestNoNodeIsFinalizedUntilAllAreFenced", testPackage: adminPackage},
 	{name: "upgrade.oldNode", detector: "TestFencedNodeRefusesOldNodesButNotOldClients", testPackage: transportPackage},
+	{name: "upgrade.stateFromStore", detector: "TestStateFromTheStoreDisconnectsOldNodes", testPackage: transportPackage},
 	{name: "upgrade.restoredNode", detector: "TestClientRefusesANodeThatWasRestoredToBeforeTheFinalization", testPackage: transportPackage},
 	{name: "upgrade.saveBeforeFrames", detector: "TestNodeWithEmptyDiskSavesTheStateBeforeItsFirstFrame", testPackage: transportPackage},
 	{name: "upgrade.revertible", detector: "TestDirectoryExcludesThePreviousReleaseOnlyFromTheFinalization", testPackage: storagePackage},
