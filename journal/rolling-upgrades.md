@@ -56,5 +56,6 @@ The variant with faults uses SIGKILL, and at each step isolates one node and kil
 The first run, on a host with a load average of about 110, passed five of the six variants. On etcd without faults, 3,754 of 8,995 calls failed, mostly as
 overloaded. Already in the first seconds each client completed only 42 to 64 of its 100 transactions/s, with a commit p50 of 0.6 s and rising. The
 first guess was the sync time of the shared disk, but with etcd's data in memory 3,731 of 8,902 calls still failed. Three variants shared four
-cores. Alone, this one took 2.4 cores, and none of its 9,129 Go calls failed. So the etcd variants now run alone, still in memory, and the others in
-pairs. Rate, timeouts and assertions are unchanged.
+cores. Alone, this one took 2.4 cores, and none of its 9,129 Go calls failed. Running it apart from the other variants was not enough: beside the other steps
+of CI, at a load average of 130, the client of 0.4.0 refused 46 of 4,473 calls as overloaded. The step now runs alone, with four cores per variant.
+Rate, timeouts and assertions are unchanged.

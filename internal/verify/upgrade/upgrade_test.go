@@ -32,9 +32,7 @@ func TestRollingUpgrade(t *testing.T) {
 	} {
 		for _, hasFaults := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/faults=%t", storeName, hasFaults), func(t *testing.T) {
-				if storeName != "etcd" { // That variant takes more than two cores.
-					t.Parallel()
-				}
+				t.Parallel()
 				storeURL := ""
 				if startServer != nil {
 					storeURL = formatStoreURL(t, startServer(t))
