@@ -78,6 +78,7 @@ type worker struct {
 	// eventCount increases with every event of every seed.
 	eventCount atomic.Uint64
 	pathCounts map[string]uint64
+	ended      chan struct{}
 	_          [64]byte // Keeps the counters of different workers in different cache lines.
 }
 
@@ -121,23 +122,42 @@ func isHanging(unchangedCount int, heapGrowthBytes int64) bool {
 // superviseWorker runs a worker until it has ended, or is stuck in one event. An endless loop in
 // the simulated code would otherwise allocate until the machine has no memory.
 func (r *runner) superviseWorker(ctx context.Context) {
-	w, ended := &worker{pathCounts: map[string]uint64{}}, make(chan struct{})
+	w := startWorker(func(w *worker) { r.runWorker(ctx, w) })
+	for !r.waitForWorker(w) {
+		// A thread that gets no CPU also makes no progress. Seeds are deterministic, so only a real hang repeats.
+		seed := w.seed.Load()
+		replay := startWorker(func(w *worker) { w.runSeed(seed, r.getProfile(seed), nil) })
+		if !r.waitForWorker(replay) {
+			r.addViolation(Violation{seed, r.getProfile(seed).name, "hang", "one event does not end"})
+			r.cancel()
+			return
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for name, count := range w.pathCounts {
+		r.report.PathCounts[name] += count
+	}
+}
+
+func startWorker(run func(w *worker)) *worker {
+	w := &worker{pathCounts: map[string]uint64{}, ended: make(chan struct{})}
 	go func() {
-		defer close(ended)
-		r.runWorker(ctx, w)
+		defer close(w.ended)
+		run(w)
 	}()
+	return w
+}
+
+// waitForWorker returns true when w has ended, or false when it has stayed in one event for too long.
+func (r *runner) waitForWorker(w *worker) (hasEnded bool) {
 	ticker := time.NewTicker(hangCheckInterval)
 	defer ticker.Stop()
 	lastHeapBytes := getLiveHeapBytes()
 	for lastCount, unchangedCount := uint64(0), 0; !isHanging(unchangedCount, getLiveHeapBytes()-lastHeapBytes); unchangedCount++ {
 		select {
-		case <-ended:
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			for name, count := range w.pathCounts {
-				r.report.PathCounts[name] += count
-			}
-			return
+		case <-w.ended:
+			return true
 		case <-ticker.C:
 		}
 		// The reader of a trace may block the worker for any time.
@@ -145,9 +165,7 @@ func (r *runner) superviseWorker(ctx context.Context) {
 			lastCount, unchangedCount, lastHeapBytes = count, 0, getLiveHeapBytes()
 		}
 	}
-	seed := w.seed.Load()
-	r.addViolation(Violation{seed, r.getProfile(seed).name, "hang", "one event does not end"})
-	r.cancel()
+	return false
 }
 
 func (r *runner) runWorker(ctx context.Context, w *worker) {
