@@ -112,7 +112,7 @@ linters:
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
             - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
-            - "**/internal/protocol/{continuity,hlc,message,record,token,writer}/*"
+            - "**/internal/protocol/{continuity,hlc,message,record,token,watch,writer}/*"
             - "!$test"
           list-mode: strict
           allow:
@@ -151,6 +151,7 @@ linters:
             - jubilee.example/jubilee/internal/protocol/record$
             - jubilee.example/jubilee/internal/protocol/sequencer$
             - jubilee.example/jubilee/internal/protocol/token$
+            - jubilee.example/jubilee/internal/protocol/watch$
             - jubilee.example/jubilee/internal/protocol/writer$
             - jubilee.example/jubilee/kv$
         only-the-executable-links-adapters:

@@ -14,11 +14,24 @@ import (
 
 func init() { registerCommand[getCommand]("get", "Read keys in one snapshot.") }
 
-type getCommand struct {
+// selectionFlags are the flags that get and watch share.
+type selectionFlags struct {
 	sessionFlags
 	Keys   []string `arg:"" name:"key" sep:"none" help:"Keys to read."`
 	Fields []string `name:"field" sep:"none" placeholder:"NAME" help:"Read only this field and counter of each key. Repeatable."`
-	Raw    bool     `help:"Print only the bytes of one key's value, or of its one --field. Fail if there is none."`
+}
+
+func (f *selectionFlags) buildRequest() jubilee.ReadRequest {
+	request := jubilee.ReadRequest{Keys: jubilee.SelectKeys(f.Keys...)}
+	for index := range request.Keys {
+		request.Keys[index].Fields = f.Fields
+	}
+	return request
+}
+
+type getCommand struct {
+	selectionFlags
+	Raw bool `help:"Print only the bytes of one key's value, or of its one --field. Fail if there is none."`
 }
 
 type getResult struct {
@@ -39,26 +52,26 @@ func (c *getCommand) Run(ctx context.Context, env *environment) error {
 	if c.Raw && (len(c.Keys) > 1 || len(c.Fields) > 1 || env.JSON) {
 		return withExitCode(exitUsage, errors.New("--raw takes one key, at most one --field, and no --json"))
 	}
-	request := jubilee.ReadRequest{Keys: jubilee.SelectKeys(c.Keys...)}
-	for index := range request.Keys {
-		request.Keys[index].Fields = c.Fields
-	}
 	return c.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
-		snapshot, err := session.Read(ctx, request)
+		snapshot, err := session.Read(ctx, c.buildRequest())
 		if err != nil {
 			return err
 		}
 		if c.Raw {
 			return c.printRawValue(env, snapshot.Items[0])
 		}
-		result := getResult{SessionToken: session.GetToken()}
-		var lines []string
-		for _, item := range snapshot.Items {
-			result.Items = append(result.Items, newItemResult(item))
-			lines = append(lines, formatItem(item)...)
-		}
-		return env.printResult(result, strings.Join(lines, "\n"))
+		return printSnapshot(env, session, snapshot)
 	})
+}
+
+func printSnapshot(env *environment, session *jubilee.Session, snapshot jubilee.ReadResult) error {
+	result := getResult{SessionToken: session.GetToken()}
+	var lines []string
+	for _, item := range snapshot.Items {
+		result.Items = append(result.Items, newItemResult(item))
+		lines = append(lines, formatItem(item)...)
+	}
+	return env.printResult(result, strings.Join(lines, "\n"))
 }
 
 func (c *getCommand) printRawValue(env *environment, item jubilee.Item) error {

@@ -12,7 +12,7 @@ import (
 type guardTable [4096]atomic.Uint64
 
 // isDeferrable reports whether request is a Resolve for which other transactions are unlikely to wait:
-// its attempt has committed, and holds no guard on the shard. It must see every request.
+// its attempt has committed, wrote no watched key, and holds no guard on the shard. It must see every request.
 func (g *guardTable) isDeferrable(request *message.Message) bool {
 	switch body := request.Body.(type) {
 	case *message.Message_Prepare:
@@ -22,7 +22,7 @@ func (g *guardTable) isDeferrable(request *message.Message) bool {
 		}
 	case *message.Message_Resolve:
 		tag := body.Resolve.Attempt.GetNonce() + uint64(request.Shard)
-		return body.Resolve.CommitTs != 0 && g[tag%uint64(len(g))].Load() != tag
+		return body.Resolve.CommitTs != 0 && !body.Resolve.IsWatched && g[tag%uint64(len(g))].Load() != tag
 	}
 	return false
 }

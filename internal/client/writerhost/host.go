@@ -66,22 +66,23 @@ type Cluster struct {
 
 // Host runs the calls of one client under one configuration. Its methods are safe for concurrent use.
 type Host struct {
-	options       Options
-	cluster       Cluster
-	router        router.Router
-	origin        time.Time
-	stripes       []*stripe
-	isClosed      atomic.Bool
-	inFlightCount atomic.Int64
-	nodes         nodeTable
-	gate          clientGate
-	resumeGate    gate         // See admitResumedCall.
-	newCallsUntil atomic.Int64 // A time.Duration. See hasSpareCapacity.
-	shedder       shedder
-	largeCommits  *bulk.Limiter
-	tracer        trace.Tracer // nil without a TracerProvider.
-	stopWatcher   context.CancelFunc
-	watcher       sync.WaitGroup
+	options          Options
+	cluster          Cluster
+	router           router.Router
+	origin           time.Time
+	stripes          []*stripe
+	isClosed         atomic.Bool
+	inFlightCount    atomic.Int64
+	nodes            nodeTable
+	gate             clientGate
+	resumeGate       gate         // See admitResumedCall.
+	newCallsUntil    atomic.Int64 // A time.Duration. See hasSpareCapacity.
+	shedder          shedder
+	largeCommits     *bulk.Limiter
+	tracer           trace.Tracer // nil without a TracerProvider.
+	stopWatcher      context.CancelFunc
+	watcher          sync.WaitGroup
+	watchReadPermits chan struct{}
 	// waiters is not global, because a channel must not pass between the bubbles of testing/synctest.
 	waiters sync.Pool
 
@@ -103,6 +104,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
 	h.largeCommits = bulk.NewLimiter(maxLargeCommitBytes)
+	h.watchReadPermits = make(chan struct{}, maxWatchReads)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))

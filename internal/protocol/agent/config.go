@@ -6,6 +6,7 @@ import (
 
 	clusterversion "jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/sequencer"
+	"jubilee.example/jubilee/internal/protocol/watch"
 )
 
 const maxIDFutureTolerance = 10 * time.Minute
@@ -48,6 +49,7 @@ type Config struct {
 	MaxValidityLookahead     time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
 	RequestTimeout time.Duration
+	Watches        watch.TableConfig
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
 	RetryInterval time.Duration
 	// MinBlockerTimeout is the least time that a waiter gives a blocker before it asks for its outcome (Q7).
@@ -123,6 +125,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ValidityLookaheadPercent: 100,
 		MaxValidityLookahead:     25 * time.Millisecond,
 		RequestTimeout:           2 * time.Second,
+		Watches:                  watch.NewTableConfig(),
 		RetryInterval:            100 * time.Millisecond,
 		MinBlockerTimeout:        10 * time.Millisecond,
 		MaxHoldTime:              5 * time.Second,

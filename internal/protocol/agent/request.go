@@ -97,7 +97,9 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	a.requestsByAge.pushBack(&r.position, r)
 	a.requests.addValue(key.getHash(), r)
 	a.pendingBytes.AddItem(sizeBytes)
-	a.lastRequestAt = a.now
+	if m.GetWatch() == nil { // Renewals must not keep an idle shard writing its ceiling.
+		a.lastRequestAt = a.now
+	}
 	a.wakeTask(&r.task)
 }
 
@@ -126,6 +128,8 @@ func (a *Agent) createRequest(m *message.Message) *request {
 		return newCommitRequest(body.Commit, m.TrafficClass)
 	case *message.Message_Snapshot:
 		return newSnapshotRequest(body.Snapshot)
+	case *message.Message_Watch:
+		return newWatchRequest(body.Watch)
 	default:
 		return newStatusRequest(m.GetStatus())
 	}

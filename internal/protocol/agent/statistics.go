@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/watch"
 )
 
 const maxReportedHotKeys = 10
@@ -27,6 +28,7 @@ type Statistics struct {
 	PinnedSnapshots []uint64
 	// IsRestoring reports that the shard is closed (S8).
 	IsRestoring bool
+	Watches     watch.Statistics
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
 	// ran. Paths that never ran are present with the count 0, except those of tickets.
 	PathCounts map[string]uint64
@@ -47,6 +49,7 @@ func (a *Agent) GetStatistics() Statistics {
 		PendingRequests: a.requests.length,
 		CachedKeys:      a.keys.length,
 		CachedStatuses:  a.statuses.length,
+		Watches:         a.watches.GetStatistics(),
 		PathCounts:      make(map[string]uint64, pathCount),
 	}
 	for _, pin := range a.storedShard.GetSnapshotPins() {
@@ -56,6 +59,9 @@ func (a *Agent) GetStatistics() Statistics {
 		if count > 0 || index < int(pathCommitOrdered) {
 			statistics.PathCounts[pathNames[index]] = count
 		}
+	}
+	if a.watches.sentCount > 0 {
+		statistics.PathCounts["W3 invalidation sent"] = a.watches.sentCount
 	}
 	if a.intentLog.mayListDeletedKey() {
 		statistics.Tombstones++

@@ -168,6 +168,8 @@ func (a *Agent) resolveVersion(v *version, commitTs hlc.Timestamp) {
 		a.countPath(pathLateDuplicateDropped)
 		a.requestWrite(k)
 	default:
+		//mutation:W2.commit skip
+		a.watches.observeCommit(v)
 		k.insertCommitted(v, commitTs)
 		a.deferWrite(k)
 	}

@@ -385,7 +385,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Failure_Reason int32
@@ -474,7 +474,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -535,6 +535,9 @@ type Message struct {
 	//	*Message_SyncReply
 	//	*Message_Ticket
 	//	*Message_TicketReply
+	//	*Message_Watch
+	//	*Message_WatchReply
+	//	*Message_Invalidation
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -874,6 +877,33 @@ func (x *Message) GetTicketReply() *TicketReply {
 	return nil
 }
 
+func (x *Message) GetWatch() *WatchRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Watch); ok {
+			return x.Watch
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetWatchReply() *WatchReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WatchReply); ok {
+			return x.WatchReply
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetInvalidation() *Invalidation {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Invalidation); ok {
+			return x.Invalidation
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -956,6 +986,18 @@ type Message_TicketReply struct {
 	TicketReply *TicketReply `protobuf:"bytes,37,opt,name=ticket_reply,json=ticketReply,proto3,oneof"`
 }
 
+type Message_Watch struct {
+	Watch *WatchRequest `protobuf:"bytes,80,opt,name=watch,proto3,oneof"`
+}
+
+type Message_WatchReply struct {
+	WatchReply *WatchReply `protobuf:"bytes,81,opt,name=watch_reply,json=watchReply,proto3,oneof"`
+}
+
+type Message_Invalidation struct {
+	Invalidation *Invalidation `protobuf:"bytes,82,opt,name=invalidation,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -993,6 +1035,12 @@ func (*Message_SyncReply) isMessage_Body() {}
 func (*Message_Ticket) isMessage_Body() {}
 
 func (*Message_TicketReply) isMessage_Body() {}
+
+func (*Message_Watch) isMessage_Body() {}
+
+func (*Message_WatchReply) isMessage_Body() {}
+
+func (*Message_Invalidation) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -2335,8 +2383,10 @@ type PrepareReply struct {
 	OriginTs uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
 	// If not 0, the reply is valid only for a commit that is ordered by this sequencer (N7).
 	RequiredSequencer uint64 `protobuf:"fixed64,13,opt,name=required_sequencer,json=requiredSequencer,proto3" json:"required_sequencer,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A written key has a registration (W2). It affects only progress.
+	IsWatched     bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareReply) Reset() {
@@ -2416,6 +2466,13 @@ func (x *PrepareReply) GetRequiredSequencer() uint64 {
 		return x.RequiredSequencer
 	}
 	return 0
+}
+
+func (x *PrepareReply) GetIsWatched() bool {
+	if x != nil {
+		return x.IsWatched
+	}
+	return false
 }
 
 // BeginRequest implements C1. The reply UNDECIDED means that the record is PENDING(attempt).
@@ -2832,7 +2889,9 @@ type Resolve struct {
 	// A read of the transaction failed, so it had no chance to use its reservations (Q5).
 	IsInterrupted bool `protobuf:"varint,4,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
 	// That of the Outcome (N4).
-	TicketBounds  *TicketBounds `protobuf:"bytes,8,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
+	TicketBounds *TicketBounds `protobuf:"bytes,8,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
+	// A PrepareReply had that field set, so this message should not wait to share a packet.
+	IsWatched     bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2902,6 +2961,13 @@ func (x *Resolve) GetTicketBounds() *TicketBounds {
 	return nil
 }
 
+func (x *Resolve) GetIsWatched() bool {
+	if x != nil {
+		return x.IsWatched
+	}
+	return false
+}
+
 // Inheritance lets the waiting Prepare of an attempt pass the locks of the calls that started at or after start_time_us,
 // because such a call waits for the attempt on another shard (Q8). It has no reply, and affects only progress.
 type Inheritance struct {
@@ -2956,6 +3022,275 @@ func (x *Inheritance) GetStartTimeUs() uint64 {
 	return 0
 }
 
+// WatchRequest opens, changes or renews the subscription of one client at one shard (W1). A client has one in flight.
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random.
+	SubscriberId uint64 `protobuf:"fixed64,1,opt,name=subscriber_id,json=subscriberId,proto3" json:"subscriber_id,omitempty"`
+	// That of the reply that opened the subscription. 0 opens one, in place of the subscriber's previous one.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// One more than in the subscriber's previous request.
+	Sequence   uint64               `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Added      []*WatchRegistration `protobuf:"bytes,4,rep,name=added,proto3" json:"added,omitempty"`
+	RemovedIds []uint64             `protobuf:"varint,5,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	// The highest batch_number received in this incarnation.
+	ReceivedBatchNumber uint64 `protobuf:"varint,6,opt,name=received_batch_number,json=receivedBatchNumber,proto3" json:"received_batch_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WatchRequest) GetSubscriberId() uint64 {
+	if x != nil {
+		return x.SubscriberId
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetAdded() []*WatchRegistration {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetRemovedIds() []uint64 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetReceivedBatchNumber() uint64 {
+	if x != nil {
+		return x.ReceivedBatchNumber
+	}
+	return 0
+}
+
+// WatchRegistration asks for an Invalidation after each change of selection.
+type WatchRegistration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the subscriber.
+	Id            uint64   `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Selection     *KeyRead `protobuf:"bytes,2,opt,name=selection,proto3" json:"selection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRegistration) Reset() {
+	*x = WatchRegistration{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRegistration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRegistration) ProtoMessage() {}
+
+func (x *WatchRegistration) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRegistration.ProtoReflect.Descriptor instead.
+func (*WatchRegistration) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *WatchRegistration) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *WatchRegistration) GetSelection() *KeyRead {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+type WatchReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The subscription's latest batch. Absent if the agent does not have the subscription (W4).
+	Invalidation *Invalidation `protobuf:"bytes,1,opt,name=invalidation,proto3" json:"invalidation,omitempty"`
+	// The registrations of the request were not added, because the shard is at its limit.
+	IsFull        bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchReply) Reset() {
+	*x = WatchReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchReply) ProtoMessage() {}
+
+func (x *WatchReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
+func (*WatchReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WatchReply) GetInvalidation() *Invalidation {
+	if x != nil {
+		return x.Invalidation
+	}
+	return nil
+}
+
+func (x *WatchReply) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+// Invalidation is a batch of registrations whose selections may have changed (W3). The agent also sends it unasked, with
+// the request_id of the latest WatchRequest.
+type Invalidation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	BatchNumber uint64                 `protobuf:"varint,2,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
+	// Empty once the batch is acknowledged.
+	RegistrationIds []uint64 `protobuf:"varint,3,rep,packed,name=registration_ids,json=registrationIds,proto3" json:"registration_ids,omitempty"`
+	// The agent has stopped. It affects only progress.
+	IsAgentStopped bool `protobuf:"varint,4,opt,name=is_agent_stopped,json=isAgentStopped,proto3" json:"is_agent_stopped,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Invalidation) Reset() {
+	*x = Invalidation{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invalidation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invalidation) ProtoMessage() {}
+
+func (x *Invalidation) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
+func (*Invalidation) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Invalidation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Invalidation) GetBatchNumber() uint64 {
+	if x != nil {
+		return x.BatchNumber
+	}
+	return 0
+}
+
+func (x *Invalidation) GetRegistrationIds() []uint64 {
+	if x != nil {
+		return x.RegistrationIds
+	}
+	return nil
+}
+
+func (x *Invalidation) GetIsAgentStopped() bool {
+	if x != nil {
+		return x.IsAgentStopped
+	}
+	return false
+}
+
 // SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
 type SnapshotRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2974,7 +3309,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3321,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3334,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -3080,7 +3415,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3427,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3440,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -3189,7 +3524,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3536,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3549,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -3298,7 +3633,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xbc\x0e\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x81\x10\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3346,7 +3681,11 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"sync_reply\x18# \x01(\v2\x1d.jubilee.message.v1.SyncReplyH\x00R\tsyncReply\x12;\n" +
 	"\x06ticket\x18$ \x01(\v2!.jubilee.message.v1.TicketRequestH\x00R\x06ticket\x12D\n" +
-	"\fticket_reply\x18% \x01(\v2\x1f.jubilee.message.v1.TicketReplyH\x00R\vticketReplyB\x06\n" +
+	"\fticket_reply\x18% \x01(\v2\x1f.jubilee.message.v1.TicketReplyH\x00R\vticketReply\x128\n" +
+	"\x05watch\x18P \x01(\v2 .jubilee.message.v1.WatchRequestH\x00R\x05watch\x12A\n" +
+	"\vwatch_reply\x18Q \x01(\v2\x1e.jubilee.message.v1.WatchReplyH\x00R\n" +
+	"watchReply\x12F\n" +
+	"\finvalidation\x18R \x01(\v2 .jubilee.message.v1.InvalidationH\x00R\finvalidationB\x06\n" +
 	"\x04body\"\xa2\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -3483,7 +3822,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xc4\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xe3\x02\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
@@ -3491,7 +3830,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fhot_key_indexes\x18\x04 \x03(\rR\rhotKeyIndexes\x12(\n" +
 	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12\x1b\n" +
 	"\torigin_ts\x18\a \x01(\x06R\boriginTs\x12-\n" +
-	"\x12required_sequencer\x18\r \x01(\x06R\x11requiredSequencer\"\x86\x01\n" +
+	"\x12required_sequencer\x18\r \x01(\x06R\x11requiredSequencer\x12\x1d\n" +
+	"\n" +
+	"is_watched\x18\x1e \x01(\bR\tisWatched\"\x86\x01\n" +
 	"\fBeginRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12%\n" +
 	"\x0ewritten_shards\x18\x02 \x03(\rR\rwrittenShards\x12\x16\n" +
@@ -3523,16 +3864,38 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\"F\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xfc\x01\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\x9b\x02\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
 	"\x12keeps_reservations\x18\x03 \x01(\bR\x11keepsReservations\x12%\n" +
 	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\x12E\n" +
-	"\rticket_bounds\x18\b \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\"j\n" +
+	"\rticket_bounds\x18\b \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12\x1d\n" +
+	"\n" +
+	"is_watched\x18\x1e \x01(\bR\tisWatched\"j\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
-	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\xaa\x04\n" +
+	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\x83\x02\n" +
+	"\fWatchRequest\x12#\n" +
+	"\rsubscriber_id\x18\x01 \x01(\x06R\fsubscriberId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12;\n" +
+	"\x05added\x18\x04 \x03(\v2%.jubilee.message.v1.WatchRegistrationR\x05added\x12\x1f\n" +
+	"\vremoved_ids\x18\x05 \x03(\x04R\n" +
+	"removedIds\x122\n" +
+	"\x15received_batch_number\x18\x06 \x01(\x04R\x13receivedBatchNumber\"^\n" +
+	"\x11WatchRegistration\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x129\n" +
+	"\tselection\x18\x02 \x01(\v2\x1b.jubilee.message.v1.KeyReadR\tselection\"k\n" +
+	"\n" +
+	"WatchReply\x12D\n" +
+	"\finvalidation\x18\x01 \x01(\v2 .jubilee.message.v1.InvalidationR\finvalidation\x12\x17\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xa8\x01\n" +
+	"\fInvalidation\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
+	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12)\n" +
+	"\x10registration_ids\x18\x03 \x03(\x04R\x0fregistrationIds\x12(\n" +
+	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xaa\x04\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -3629,7 +3992,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
@@ -3664,16 +4027,20 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*StatusReply)(nil),         // 30: jubilee.message.v1.StatusReply
 	(*Resolve)(nil),             // 31: jubilee.message.v1.Resolve
 	(*Inheritance)(nil),         // 32: jubilee.message.v1.Inheritance
-	(*SnapshotRequest)(nil),     // 33: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 34: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 35: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 36: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 37: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 38: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 39: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 40: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 41: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 42: jubilee.record.v1.SnapshotPin
+	(*WatchRequest)(nil),        // 33: jubilee.message.v1.WatchRequest
+	(*WatchRegistration)(nil),   // 34: jubilee.message.v1.WatchRegistration
+	(*WatchReply)(nil),          // 35: jubilee.message.v1.WatchReply
+	(*Invalidation)(nil),        // 36: jubilee.message.v1.Invalidation
+	(*SnapshotRequest)(nil),     // 37: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 38: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 39: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 40: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 41: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 42: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 43: jubilee.record.v1.Operation
+	(*record.DecidedId)(nil),    // 44: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 45: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 46: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -3687,55 +4054,61 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
 	29, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
 	30, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	35, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	33, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	34, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	39, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	37, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	38, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	32, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
 	13, // 17: jubilee.message.v1.Message.sync_reply:type_name -> jubilee.message.v1.SyncReply
 	14, // 18: jubilee.message.v1.Message.ticket:type_name -> jubilee.message.v1.TicketRequest
 	15, // 19: jubilee.message.v1.Message.ticket_reply:type_name -> jubilee.message.v1.TicketReply
-	2,  // 20: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	3,  // 21: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	36, // 22: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	8,  // 23: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	9,  // 24: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	11, // 25: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
-	11, // 26: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
-	1,  // 27: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
-	1,  // 28: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	37, // 29: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	17, // 30: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	16, // 31: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	38, // 32: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	39, // 33: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	36, // 34: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	19, // 35: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	21, // 36: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	36, // 37: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	23, // 38: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	36, // 39: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	36, // 40: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	36, // 41: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	27, // 42: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	4,  // 43: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	16, // 44: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	29, // 45: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	36, // 46: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 47: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	36, // 48: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	5,  // 49: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	40, // 50: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	41, // 51: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	40, // 52: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	42, // 53: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	6,  // 54: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	33, // 20: jubilee.message.v1.Message.watch:type_name -> jubilee.message.v1.WatchRequest
+	35, // 21: jubilee.message.v1.Message.watch_reply:type_name -> jubilee.message.v1.WatchReply
+	36, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
+	2,  // 23: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	3,  // 24: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	40, // 25: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	8,  // 26: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	9,  // 27: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	11, // 28: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
+	11, // 29: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
+	1,  // 30: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
+	1,  // 31: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
+	41, // 32: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	17, // 33: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	16, // 34: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	42, // 35: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	43, // 36: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	40, // 37: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	19, // 38: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	21, // 39: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	40, // 40: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 41: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	40, // 42: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	40, // 43: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	40, // 44: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	27, // 45: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	4,  // 46: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	16, // 47: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	29, // 48: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	40, // 49: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 50: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	40, // 51: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	34, // 52: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
+	8,  // 53: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
+	36, // 54: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
+	5,  // 55: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	44, // 56: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	45, // 57: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	44, // 58: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	46, // 59: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	6,  // 60: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -3763,6 +4136,9 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_SyncReply)(nil),
 		(*Message_Ticket)(nil),
 		(*Message_TicketReply)(nil),
+		(*Message_Watch)(nil),
+		(*Message_WatchReply)(nil),
+		(*Message_Invalidation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3770,7 +4146,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/watch"
 )
 
 // Never is the time of a timer or deadline that is not set.
@@ -57,6 +58,7 @@ type Config struct {
 	MaxParkedRequests int
 	// ReplyBudget refuses a read whose reply arrives at the bound.
 	ReplyBudget *ReplyBudget
+	Watches     watch.SubscriptionConfig
 }
 
 // NewConfig returns the default configuration.
@@ -78,6 +80,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
 		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},
+		Watches:           watch.NewSubscriptionConfig(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/watch"
 )
 
 // shardHealth is the failure detector of one shard. A request that times out while the shard is
@@ -135,5 +136,8 @@ func (w *Writer) HandleConnectionLoss(shards []int) {
 				r.scheduleRetransmission(0)
 			}
 		}
+	}
+	for _, shard := range shards {
+		w.updateSubscription(shard, (*watch.Subscription).RequestRenewal)
 	}
 }

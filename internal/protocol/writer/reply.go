@@ -21,6 +21,8 @@ func isValidReply(request, reply *message.Message) bool {
 		return isValidReadReply(body.Read, reply.GetReadReply())
 	case *message.Message_Prepare:
 		return isValidPrepareReply(body.Prepare, reply.GetPrepareReply())
+	case *message.Message_Watch:
+		return reply.GetWatchReply() != nil
 	case *message.Message_Begin:
 		return isValidOutcome(reply.GetOutcome(), false)
 	case *message.Message_Commit:

@@ -19,6 +19,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/watch"
 )
 
 const maxAbandonedRequests = 256
@@ -50,6 +51,8 @@ type Writer struct {
 	watermarkRefresh *watermarkRefresh
 	nextRefreshAt    time.Duration
 	pathCounts       map[string]uint64
+	// subscriptions holds those of the shards with a watch, by shard.
+	subscriptions map[int]*subscription
 }
 
 // New returns an idle Writer.
@@ -62,6 +65,7 @@ func New(config Config, environment Environment) *Writer {
 		shards:        make([]shardHealth, config.ShardCount),
 		hotKeys:       newHotKeyCache(),
 		pathCounts:    make(map[string]uint64),
+		subscriptions: map[int]*subscription{},
 	}
 	w.abandonedRequests, _ = simplelru.NewLRU[uint64, transmission](maxAbandonedRequests, nil) // Fails only for a capacity below 1.
 	w.latency.mean.setValue(config.MinTimeout / 16)
@@ -125,6 +129,11 @@ func (w *Writer) CancelAll(cause error) {
 func (w *Writer) Receive(reply *message.Message) {
 	if checksInvariants {
 		defer w.assertInvariants()
+	}
+	if batch := reply.GetInvalidation(); batch != nil {
+		w.now = w.environment.GetElapsed()
+		w.updateSubscription(int(reply.Shard), func(state *watch.Subscription) { state.HandleInvalidation(batch) })
+		return
 	}
 	r := w.requests.findRequest(reply.GetRequestId())
 	if int(reply.Shard) >= w.config.ShardCount || r != nil && !isValidReply(&r.message, reply) {

@@ -138,6 +138,8 @@ func collectAgentMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 		{"agent_pending_requests", "Requests in progress.", (*adminpb.AgentStatus).GetPendingRequests},
 		{"agent_cached_keys", "Keys in memory.", (*adminpb.AgentStatus).GetCachedKeys},
 		{"agent_blocked_keys", "Keys with a version whose status shard does not answer.", (*adminpb.AgentStatus).GetBlockedKeys},
+		{"agent_watch_subscriptions", "Clients with a watch, once per shard.", (*adminpb.AgentStatus).GetWatchSubscriptions},
+		{"agent_watch_registrations", "Keys and conditions of all watches.", (*adminpb.AgentStatus).GetWatchRegistrations},
 	} {
 		var sum float64
 		for _, replica := range replicas {

@@ -113,9 +113,13 @@ func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOpt
 		CachedKeys:        uint32(statistics.CachedKeys),
 		CachedStatuses:    uint32(statistics.CachedStatuses),
 		BlockedKeys:       uint32(statistics.BlockedKeys),
-		PinnedSnapshots:   statistics.PinnedSnapshots,
-		IsRestoring:       statistics.IsRestoring,
-		ReplacementCount:  uint32(status.ReplacementCount),
+
+		WatchSubscriptions: uint32(statistics.Watches.SubscriptionCount),
+		WatchRegistrations: uint32(statistics.Watches.RegistrationCount),
+
+		PinnedSnapshots:  statistics.PinnedSnapshots,
+		IsRestoring:      statistics.IsRestoring,
+		ReplacementCount: uint32(status.ReplacementCount),
 	}
 	if statistics.UndecidedAttempts > 0 {
 		converted.OldestUndecidedId = statistics.OldestUndecided.ID.String()

@@ -48,6 +48,7 @@ func listMutations() []mutation {
 		snapshotMutations,
 		realTimeMutations,
 		ticketMutations,
+		watchMutations,
 		recoveryMutations,
 		offlineMutations,
 		dataLossMutations,

@@ -59,19 +59,24 @@ func (s *simulation) waitUntilClear(kind string, findLivenessViolation func() st
 // checkLiveness requires progress and collection: first on the healthy shards if a partition
 // lasts, and then everywhere.
 func (s *simulation) checkLiveness() {
+	s.checkWatches()
 	if slices.Contains(s.isCut[:], true) {
 		s.checkProgress("partition-progress")
 		s.waitUntilClear("partition-collection", s.findCollectableStatus)
 		s.countPath("partition: healthy shards collected")
 		s.checkProgress("partition-progress")
 		s.healPartition()
+		s.checkWatches()
 	}
 	s.checkSnapshotProgress()
 	s.checkCollection()
 	if s.drawChance(0.3) && s.store.releaseAllLateCreates() > 0 {
 		s.checkCollection()
 	}
+	s.checkWatches()
 	s.checkProgress("progress")
+	s.checkWatches()
+	s.closeWatches()
 	if s.drawChance(0.3) {
 		s.checkContendedProgress()
 	}

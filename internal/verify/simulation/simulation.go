@@ -31,6 +31,7 @@ type simulation struct {
 	hosts     [][]*agentHost
 	writers   []*writerHost
 	clients   []*client
+	watches   []*watchClient
 
 	partition partition
 	isCut     [maxShardCount]bool
@@ -168,6 +169,7 @@ func (w *worker) runSeed(seed uint64, selected *profile, trace io.Writer) *Viola
 func (s *simulation) runPhases() {
 	s.startWorkload()
 	s.startSnapshotReaders()
+	s.maintainWatches()
 	s.scheduleTakeovers()
 	s.scheduleClockSkew()
 	s.schedulePartitions()

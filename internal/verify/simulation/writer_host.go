@@ -39,6 +39,9 @@ func (s *simulation) startWriter() *writerHost {
 	if s.drawChance(s.oldWriterRate) {
 		config.VersionGate = &version.Gate{}
 	}
+	if s.watchCount > 0 {
+		config.Watches = s.subscriptionConfig
+	}
 	if !s.sendsEarlyCopies {
 		config.MaxEarlyCopies = 0
 	}

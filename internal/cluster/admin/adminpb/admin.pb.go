@@ -1898,7 +1898,9 @@ type AgentStatus struct {
 	CachedKeys        uint32  `protobuf:"varint,8,opt,name=cached_keys,json=cachedKeys,proto3" json:"cached_keys,omitempty"`
 	CachedStatuses    uint32  `protobuf:"varint,9,opt,name=cached_statuses,json=cachedStatuses,proto3" json:"cached_statuses,omitempty"`
 	// Keys with a version whose status shard does not answer.
-	BlockedKeys uint32 `protobuf:"varint,10,opt,name=blocked_keys,json=blockedKeys,proto3" json:"blocked_keys,omitempty"`
+	BlockedKeys        uint32 `protobuf:"varint,10,opt,name=blocked_keys,json=blockedKeys,proto3" json:"blocked_keys,omitempty"`
+	WatchSubscriptions uint32 `protobuf:"varint,40,opt,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
+	WatchRegistrations uint32 `protobuf:"varint,41,opt,name=watch_registrations,json=watchRegistrations,proto3" json:"watch_registrations,omitempty"`
 	// Set if undecided_attempts is not 0.
 	OldestUndecidedId      string            `protobuf:"bytes,11,opt,name=oldest_undecided_id,json=oldestUndecidedId,proto3" json:"oldest_undecided_id,omitempty"`
 	OldestUndecidedSeconds float64           `protobuf:"fixed64,12,opt,name=oldest_undecided_seconds,json=oldestUndecidedSeconds,proto3" json:"oldest_undecided_seconds,omitempty"`
@@ -2011,6 +2013,20 @@ func (x *AgentStatus) GetCachedStatuses() uint32 {
 func (x *AgentStatus) GetBlockedKeys() uint32 {
 	if x != nil {
 		return x.BlockedKeys
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetWatchSubscriptions() uint32 {
+	if x != nil {
+		return x.WatchSubscriptions
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetWatchRegistrations() uint32 {
+	if x != nil {
+		return x.WatchRegistrations
 	}
 	return 0
 }
@@ -2307,7 +2323,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
 	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12.\n" +
 	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\x127\n" +
-	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollbackJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xfe\x06\n" +
+	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollbackJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xe0\a\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2323,7 +2339,9 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"cachedKeys\x12'\n" +
 	"\x0fcached_statuses\x18\t \x01(\rR\x0ecachedStatuses\x12!\n" +
 	"\fblocked_keys\x18\n" +
-	" \x01(\rR\vblockedKeys\x12.\n" +
+	" \x01(\rR\vblockedKeys\x12/\n" +
+	"\x13watch_subscriptions\x18( \x01(\rR\x12watchSubscriptions\x12/\n" +
+	"\x13watch_registrations\x18) \x01(\rR\x12watchRegistrations\x12.\n" +
 	"\x13oldest_undecided_id\x18\v \x01(\tR\x11oldestUndecidedId\x128\n" +
 	"\x18oldest_undecided_seconds\x18\f \x01(\x01R\x16oldestUndecidedSeconds\x123\n" +
 	"\bhot_keys\x18\r \x03(\v2\x18.jubilee.admin.v1.HotKeyR\ahotKeys\x12N\n" +

@@ -1968,6 +1968,20 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WatchRegistrations != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchRegistrations))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.WatchSubscriptions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchSubscriptions))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsRestoring {
 		i--
 		if m.IsRestoring {
@@ -2978,6 +2992,12 @@ func (m *AgentStatus) SizeVT() (n int) {
 	}
 	if m.IsRestoring {
 		n += 3
+	}
+	if m.WatchSubscriptions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatchSubscriptions))
+	}
+	if m.WatchRegistrations != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatchRegistrations))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8174,6 +8194,44 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchSubscriptions", wireType)
+			}
+			m.WatchSubscriptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchSubscriptions |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchRegistrations", wireType)
+			}
+			m.WatchRegistrations = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchRegistrations |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
