@@ -17,7 +17,6 @@ type Config struct {
 	// Owner is a random non-zero number that no other Agent has.
 	Owner uint64
 	// TicketLink is shared by the agents of one process. nil disables tickets.
-	// They spare reads their validations (journal/tickets.md). Hosts leave it nil until they are checked under faults on real processes.
 	TicketLink *sequencer.Link
 	// VersionGate says which messages the Agent may send, and which records it may store.
 	VersionGate *clusterversion.Gate

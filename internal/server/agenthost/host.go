@@ -4,6 +4,7 @@ package agenthost
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
 // localAddressBit marks the address of an agent of this Host. The other bits are its shard.
@@ -29,6 +31,7 @@ type Host struct {
 	budget        budget
 	clients       clientCounter
 	loadBudget    *agent.LoadBudget
+	ticketLink    *sequencer.Link
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.
 }
@@ -39,6 +42,7 @@ func New(config Config) *Host {
 	h := &Host{config: config, startTime: time.Now(), supervisors: make([]atomic.Pointer[supervisor], config.ShardCount), resolvedState: record.NewResolvedStateTable(config.ShardCount)}
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
 	h.loadBudget = agent.NewLoadBudget(GetLoadBudgetBytes())
+	h.ticketLink = sequencer.NewLink(sequencer.NewConfig(config.ShardCount), rand.Uint64())
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h
 }

@@ -344,6 +344,12 @@ func TestInProcessRunsRealAgents(t *testing.T) {
 		require.True(t, connection.Send(newRead(uint32(record.GetKeyShard("k", 2)), 1, "k"), false))
 		return len(transporttest.Receive(t, replies).GetReadReply().GetStates()) == 1
 	})
+	transporttest.WaitUntil(t, "the agents have a sequencer", func() bool {
+		read := newRead(uint32(record.GetKeyShard("k", 2)), 2, "k")
+		read.GetRead().RequestsTickets = true
+		require.True(t, connection.Send(read, false))
+		return transporttest.Receive(t, replies).GetReadReply().GetTicketBounds() != nil
+	})
 }
 
 func TestKeyCachesShareOneBound(t *testing.T) {

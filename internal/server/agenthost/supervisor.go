@@ -56,7 +56,7 @@ func (s *supervisor) createAgent() {
 	s.createdAt, s.publishedVersion = s.elapsed, record.ResolvedStateVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
-	agentConfig.LoadBudget = s.host.loadBudget
+	agentConfig.LoadBudget, agentConfig.TicketLink = s.host.loadBudget, s.host.ticketLink
 	agentConfig.ReportRefusal = func(err error) { config.Logger.Error("store refused a record", "shard_id", s.shard, "error", err) }
 	s.agent = config.NewAgent(agentConfig, s)
 }
