@@ -21,7 +21,7 @@ A restarted replica waits for all voters, since its disk may be old. The demotio
 | Option for the default | Verdict |
 |---|---|
 | A sync record names its incarnation, and a running peer confirms that none came between | Not built. It needs new formats, helps no reboot, and trusts a machine that was restored with its memory, which waits today. |
-| A learner joins with the reports of a running majority | Built, and safe. But it resumes no shard, and it changed how a dead voter moves: `TestCrashInEachStepOfAMove` no longer reached its later steps. It now applies only with the setting. |
+| A learner joins with the reports of a running majority | Built, and safe. But it resumes no shard, and it changed how a dead voter moves: `TestCrashInEachStepOfAMove` no longer reached its later steps. With three replicas it now applies only with the setting. |
 
 ## Rules
 
@@ -58,7 +58,7 @@ Damage confined to the last synced frames of a log looks like a torn write. The 
 
 - With the setting, the three scenarios of the table ended with 0 of 30 shards down and no violation, in one run each. 88, 28 and 155 of about 53,000, 53,000 and 60,000 calls failed, around the time without a majority.
 - On 6 processes sharing 4 busy cores, all 30 shards served 1.65, 1.65 and 1.82 s after the start of two zones that had lost power.
-- `TestSimulationWithoutDiskRollback` switches the setting, restores images while it is off, and requires a write within 5 s from any intact majority. 750 seeds pass.
+- `TestSimulationWithoutDiskRollback` switches the setting, restores images while it is off, and requires a write within 5 s from any intact majority. 750 seeds passed before I limited the rule for learners to the setting, and 150 afterwards.
 - `TestEveryIntactMajorityResumesWithoutDiskRollback` enumerates safety and availability for three and five replicas. The `intact.*` mutations break each rule.
 
 The first version failed 3 of 300 seeds. One was [an older bug](bug-abandoned-commit-index-halts-replica.md). In the others an intact majority waited.

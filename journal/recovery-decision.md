@@ -35,7 +35,7 @@ Only one was wrong for five voters: a commit that a peer has heard of proves a l
 | Intersection alone: with five voters, a restart needs only three other reports | Unsafe, found on paper. A silent leader has the old incarnation's acknowledgment. A voter reports, and then acknowledges the same entry. The entry commits on two real disks, and the other three elect a leader without it. It needs the accepted incarnations in every vote and acknowledgment. |
 | A chained hash in place of the log samples | Not built. It changes messages and files, so both mechanisms would exist during a rolling upgrade. |
 | A plain struct for reports | Not built. It adds a conversion of 15 fields, and the enumeration takes about 1 s without one. |
-| Delete detectors | Rejected, since each covers a documented case. So the code did not shrink by the third that I aimed for. |
+| Delete detectors | Rejected, since each covers a documented case. I had aimed for a third fewer lines, but the two steps added 390. `replica` has 114 methods. |
 
 ## Evidence
 
@@ -43,7 +43,7 @@ Only one was wrong for five voters: a commit that a peer has heard of proves a l
   Those included bootstraps, unusable reports and proposed voters. Every action, term, floor, status and sync record was equal.
 - 400 seeds of `TestSimulation` and of `TestSimulationOfRollbacks` sent the same frames at the same times before and after the change. After the move of the detectors I repeated 100.
 - One input differs on purpose, and no seed showed it: a report of an earlier generation is now always ignored. Some predicates had still read it.
-- `TestEveryDecisionKeepsTheCommittedEntries` starts from what each member really acknowledged and what happened to its disk, with nine faults in ten configurations.
+- `TestEveryDecisionKeepsTheCommittedEntries` starts from what each member really acknowledged and what happened to its disk, with nine faults in eleven configurations.
   It checks the floor and the term against the real commit index, and that every tolerated scenario resumes.
   It has one linear log and simultaneous reports, so it cannot check fencing. The simulation does that.
 

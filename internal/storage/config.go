@@ -195,8 +195,8 @@ func (c *Config) validateFields() error {
 		}
 	}
 	for shard, nodes := range c.Replicas {
-		if (len(nodes) != 1 && len(nodes) != 3) || !hasDistinctIDs(nodes) {
-			return fmt.Errorf("parameter Replicas[%d] is %v, expected 1 or 3 distinct positive node IDs", shard, nodes)
+		if len(nodes)%2 == 0 || len(nodes) > maxReplicaCount || !hasDistinctIDs(nodes) {
+			return fmt.Errorf("parameter Replicas[%d] is %v, expected 1, 3 or 5 distinct positive node IDs", shard, nodes)
 		}
 		if c.Network == nil && len(nodes) > 1 && slices.Contains(nodes, c.NodeID) {
 			return fmt.Errorf("parameter Network is nil, but shard %d has %d replicas", shard, len(nodes))

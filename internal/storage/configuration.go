@@ -8,16 +8,18 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/storage/commitgossip"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 const (
 	// configurationTag is the first byte of an entry, and of a Configuration.Encoded, that holds a configuration.
 	configurationTag = 0xC0
-	// replicaCount is the number of voters of a shard that can move.
-	replicaCount = 3
-	// maxMemberCount bounds the voters and learners of a shard together.
-	maxMemberCount = 6
+	// defaultReplicaCount is also the least number of replicas of a shard that can move.
+	defaultReplicaCount = 3
+	maxReplicaCount     = commitgossip.MaxVoterCount
+	// maxExtraMemberCount bounds the members of a shard beyond its replica count.
+	maxExtraMemberCount = 3
 )
 
 // configuration is immutable once it is shared. Its getters accept nil, which has generation 0.
@@ -76,7 +78,7 @@ func newConfState(c *configuration) *raftpb.ConfState {
 	}
 }
 
-func describeConfiguration(c *configuration) Configuration {
+func describeConfiguration(c *configuration, replicaCount int) Configuration {
 	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId}
 	described.Voters, described.Learners = splitMembers(c)
 	described.IsStable = c.Generation == 0 || (!c.IsJoint() && len(c.Voters) == replicaCount && len(described.Learners) == 0)
@@ -114,7 +116,7 @@ func validateConfiguration(c *configuration) error {
 	for _, member := range c.Members {
 		nodes = append(nodes, member.Node)
 	}
-	isValid := len(nodes) <= maxMemberCount && len(c.Voters) > 0
+	isValid := len(nodes) <= maxReplicaCount+maxExtraMemberCount && len(c.Voters) > 0
 	for _, list := range [][]NodeID{nodes, c.Voters, c.OutgoingVoters} {
 		isValid = isValid && slices.IsSorted(list) && hasDistinctIDs(list) && len(subtractNodes(list, nodes)) == 0
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A restarted replica needs the reports of all other voters. So a leader demotes a voter whose node is down,
-// and the other two can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
+// and the others can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
 
 const (
 	// contactTicks is the time within which a running node answers a replica that has just started or been elected.
@@ -20,8 +20,8 @@ const (
 	leavingTimeoutTicks = 12 * electionTicks
 )
 
-// canDemote reports whether the timeout of a silent or blocking voter has expired, and the other follower has answered since then.
-// Every quorum of the next configuration needs that follower, and the silent voter may return and commit the change.
+// canDemote reports whether the timeout of a silent or blocking voter has expired, and a quorum has answered since then.
+// The next configuration needs that quorum, and the silent voter may return and commit the change.
 func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
 	r := m.replica
 	peer, config := r.findPeer(id), r.incarnation.config
@@ -37,7 +37,13 @@ func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
 	if isLeaving && m.isBlockingMove(peer) {
 		expiryTick = min(expiryTick, peer.blockedInterval.startTick+leavingTimeoutTicks)
 	}
-	return slices.ContainsFunc(r.peers, func(other *replicaPeer) bool { return other != peer && other.isVoter && other.receiveTick > expiryTick })
+	liveCount := 1
+	for _, other := range r.peers {
+		if other != peer && other.isVoter && other.receiveTick > expiryTick {
+			liveCount++
+		}
+	}
+	return liveCount > r.replicaCount/2
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is

@@ -9,8 +9,8 @@ import (
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
-// A quorum needs only one follower. On a busy node, the messages between a leader and its other
-// follower therefore wait for a frame that must be sent anyway, which halves the packets of Raft.
+// A quorum needs only half of the followers. On a busy node, the messages between a leader and its other
+// followers therefore wait for a frame that must be sent anyway, which halves the packets of Raft.
 // journal/relays.md has the measurements.
 const (
 	noFrameDue      = time.Duration(math.MaxInt64)
@@ -24,30 +24,34 @@ func (s *peerSession) updateHealth() {
 	s.isHealthy = s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
 }
 
-// isLazyFollower reports whether leader should form its quorums with other, and not with follower. Between
-// healthy ones it takes the next on the ring of IDs, so in a group of three every link has one urgent direction.
-func isLazyFollower(leader, follower, other NodeID, isFollowerHealthy, isOtherHealthy bool) bool {
-	return isOtherHealthy && (!isFollowerHealthy || other-leader < follower-leader)
+// isLazyFollower reports whether leader should form its quorums with other peers than follower. Among healthy ones
+// it takes the next on the ring of IDs, so every link has one urgent direction.
+func isLazyFollower(leader, follower NodeID, isFollowerHealthy bool, peers []*replicaPeer) bool {
+	preferredCount := 0
+	for _, other := range peers {
+		id := other.session.peer
+		isEligible := id != leader && id != follower && other.isVoter && other.session.isHealthy
+		if isEligible && (!isFollowerHealthy || id-leader < follower-leader) {
+			preferredCount++
+		}
+	}
+	return preferredCount >= len(peers)/2
 }
 
 // canDelay reports whether no request is likely to wait for message. Both ends of a link decide alone, and
 // a wrong decision costs only time.
 func (r *replica) canDelay(peer *replicaPeer, message *storagepb.RaftMessage) bool {
 	inc := r.incarnation
-	if !r.partition.isBusy || len(r.peers) != 2 {
+	if !r.partition.isBusy || len(r.peers)+1 != max(len(r.configuration.Voters), defaultReplicaCount) {
 		return false
 	}
-	other := r.peers[0]
-	if other == peer {
-		other = r.peers[1]
-	}
-	self, isOtherHealthy := inc.config.NodeID, other.isVoter && other.session.isHealthy
+	self := inc.config.NodeID
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		return isLazyFollower(self, peer.session.peer, other.session.peer, peer.session.isHealthy, isOtherHealthy) ||
+		return isLazyFollower(self, peer.session.peer, peer.session.isHealthy, r.peers) ||
 			len(message.Entries) == 0 && len(message.Context) == 0
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		return isLazyFollower(peer.session.peer, self, other.session.peer, inc.balancer.acceptsLeaders, isOtherHealthy)
+		return isLazyFollower(peer.session.peer, self, inc.balancer.acceptsLeaders, r.peers)
 	}
 	return false
 }

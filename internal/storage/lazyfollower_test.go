@@ -13,11 +13,16 @@ import (
 
 // newBusyReplica returns the replica of node self in a healthy group of the nodes 0, 1 and 2.
 func newBusyReplica(self NodeID, network Network) *replica {
+	return newBusyReplicaOfGroup(self, 3, network)
+}
+
+func newBusyReplicaOfGroup(self NodeID, voterCount uint64, network Network) *replica {
 	inc := &incarnation{id: 1, config: &Config{NodeID: self, Network: network, Tuning: tuning.Values{LazyFollowerDelay: time.Second}}}
 	inc.balancer.acceptsLeaders = true
-	r := &replica{log: &replicaLog{}, incarnation: inc, partition: &partition{isBusy: true}, configuration: &configuration{}}
+	r := &replica{log: &replicaLog{}, incarnation: inc, partition: &partition{isBusy: true}, configuration: &configuration{Voters: make([]NodeID, voterCount)}}
 	r.conflicts.replica = r
-	for _, id := range []NodeID{(self + 1) % 3, (self + 2) % 3} {
+	for offset := range voterCount - 1 {
+		id := (self + offset + 1) % voterCount
 		r.peers = append(r.peers, &replicaPeer{isVoter: true, session: &peerSession{incarnation: inc, peer: id, isHealthy: true, peerLoad: nodeLoad{acceptsLeaders: true}}})
 	}
 	return r

@@ -180,7 +180,7 @@ func (r *replica) setConfiguration(next *configuration) {
 			peer.cancelTransfer()
 		}
 	}
-	r.configuration, r.description, r.log.configuration = next, describeConfiguration(next), next
+	r.configuration, r.description, r.log.configuration = next, describeConfiguration(next, r.replicaCount), next
 	r.peers, r.isVoter = peers, next.IsVoter(inc.config.NodeID)
 }
 
@@ -240,11 +240,11 @@ func (r *replica) raiseTerm(term uint64) {
 }
 
 // resetProgress makes a leader forget what peer has acknowledged, which Raft never does by itself.
-// Removing the peer and adding it again, on this leader only, has that effect. In between, the quorum
-// of three voters is both others, which is stricter. With other voters it would be weaker.
+// Removing the peer and adding it again, on this leader only, has that effect. In between, a quorum
+// keeps its size if the number of voters was odd. Otherwise it would be smaller.
 func (r *replica) resetProgress(peer *replicaPeer) {
 	c, id := r.configuration, peer.session.peer
-	if c.IsJoint() || (peer.isVoter && len(c.Voters) != replicaCount) {
+	if c.IsJoint() || (peer.isVoter && len(c.Voters)%2 == 0) {
 		r.stepDown()
 		return
 	}

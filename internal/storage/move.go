@@ -60,14 +60,16 @@ func (m *movePlanner) planConfiguration() *configuration {
 	return next
 }
 
-// planVoterChange promotes a learner, demotes a voter, or both. All voters of the result are current.
+// planVoterChange promotes a learner, demotes a voter, or both. At most one voter is missing, so that
+// every quorum remains a majority of replicaCount.
 func (m *movePlanner) planVoterChange(assigned []NodeID) *configuration {
 	r := m.replica
 	c := r.configuration
 	var candidates [][]NodeID
 	learners, unassigned := r.description.Learners, subtractNodes(c.Voters, assigned)
-	if len(c.Voters) < replicaCount {
-		// Any third voter is better than none.
+	//mutation:five.oneDemotion replace r.replicaCount => defaultReplicaCount
+	if len(c.Voters) < r.replicaCount {
+		// Any further voter is better than none.
 		for _, id := range slices.Concat(assigned, learners) {
 			if slices.Contains(learners, id) && !m.isBlockingMove(r.findPeer(id)) {
 				candidates = append(candidates, append(slices.Clone(c.Voters), id))
@@ -88,7 +90,7 @@ func (m *movePlanner) planVoterChange(assigned []NodeID) *configuration {
 			}
 		}
 	}
-	if index := slices.IndexFunc(candidates, m.areCurrent); index >= 0 {
+	if index := slices.IndexFunc(candidates, m.canBecomeVoters); index >= 0 {
 		return enterJoint(c, candidates[index])
 	}
 	return nil
@@ -99,16 +101,25 @@ func (m *movePlanner) planLearnerChange(assigned []NodeID) *configuration {
 	r := m.replica
 	c := r.configuration
 	missing, unassigned := r.listAssignedNonMembers(), subtractNodes(r.description.Learners, assigned)
-	if len(missing) > 0 && len(c.Members) < maxMemberCount {
+	if len(missing) > 0 && len(c.Members) < r.replicaCount+maxExtraMemberCount {
 		return addLearner(c, missing[0])
 	}
-	hasFullRedundancy := len(c.Voters) == replicaCount && m.areCurrent(c.Voters)
+	hasFullRedundancy := len(c.Voters) == r.replicaCount && m.areCurrent(c.Voters)
 	if len(unassigned) == 0 || (!hasFullRedundancy && len(missing) == 0) {
 		return nil
 	}
 	return removeLearner(c, slices.MinFunc(unassigned, func(a, b NodeID) int {
 		return cmp.Compare(r.getSuccessorMatch(r.findPeer(a)), r.getSuccessorMatch(r.findPeer(b)))
 	}))
+}
+
+// canBecomeVoters requires that each new voter is current, and so are all of up to three voters. That is a quorum, and
+// it lets five voters replace one of two dead nodes.
+func (m *movePlanner) canBecomeVoters(voters []NodeID) bool {
+	current := slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool { return !m.areCurrent([]NodeID{id}) })
+	//mutation:five.twoDeadVoters replace defaultReplicaCount => maxReplicaCount
+	return len(current) >= min(len(voters), defaultReplicaCount) &&
+		m.areCurrent(subtractNodes(voters, m.replica.configuration.Voters))
 }
 
 // areCurrent reports whether all nodes are live, near the end of the log, and have synced the current configuration.

@@ -30,7 +30,7 @@ func TestMoveFinishesWhileItsSourceIsPartlyReachable(t *testing.T) {
 				scenario.blockLinks(s)
 				s.assignReplicas(scenario.assigned...)
 				s.runUntil("node 4 votes", progressTimeout, func() bool {
-					return slices.Contains(s.history.latest.Voters, 4) && len(s.history.latest.Members) == replicaCount
+					return slices.Contains(s.history.latest.Voters, 4) && len(s.history.latest.Members) == defaultReplicaCount
 				})
 			})
 		})

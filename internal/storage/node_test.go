@@ -66,7 +66,7 @@ func TestOpenRefusesUnsuitableDirectory(t *testing.T) {
 		"format version 1":                 func(c *Config) { c.DataDirectory = createDirectory("jubilee-storage-v1-other") },
 		"holds shard 1":                    func(c *Config) { c.Replicas = [][]NodeID{{1}} },
 		"shard 1 has replicas [1]":         func(c *Config) { c.Replicas, c.Network = [][]NodeID{{1}, {1, 2, 3}}, &process{} },
-		"expected 1 or 3 distinct":         func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
+		"expected 1, 3 or 5 distinct":      func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 2}} },
 		"parameter Network is nil":         func(c *Config) { c.Replicas = [][]NodeID{{1, 2, 3}} },
 		"parameter KeyCacheBytes is -1":    func(c *Config) { c.KeyCacheBytes = -1 },
 		"parameter LogSegmentBytes is -1":  func(c *Config) { c.LogSegmentBytes = -1 },

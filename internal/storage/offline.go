@@ -210,7 +210,7 @@ func intersectsEveryQuorum(replicas []*OfflineReplica, c *configuration) bool {
 			intactVoters[r.nodeID] = true
 		}
 	}
-	return 2*len(intactVoters) >= cmp.Or(len(c.Voters), replicaCount)
+	return 2*len(intactVoters) >= cmp.Or(len(c.Voters), defaultReplicaCount)
 }
 
 // ReplayLog applies the whole log, as the replica would after its election, and returns a scan of the resulting keys.

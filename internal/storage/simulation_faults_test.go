@@ -157,11 +157,11 @@ func (s *simulation) reassignShard(nodes []*simulatedNode) {
 	assignment := Assignment{Replicas: slices.Clone(s.placement.Shards[0].Replicas)}
 	for _, node := range nodes[:2] {
 		if !slices.Contains(assignment.Replicas, node.id) {
-			assignment.Replicas[s.random.IntN(replicaCount)] = node.id
+			assignment.Replicas[s.random.IntN(len(s.initialVoters))] = node.id
 		}
 	}
 	if slices.Reverse(assignment.Replicas); s.random.IntN(2) == 0 {
-		assignment.Configuration = describeConfiguration(s.history.latest).Encoded
+		assignment.Configuration = describeConfiguration(s.history.latest, defaultReplicaCount).Encoded
 	}
 	s.logEvent("assign nodes %v", assignment.Replicas)
 	s.placement.Version, s.placement.Shards = s.placement.Version+1, []Assignment{assignment}
@@ -243,7 +243,7 @@ func (s *simulation) forgetHistoryAfter(survivor *replica, generation uint64) {
 
 // loseTwoRedundantDisks checks that one reachable disk with all writes is enough. The two copies are from the same instant.
 func (s *simulation) loseTwoRedundantDisks(nodes []*simulatedNode) {
-	if len(s.nodes) > replicaCount {
+	if len(s.nodes) > len(s.initialVoters) {
 		return // Together with a former replica, two old copies can form a stale group.
 	}
 	voters := s.selectConvergedVoters(nodes)

@@ -54,7 +54,7 @@ func (n *simulatedNode) startProcess() {
 	loop := eventloop.New(tuning.Values{})
 	loop.Close() // Its tasks never run.
 	config := Config{
-		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{{1, 2, 3}}, Network: n,
+		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{s.initialVoters}, Network: n,
 		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 && s.history.latest.HistoryId == 0 },
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.

@@ -104,10 +104,10 @@ type replicaHistory struct {
 	hasResumedLeader bool
 }
 
-func newReplicaHistory() replicaHistory {
+func newReplicaHistory(voters []NodeID) replicaHistory {
 	return replicaHistory{
 		leaders: map[uint64]NodeID{}, appliedTerms: map[uint64]uint64{}, configurations: map[uint64]*configuration{}, descriptions: map[NodeID]string{},
-		latest: newInitialConfiguration([]NodeID{1, 2, 3}), syncedPositions: map[NodeID]position{}, minTerms: map[*incarnation]uint64{},
+		latest: newInitialConfiguration(voters), syncedPositions: map[NodeID]position{}, minTerms: map[*incarnation]uint64{},
 	}
 }
 
@@ -173,7 +173,7 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	}
 }
 
-// checkDurability requires that two nodes have synced what the replica has applied.
+// checkDurability requires that a majority of the replica count has synced what the replica has applied.
 func (s *simulation) checkDurability(id NodeID, r *replica) {
 	if s.history.syncedPositions[id].IsBefore(r.synced) {
 		s.history.syncedPositions[id] = r.synced
@@ -184,8 +184,12 @@ func (s *simulation) checkDurability(id NodeID, r *replica) {
 			copyCount++
 		}
 	}
-	if copyCount < 2 && r.log.applied.Index > 0 {
-		s.failRun("node %d applied entry %+v, which %d nodes have synced, expected 2", id, r.log.applied, copyCount)
+	expectedCount := len(s.initialVoters)/2 + 1
+	if s.history.latest.HistoryId > 0 {
+		expectedCount = 2 // A forced configuration has two voters.
+	}
+	if copyCount < expectedCount && r.log.applied.Index > 0 {
+		s.failRun("node %d applied entry %+v, which %d nodes have synced, expected %d", id, r.log.applied, copyCount, expectedCount)
 	}
 }
 

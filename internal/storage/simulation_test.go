@@ -74,6 +74,7 @@ type simulation struct {
 	// events is in descending order of dueTime.
 	events            []simulationEvent
 	nodes             []*simulatedNode
+	initialVoters     []NodeID
 	logRetentionBytes int64
 	adjustConfig      func(*Config)
 	placement         Placement
@@ -99,13 +100,18 @@ func runSimulation(t *testing.T, seed uint64, scenario func(*simulation)) (frame
 
 // runSimulationWithConfig is runSimulation with adjustConfig applied to the Config of each process.
 func runSimulationWithConfig(t *testing.T, seed uint64, adjustConfig func(*Config), scenario func(*simulation)) (frameHash uint64) {
+	return runSimulationWithVoters(t, seed, []NodeID{1, 2, 3}, adjustConfig, scenario)
+}
+
+func runSimulationWithVoters(t *testing.T, seed uint64, voters []NodeID, adjustConfig func(*Config), scenario func(*simulation)) (frameHash uint64) {
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand.
 	synctest.Test(t, func(t *testing.T) {
 		s := &simulation{
-			t: t, random: rand.New(rand.NewPCG(seed, 0)), frameDigest: xxhash.New(), history: newReplicaHistory(), adjustConfig: adjustConfig,
-			logRetentionBytes: []int64{8 << 10, 1 << 20}[seed/4%2], placement: Placement{Shards: []Assignment{{Replicas: []NodeID{1, 2, 3}}}},
+			t: t, random: rand.New(rand.NewPCG(seed, 0)), frameDigest: xxhash.New(), history: newReplicaHistory(voters), adjustConfig: adjustConfig,
+			logRetentionBytes: []int64{8 << 10, 1 << 20}[seed/4%2], placement: Placement{Shards: []Assignment{{Replicas: voters}}},
+			initialVoters: voters,
 		}
-		for index := range []uint64{3, 3, 4, 5}[seed%4] {
+		for index := range uint64(len(voters)) + []uint64{0, 0, 1, 2}[seed%4] {
 			s.nodes = append(s.nodes, &simulatedNode{simulation: s, id: index + 1, disk: faultfs.NewDisk(seed)})
 		}
 		defer func() {

@@ -16,11 +16,11 @@ const (
 	// RoleFailed means that the disk hangs, or that it failed and the node is trying to reopen it.
 	RoleFailed Role = "failed"
 	// RoleRecovering means that the replica has not yet established that its state is current, or that it
-	// has no vote while only two replicas have one. The shard does not yet tolerate the loss of another replica.
+	// has no vote while a voter is missing. The shard does not yet tolerate the loss of another replica.
 	RoleRecovering Role = "recovering"
 	// RoleFollower is a voting replica that is not the leader.
 	RoleFollower Role = "follower"
-	// RoleLearner receives the log beside three voters: it is being added or removed.
+	// RoleLearner receives the log beside a full set of voters: it is being added or removed.
 	RoleLearner Role = "learner"
 	// RoleLeader is the Raft leader.
 	RoleLeader Role = "leader"
@@ -31,7 +31,7 @@ func (r *replica) getRole() Role {
 	switch {
 	case r.leadership != nil:
 		return RoleLeader
-	case !hasFullVote && len(r.configuration.Voters) == replicaCount && (!r.configuration.IsJoint() || len(r.configuration.OutgoingVoters) == replicaCount):
+	case !hasFullVote && len(r.configuration.Voters) == r.replicaCount && (!r.configuration.IsJoint() || len(r.configuration.OutgoingVoters) == r.replicaCount):
 		return RoleLearner
 	case !hasFullVote || !r.recovery.IsCaughtUp:
 		return RoleRecovering

@@ -101,3 +101,11 @@ func loadFixture(t *testing.T, name string) (*Table, []byte) {
 	table.AddEncodedCommits(encoded)
 	return table, encoded
 }
+
+func TestFileKeepsFiveVoters(t *testing.T) {
+	saved, loaded := NewTable(2), NewTable(2)
+	expected := Commit{Position: continuity.Position{Term: 1, CommitIndex: 2}, Voters: [MaxVoterCount]uint64{1, 2, 3, 4, 5}}
+	saved.AddCommit(1, expected)
+	loaded.AddEncodedCommits(saved.EncodeCommits())
+	require.Equal(t, expected, loaded.GetLatestCommit(1))
+}

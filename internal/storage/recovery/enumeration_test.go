@@ -183,6 +183,7 @@ var enumeratedConfigurations = map[string]struct {
 	"learner of three":    {3, 4, 3, []uint64{2, 3, 4}, nil},
 	"learner of two":      {3, 3, 4, []uint64{2, 3}, nil},
 	"five voters":         {5, 5, 3, []uint64{1, 2, 3, 4, 5}, nil},
+	"learner of four":     {5, 5, 3, []uint64{2, 3, 4, 5}, nil},
 	"four voters of five": {5, 4, 4, []uint64{1, 2, 3, 4}, nil},
 }
 

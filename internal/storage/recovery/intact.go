@@ -20,8 +20,10 @@ func (in *Input) isAssumedIntact(report *Report) bool {
 
 // canIgnoreSilentPeers requires a quorum of intact voters, which intersects every other quorum.
 func (in *Input) canIgnoreSilentPeers() bool {
-	if in.Configuration.TrustedPosition == nil {
-		return false // The leader demotes a silent voter, so a learner does not wait for long.
+	// Without the setting a leader demotes a silent voter, which ends a learner's wait. It demotes none of four.
+	//mutation:five.learner true 2 of 2
+	if in.Configuration.TrustedPosition == nil && len(in.Configuration.Voters) != 4 {
+		return false
 	}
 	//mutation:intact.peer replace report.GetIsCaughtUp() => (report != nil)
 	isIntact := func(report *Report) bool { return report.GetIsCaughtUp() || in.isAssumedIntact(report) }
