@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	replicaCount = 3
 	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
+	// timeoutClassCount is the number of shedding states. See getTimeoutClass.
+	timeoutClassCount = 17
 )
 
 var (
@@ -43,26 +46,40 @@ func getWaitError(ctx context.Context) error {
 type shedder struct {
 	waitingCount atomic.Int64
 	waitingBound int64
-	// sheddingUntil is a time.Duration.
-	sheddingUntil atomic.Int64
+	// sheddingUntil has a time.Duration for each result of getTimeoutClass.
+	sheddingUntil [timeoutClassCount]atomic.Int64
 }
 
-func (s *shedder) isShedding(now time.Duration) bool { return int64(now) < s.sheddingUntil.Load() }
+// getTimeoutClass is equal only for timeouts within a factor of 2, and for all from 33 s.
+func getTimeoutClass(timeout time.Duration) int {
+	return min(bits.Len64(uint64(max(timeout.Milliseconds(), 0))), timeoutClassCount-1)
+}
 
-func (s *shedder) extendShedding(now time.Duration) {
-	s.sheddingUntil.Store(int64(now + sheddingDuration))
+// isShedding ignores the refusals of calls with a shorter timeout, which do not show that this one lacks time.
+func (s *shedder) isShedding(timeout, now time.Duration) bool {
+	for class := getTimeoutClass(timeout); class < timeoutClassCount; class++ {
+		if int64(now) < s.sheddingUntil[class].Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// extendShedding records the refusal of a call with timeout.
+func (s *shedder) extendShedding(timeout, now time.Duration) {
+	s.sheddingUntil[getTimeoutClass(timeout)].Store(int64(now + sheddingDuration))
 }
 
 // tryShed reports whether a call with timeout is refused instead of waiting at a gate for expectedWait. measuredWait, that of
 // the oldest call there, does not start shedding: a few callers of slow nodes wait as long, without any growth of the queue.
 func (s *shedder) tryShed(expectedWait, measuredWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
 	maxWait := max(minSheddingWait, timeout/4)
-	if s.isShedding(now) {
+	if s.isShedding(timeout, now) {
 		expectedWait, maxWait = max(expectedWait, measuredWait), sheddingWait
 	}
 	isShed := isOverloaded && expectedWait > maxWait || expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound
 	if isShed {
-		s.extendShedding(now)
+		s.extendShedding(timeout, now)
 	}
 	return isShed
 }
@@ -85,9 +102,9 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
-		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(now), now) &&
+		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(timeout, now), now) &&
 			found.hasManyClients() && h.isOverloaded(&found.gate, replicaCount+1, now) {
-			h.shedder.extendShedding(now)
+			h.shedder.extendShedding(timeout, now)
 			return reserved[:0], found.wrapError(shard, errShed)
 		}
 		if wait := found.estimateWait(1); wait > longestWait {
@@ -102,7 +119,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 			h.shedder.waitingCount.Add(-1)
 			// estimateWait is too low for a gate with few replies, so a wait that really was too long also starts shedding.
 			if endedAt := h.getElapsed(); errors.Is(err, errQueueTimeout) && endedAt-now >= minSheddingWait {
-				h.shedder.extendShedding(endedAt)
+				h.shedder.extendShedding(timeout, endedAt)
 			}
 		}
 		if err != nil && fullIndex >= 0 {

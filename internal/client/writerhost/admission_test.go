@@ -216,9 +216,30 @@ func TestSheddingRefusesACallBehindOneThatHasWaitedTooLong(t *testing.T) {
 			time.Sleep(2 * sheddingWait)
 		}
 		assert.Zero(t, c.refusedCount.Load())
-		c.host.shedder.extendShedding(c.getElapsed())
+		c.host.shedder.extendShedding(defaultTimeout, c.getElapsed())
 		c.startCall()
 		synctest.Wait()
 		assert.EqualValues(t, 1, c.refusedCount.Load())
+	})
+}
+
+func TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes(t *testing.T) {
+	runModel(t, 1000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		const shortTimeout = 100 * time.Millisecond
+		refusalCounts := map[time.Duration]int{}
+		for range 500 {
+			time.Sleep(10 * time.Millisecond)
+			now := c.getElapsed()
+			c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay, ClientCount: 16}, now)
+			for _, timeout := range []time.Duration{shortTimeout, defaultTimeout} {
+				reserved, err := c.host.reserveRoom(t.Context(), nil, []int{0}, now, now+timeout)
+				releaseRoom(reserved)
+				if err != nil {
+					refusalCounts[timeout]++
+				}
+			}
+		}
+		assert.Positive(t, refusalCounts[shortTimeout])
+		assert.Zero(t, refusalCounts[defaultTimeout])
 	})
 }
