@@ -33,6 +33,7 @@ type coordinatorCommand struct {
 	TLS              bool            `name:"tls" help:"Serve TLS on loopback too. Other addresses always use TLS."`
 	DefaultTimeout   time.Duration   `default:"8s" help:"Deadline of a call that has none."`
 	ShutdownTimeout  time.Duration   `default:"10s" help:"How long calls in progress may continue after SIGINT or SIGTERM."`
+	MaxConnectionAge time.Duration   `default:"2m" help:"Ask a caller to connect again after 50 to 100% of this time, so that a load balancer can spread the callers."`
 	MaxCalls         int             `default:"8192" help:"Limit on the calls in progress."`
 	MaxBufferedBytes int64           `default:"268435456" help:"Limit on the size of the requests and replies in progress."`
 	TraceEndpoint    string          `placeholder:"URL" help:"Send the spans of calls with a sampled traceparent header to this OTLP/HTTP URL, such as http://localhost:4318/v1/traces."`
@@ -45,6 +46,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 	if err := errors.Join(
 		checkFlagMinimum("default-timeout", &c.DefaultTimeout, time.Millisecond),
 		checkFlagMinimum("shutdown-timeout", &c.ShutdownTimeout, time.Millisecond),
+		checkFlagMinimum("max-connection-age", &c.MaxConnectionAge, time.Second),
 		checkFlagMinimum("max-calls", &c.MaxCalls, 1),
 		checkFlagMinimum("max-buffered-bytes", &c.MaxBufferedBytes, 1),
 	); err != nil {
@@ -136,6 +138,7 @@ func (c *coordinatorCommand) serveCluster(ctx context.Context, env *environment,
 func (c *coordinatorCommand) loadOptions(config *topology.Config) (address string, options coordinator.Options, err error) {
 	options = coordinator.Options{
 		DefaultTimeout: c.DefaultTimeout, ShutdownTimeout: c.ShutdownTimeout, MaxCalls: c.MaxCalls, MaxBufferedBytes: c.MaxBufferedBytes,
+		MaxConnectionAge: c.MaxConnectionAge,
 	}
 	if address = c.ListenAddress; address == "" {
 		node, err := config.GetCoordinator(c.NodeID)

@@ -86,6 +86,9 @@ type Host struct {
 	// waiters is not global, because a channel must not pass between the bubbles of testing/synctest.
 	waiters sync.Pool
 
+	// hasRecentReply is cleared by PollContact.
+	hasRecentReply atomic.Bool
+
 	timeMutex sync.Mutex
 	timeQuery *timeQuery
 }
@@ -135,7 +138,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	if ctx, h.stopWatcher = context.WithCancel(context.Background()); cluster.WatchTokens != nil {
 		h.watcher.Go(func() { cluster.WatchTokens(ctx) })
 	}
-	h.refreshTime()
+	h.refreshTime(timeQueryInterval)
 	return h, nil
 }
 
@@ -186,6 +189,7 @@ func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }
 
 // ReceiveReplies implements router.Receiver.
 func (h *Host) ReceiveReplies(replies []*message.Message) {
+	h.hasRecentReply.Store(true)
 	for _, reply := range replies {
 		s := h.stripes[reply.RequestId&uint64(len(h.stripes)-1)]
 		s.mutex.Lock()

@@ -23,8 +23,8 @@ type timeQuery struct {
 	hasEstimate bool
 }
 
-// refreshTime starts a query if the last one failed or is old. It returns the latest query.
-func (h *Host) refreshTime() *timeQuery {
+// refreshTime starts a query if the last one failed or is maxAge old. It returns the latest query.
+func (h *Host) refreshTime(maxAge time.Duration) *timeQuery {
 	h.timeMutex.Lock()
 	defer h.timeMutex.Unlock()
 	now, hasEstimate := h.getElapsed(), false
@@ -34,7 +34,7 @@ func (h *Host) refreshTime() *timeQuery {
 		default:
 			return last
 		}
-		if last.operation.Err == nil && now-last.startedAt < timeQueryInterval || now-last.startedAt < timeQueryTimeout {
+		if last.operation.Err == nil && now-last.startedAt < maxAge || now-last.startedAt < timeQueryTimeout {
 			return last
 		}
 		hasEstimate = last.hasEstimate || last.operation.Err == nil
@@ -56,7 +56,7 @@ func RequireTimeReply(ctx context.Context) context.Context {
 // waitForTime waits for one query unless an earlier one succeeded, and for further ones as RequireTimeReply describes.
 func (h *Host) waitForTime(ctx context.Context) error {
 	for !h.isClosed.Load() {
-		query := h.refreshTime()
+		query := h.refreshTime(timeQueryInterval)
 		if query.hasEstimate {
 			return nil
 		}

@@ -16,10 +16,10 @@ import (
 const maxDiscoveryRequestBytes = 4 << 10
 
 // registerDiscovery adds the standard gRPC health and reflection services. Health needs no API
-// token, and reports NOT_SERVING once ctx ends. Reflection is admitted like any other call.
-func registerDiscovery(ctx context.Context, admitted map[string]http.Handler, public *http.ServeMux) {
+// token, and reports NOT_SERVING unless isReady. Reflection is admitted like any other call.
+func registerDiscovery(isReady func() bool, admitted map[string]http.Handler, public *http.ServeMux) {
 	sizeLimit := connect.WithReadMaxBytes(maxDiscoveryRequestBytes)
-	public.Handle(grpchealth.NewHandler(healthChecker{shutdown: ctx.Done()}, sizeLimit))
+	public.Handle(grpchealth.NewHandler(healthChecker{isReady}, sizeLimit))
 
 	reflector := grpcreflect.NewStaticReflector(jubileev1connect.TransactionServiceName, grpchealth.HealthV1ServiceName)
 	registerAdmitted := func(servicePath string, handler http.Handler) { admitted[servicePath+"ServerReflectionInfo"] = handler }
@@ -28,16 +28,14 @@ func registerDiscovery(ctx context.Context, admitted map[string]http.Handler, pu
 }
 
 // healthChecker omits Watch, whose streams would need no token, have no bound and delay a shutdown.
-type healthChecker struct{ shutdown <-chan struct{} }
+type healthChecker struct{ isReady func() bool }
 
 func (c healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	if request.Service != "" && request.Service != jubileev1connect.TransactionServiceName {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("service %.100q is unknown", request.Service))
 	}
-	select {
-	case <-c.shutdown:
+	if !c.isReady() {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
-	default:
-		return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 }

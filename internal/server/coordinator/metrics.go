@@ -83,5 +83,7 @@ func (s *Server) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// CheckReadiness implements monitoring.Process. A coordinator has no state to recover.
-func (*Server) CheckReadiness() []monitoring.Check { return nil }
+// CheckReadiness implements monitoring.Process.
+func (s *Server) CheckReadiness() []monitoring.Check {
+	return []monitoring.Check{{Name: "cluster", IsOK: !s.isolation.isIsolated()}}
+}

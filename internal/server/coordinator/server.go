@@ -15,6 +15,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/workerpool"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
@@ -42,6 +43,8 @@ type Options struct {
 	DefaultTimeout time.Duration
 	// ShutdownTimeout bounds the wait for calls in progress at shutdown. Default: 10 s.
 	ShutdownTimeout time.Duration
+	// MaxConnectionAge is when a caller is asked to connect again, at the latest. Default: 2 minutes.
+	MaxConnectionAge time.Duration
 	// MaxCalls bounds the calls in progress; further ones get resource_exhausted. Default: 8,192.
 	MaxCalls int
 	// MaxBufferedBytes bounds the estimated size of the requests and read replies in progress; further
@@ -56,6 +59,7 @@ type Server struct {
 	options   Options
 	service   *service
 	admission *admissionHandler
+	isolation isolationDetector
 }
 
 // NewServer returns a coordinator that executes calls with client.
@@ -65,6 +69,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	}
 	options.DefaultTimeout = cmp.Or(options.DefaultTimeout, 8*time.Second)
 	options.ShutdownTimeout = cmp.Or(options.ShutdownTimeout, 10*time.Second)
+	options.MaxConnectionAge = cmp.Or(options.MaxConnectionAge, 2*time.Minute)
 	options.MaxCalls = cmp.Or(options.MaxCalls, 8192)
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 256<<20)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -94,12 +99,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		NewHTTP2Context: s.admission.budget.attachUploadLimiters,
 		StallPolicy:     s.admission.budget.getStallPolicy(),
 		TransferTimeout: transferTimeout, IdleTimeout: idleTimeout, ShutdownTimeout: s.options.ShutdownTimeout, MaxDiscardedBytes: maxDiscardedBytes,
+		GetMaxConnectionAge: s.getMaxConnectionAge,
 	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	watchContext, stopWatchers := context.WithCancel(ctx)
 	defer stopWatchers()
 	watchers.Go(func() { s.options.APITokens.Watch(watchContext, s.options.Logger, nil) })
+	watchers.Go(func() { s.watchCluster(watchContext) })
 	if certificate := s.options.Certificate; certificate != nil {
 		server.TLSConfig = certificate.NewCoordinatorConfig()
 		watchers.Go(func() { certificate.Watch(watchContext, s.options.Logger, nil) })
@@ -108,11 +115,25 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	return server.Serve(ctx, listener)
 }
 
+func (s *Server) watchCluster(ctx context.Context) {
+	handle := (*writerhost.Handle)(s.service.client)
+	s.isolation.watchContact(ctx, func() bool { return handle.GetHost().PollContact() }, s.options.Logger)
+}
+
+func (s *Server) getMaxConnectionAge() time.Duration {
+	if s.isolation.isIsolated() {
+		return isolatedConnectionAge
+	}
+	return s.options.MaxConnectionAge
+}
+
 // newHandlerSelector returns httpserver.Server.SelectHandler. Health checks bypass the admission.
 func (s *Server) newHandlerSelector(ctx context.Context) func(path, contentType string) http.Handler {
 	admitted, public := s.service.newHandlers(), http.NewServeMux()
-	monitoring.RegisterHealthChecks(public, func() []monitoring.Check { return []monitoring.Check{{Name: "shutdown", IsOK: ctx.Err() == nil}} })
-	registerDiscovery(ctx, admitted, public)
+	monitoring.RegisterHealthChecks(public, func() []monitoring.Check {
+		return append(s.CheckReadiness(), monitoring.Check{Name: "shutdown", IsOK: ctx.Err() == nil})
+	})
+	registerDiscovery(func() bool { return ctx.Err() == nil && !s.isolation.isIsolated() }, admitted, public)
 	return func(path, contentType string) http.Handler {
 		if handler := admitted[path]; handler != nil {
 			return s.admission.admitRequest(handler, contentType)

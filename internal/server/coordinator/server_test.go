@@ -147,7 +147,7 @@ func TestTimeoutLeavesTimeForTheReply(t *testing.T) {
 func TestShutdownCompletesCallsInProgress(t *testing.T) {
 	t.Parallel()
 	s := startTestServer(t, apiclient.ClientOptions{}, Options{ShutdownTimeout: time.Minute})
-	for path, expected := range map[string]string{"/livez": "ok\n", "/readyz?verbose": "shutdown: ok\n"} {
+	for path, expected := range map[string]string{"/livez": "ok\n", "/readyz?verbose": "cluster: ok\nshutdown: ok\n"} {
 		response, err := http.Get(s.clientOptions.URL + path)
 		require.NoError(t, err)
 		actual, err := io.ReadAll(response.Body)

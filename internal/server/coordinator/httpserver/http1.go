@@ -22,11 +22,15 @@ func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
 	if s.IsAuthenticated(request.Header.Get("Authorization")) {
 		s.releaseAnonymousSlot(request.Context().Value(socketKey{}).(net.Conn))
 	}
+	isExpired := s.isExpired(request.Context().Value(ageKey{}).(connectionAge))
+	if isExpired {
+		writer.Header().Set("Connection", "close")
+	}
 	body, selected := &http1Body{source: request.Body}, *request
 	selected.Body = body
 	s.SelectHandler(request.URL.EscapedPath(), request.Header.Get("Content-Type")).ServeHTTP(http1Writer{writer, s.StallPolicy}, &selected)
 	awaitsContinue := !body.wasRead && request.Header["Expect"] != nil
-	if !awaitsContinue && writer.Header()["Connection"] == nil && request.ContentLength <= s.MaxDiscardedBytes {
+	if !awaitsContinue && (isExpired || writer.Header()["Connection"] == nil) && request.ContentLength <= s.MaxDiscardedBytes {
 		_, _ = io.CopyN(io.Discard, request.Body, s.MaxDiscardedBytes) // Otherwise net/http closes the connection.
 	}
 }

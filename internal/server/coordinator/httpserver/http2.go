@@ -42,6 +42,7 @@ type http2Connection struct {
 	handlers sync.WaitGroup
 	// baseContext is the parent of the context of each request.
 	baseContext context.Context
+	age         connectionAge
 
 	// mutex guards the remaining fields, and those of the streams.
 	mutex sync.Mutex
@@ -54,6 +55,8 @@ type http2Connection struct {
 	outputLimitBytes, anonymousStreamCount int
 	// isClosing is set by GOAWAY. The output is closed after the last stream.
 	isClosing bool
+	// isExpiryAnnounced is set by announceExpiry.
+	isExpiryAnnounced bool
 }
 
 // serveHTTP2 closes socket. input starts with the preface.
@@ -63,7 +66,7 @@ func (s *Server) serveHTTP2(socket net.Conn, input io.Reader) {
 	s.markConnectionUsed(socket)
 	_ = socket.SetDeadline(time.Now().Add(headerTimeout)) // If a deadline cannot be set, reads and writes fail too.
 	c := &http2Connection{
-		server: s, socket: socket, input: input, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{},
+		server: s, socket: socket, input: input, header: newHeaderDecoder(), streams: map[uint32]*http2Stream{}, age: newConnectionAge(),
 		receiveWindow: receiveWindow{sizeBytes: connectionWindowBytes}, initialSendWindow: defaultWindowBytes, outputLimitBytes: maxAnonymousOutputBytes,
 	}
 	preface := make([]byte, len(http2.ClientPreface))
@@ -117,6 +120,7 @@ func (c *http2Connection) readFrames() error {
 			c.outputTaken.Wait()
 		}
 		if err == nil {
+			c.announceExpiry(frame.Header().Type)
 			err = c.handleFrame(frame)
 		}
 		if streamError, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {

@@ -33,7 +33,7 @@ const (
 	lingerTimeout = 500 * time.Millisecond
 )
 
-// Server must not be changed after Serve is called. Only TLSConfig and NewHTTP2Context are optional.
+// Server must not be changed after Serve is called. Only TLSConfig, NewHTTP2Context and GetMaxConnectionAge are optional.
 type Server struct {
 	// SelectHandler runs on the goroutine that reads the connection, so it must not block. The Server calls the
 	// result exactly once, unless it is a *FixedReply. path has no query, and is not unescaped.
@@ -47,6 +47,8 @@ type Server struct {
 	TLSConfig *tls.Config
 	// TransferTimeout bounds the transfer of a request body, and that of a reply. IdleTimeout ends a connection without input.
 	TransferTimeout, IdleTimeout time.Duration
+	// GetMaxConnectionAge returns the age at which a caller is asked to connect again. Each connection uses 50 to 100% of it.
+	GetMaxConnectionAge func() time.Duration
 	// StallPolicy applies to replies.
 	StallPolicy StallPolicy
 	// HandlerTimeout is the longest time that an HTTP/1.1 handler takes apart from its transfers.
@@ -85,7 +87,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		Handler: http.HandlerFunc(s.serveHTTP1), ConnState: s.trackConnection, ErrorLog: log.New(errorLog{s}, "", 0),
 		BaseContext: func(net.Listener) context.Context { return lifetime },
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			return context.WithValue(ctx, socketKey{}, socket)
+			return context.WithValue(context.WithValue(ctx, socketKey{}, socket), ageKey{}, newConnectionAge())
 		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, _ http.Handler) { s.serveHTTP2(socket, socket) },
