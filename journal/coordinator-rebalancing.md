@@ -14,6 +14,9 @@ A poll that finds no reply sends the query of the cluster time, to three shards.
 
 An expired HTTP/1.1 connection gets `Connection: close`. HTTP/2 gets a GOAWAY with the highest stream ID, so requests that cross it are served, and the caller closes the connection.
 
+**That was not enough** behind a balancer of HTTP/2 streams, which passes on no GOAWAY: 623 commits failed in 22 s, as before. So an isolated coordinator also ends each `Execute`
+stream after its next result, as at shutdown, and the TypeScript client starts a new stream every 10 s.
+
 | Rejected option, not built | Reason |
 |---|---|
 | Only the TypeScript client replaces its connections | Generated gRPC clients and earlier releases would stay unbalanced. |
@@ -25,9 +28,20 @@ An expired HTTP/1.1 connection gets `Connection: close`. HTTP/2 gets a GOAWAY wi
 
 - A coordinator that reaches only some nodes stays ready.
 - If all nodes are down, no coordinator is ready, and callers get the load balancer's error.
-- An `Execute` stream continues after GOAWAY. The TypeScript client moves its new calls; other clients must reopen their streams themselves.
+- An `Execute` stream continues after GOAWAY. To rebalance, clients in other languages must replace their streams themselves.
 
 **Tests.** `TestCoordinatorIsReadyWhileAnyShardAnswers` and `TestExpiredConnectionIsAnnouncedAndRefusesNoRequest`. The test of the verbose `/readyz` now also expects the line `cluster: ok`.
 
 ## Real processes
 
+HAProxy 2.6, two coordinators and four TypeScript clients, on a busy host. One run each.
+
+| Fault | Balancer | 0.4.0 | Now |
+|---|---|---|---|
+| One coordinator restarts | TCP | No call in 180 s | A quarter of the calls after 61 s; none fails |
+| Its packets to the nodes are dropped for 22 s, at 100 commits/s | TCP | Its clients stay; 649 commits fail | They leave after about 5 s; 18 fail |
+| | TCP, without health checks | | 5 s; 1 fails |
+| | HTTP/2 | | 8 s; none fails |
+| None, with `--max-connection-age 1s` | TCP; HTTP/2 | | None of 2,200 commits fails, in each |
+
+The commits that still fail have an unknown outcome. Their last attempt had probably started before the isolation was detected.

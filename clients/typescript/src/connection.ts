@@ -43,7 +43,7 @@ export class Connection {
 
   async sendCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
     const isShared = !needsOwnStream(request);
-    const stream = isShared && this.#stream?.isClosed === false ? this.#stream : new CallStream(this.#service, this.#headers);
+    const stream = isShared && this.#stream?.acceptsCalls === true ? this.#stream : new CallStream(this.#service, this.#headers);
     if (isShared) this.#stream = stream;
     this.#silenceStartTime ??= performance.now();
     this.#callCount++;

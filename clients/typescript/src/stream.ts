@@ -7,6 +7,8 @@ import * as api from "./generated/jubilee/v1/transaction_pb.js";
 export const batchBytes = 256 << 10;
 /** An open stream counts as a call at its coordinator, so it ends after this time without a call. */
 const idleTimeoutMs = 100;
+/** A load balancer of HTTP/2 streams chooses a coordinator once for each. */
+const maxAgeMs = 10_000;
 
 /** One transmission of a request. */
 export interface Attempt {
@@ -35,6 +37,7 @@ export class CallStream {
   readonly #pendingCalls = new Map<bigint, PendingCall>();
   readonly #unsentCalls = new Map<bigint, api.Call>();
   readonly #idleTimer = setTimeout(() => this.#pendingCalls.size === 0 && this.#close(undefined), idleTimeoutMs);
+  readonly #startTime = performance.now();
   #nextCallId = 0n;
   #wakeSender: (() => void) | undefined;
 
@@ -44,6 +47,10 @@ export class CallStream {
 
   get isClosed(): boolean {
     return this.#abortController.signal.aborted;
+  }
+
+  get acceptsCalls(): boolean {
+    return !this.isClosed && performance.now() - this.#startTime < maxAgeMs;
   }
 
   /** Sends `request`, an encoded field of `Call`. It rejects after `timeoutMs`, or when `signal` aborts. */

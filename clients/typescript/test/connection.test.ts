@@ -67,3 +67,15 @@ for (const ending of ["client.close()", "undefined"]) {
     await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program, ...parameters], { timeout: 30_000 });
   });
 }
+
+test("a busy client replaces its stream, so that a load balancer can move its calls", async (t) => {
+  const [client, { sessions }] = await connectClient(t);
+  let [streamCount, nowMs] = [0, performance.now()];
+  sessions.at(-1)?.on("stream", () => streamCount++);
+  t.mock.method(performance, "now", () => nowMs);
+  for (let index = 0; index < 3; index++) {
+    nowMs += 11_000;
+    await client.newSession().commit(request);
+  }
+  assert.equal(streamCount, 3);
+});

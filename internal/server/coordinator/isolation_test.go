@@ -6,10 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/server/monitoring"
+	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/jubileetest"
 )
 
@@ -37,4 +41,17 @@ func TestCoordinatorIsReadyWhileAnyShardAnswers(t *testing.T) {
 		cluster.SetShardReachable(0, true)
 		requireState(4*time.Second, true, time.Hour)
 	})
+}
+
+func TestIsolatedCoordinatorEndsAStreamAfterItsResults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{DefaultTimeout: 100 * time.Millisecond})
+	for shard := range (*writerhost.Handle)(s.cluster.Client).GetHost().GetShardCount() {
+		s.cluster.SetShardReachable(shard, false)
+	}
+	require.Eventually(t, s.server.service.isolation.isIsolated, time.Minute, 10*time.Millisecond)
+	codes, err := receiveErrorCodes(openExecuteStream(s, newCommitCall(1, newPuts("card", 1, 1)...)))
+	require.Equal(t, map[int64]string{1: "unavailable"}, codes)
+	s.requireError(err, connect.CodeUnavailable, "no node answers")
 }

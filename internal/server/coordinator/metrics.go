@@ -85,5 +85,5 @@ func (s *Server) Collect(metrics chan<- prometheus.Metric) {
 
 // CheckReadiness implements monitoring.Process.
 func (s *Server) CheckReadiness() []monitoring.Check {
-	return []monitoring.Check{{Name: "cluster", IsOK: !s.isolation.isIsolated()}}
+	return []monitoring.Check{{Name: "cluster", IsOK: !s.service.isolation.isIsolated()}}
 }

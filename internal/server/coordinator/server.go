@@ -59,7 +59,6 @@ type Server struct {
 	options   Options
 	service   *service
 	admission *admissionHandler
-	isolation isolationDetector
 }
 
 // NewServer returns a coordinator that executes calls with client.
@@ -117,11 +116,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) watchCluster(ctx context.Context) {
 	handle := (*writerhost.Handle)(s.service.client)
-	s.isolation.watchContact(ctx, func() bool { return handle.GetHost().PollContact() }, s.options.Logger)
+	s.service.isolation.watchContact(ctx, func() bool { return handle.GetHost().PollContact() }, s.options.Logger)
 }
 
 func (s *Server) getMaxConnectionAge() time.Duration {
-	if s.isolation.isIsolated() {
+	if s.service.isolation.isIsolated() {
 		return isolatedConnectionAge
 	}
 	return s.options.MaxConnectionAge
@@ -133,7 +132,7 @@ func (s *Server) newHandlerSelector(ctx context.Context) func(path, contentType 
 	monitoring.RegisterHealthChecks(public, func() []monitoring.Check {
 		return append(s.CheckReadiness(), monitoring.Check{Name: "shutdown", IsOK: ctx.Err() == nil})
 	})
-	registerDiscovery(func() bool { return ctx.Err() == nil && !s.isolation.isIsolated() }, admitted, public)
+	registerDiscovery(func() bool { return ctx.Err() == nil && !s.service.isolation.isIsolated() }, admitted, public)
 	return func(path, contentType string) http.Handler {
 		if handler := admitted[path]; handler != nil {
 			return s.admission.admitRequest(handler, contentType)

@@ -17,6 +17,7 @@ import (
 )
 
 type service struct {
+	isolation      isolationDetector
 	client         *jubilee.Client
 	defaultTimeout time.Duration
 	// shutdown is closed when the server stops accepting calls.

@@ -73,6 +73,9 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 				cancel()
 				stopReceiving(err)
 			}
+			if endReason == nil && s.isolation.isIsolated() { // A load balancer of HTTP/2 streams passes on no GOAWAY.
+				stopReceiving(errors.New("no node answers this coordinator"))
+			}
 			idleTimer.Reset(idleTimeout)
 		}
 	}
