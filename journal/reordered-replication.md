@@ -60,6 +60,24 @@ average of 80 to 125, where the constant delay had a commit median of 215 ms. So
 | Loss: frame gaps and buffer | 1.1% | 2.8 | 45% | 379 |
 | Loss: all | 1.0% | 2.5 | 71% | 433 |
 
-Nearly all failures were refusals by flow control.
+Nearly all failures were refusals by flow control. These runs show no gain of the gap repair; only its test does.
+
+Then 0.4.0 and d07cd5a4 alternated on an otherwise idle 32-core VM, in three checked runs of 15 s. All rows ran at once, on four cores each. No run with a result had a violation.
+
+| Clients | Delay | 0.4.0: failed | Commit p50; p99, ms | Now: failed | Commit p50; p99, ms |
+|---|---|---|---|---|---|
+| 2 | Constant | 0 | 124-136; 209-242 | 0 | 130-132; 243-268 |
+| 2 | Random | 81-83% | 522-563; 1,759-2,271 | **0** | 120-123; 221-232 |
+| 2 | Random, with loss | 86%, in two runs | 575-583; 2,968-3,656 | **0** | 134-136; 668-746 |
+| 100 | Constant | 0 | 127-142; 277-337 | 0 | 133-136; 300-345 |
+| 100 | Random | 68-71% | 881-1,086; 4,346-4,747 | **0** | 125-126; 280-290 |
+| 100 | Random, with loss | No result within 70 s | | **0-0.04%** | 151-154; 1,322-1,378 |
+
+The constant delay is 14 ms between a client and a node too, where the random one has a mean of 7 ms. So the comparison favors the random rows.
+
+**The tail under loss misses its target** of three times that of the constant delay: it is 2.5 to 3.1 times with 2 clients, and 3.8 to 4.6 with 100. The p99 of reads rises even more, so the
+likely cause is the clients' retransmission timeout. It grows with the gaps between replies, and its samples include earlier timeouts. That is unconfirmed.
+
+Without faults, at 10,000/s, the nodes used 372 to 378 µs per transaction before, and 373 to 381 µs now. The commit median was 14 to 25 ms before, and 19 to 23 ms now; it followed the VM's waits for its host.
 
 **Tests.** `TestReorderedFramesCauseNoRejection`, `TestLostAppendDoesNotSuspendLaterOnes`, `TestOvertakenFrameKeepsItsAppendsOnlyIfItFitsItsGap` and `TestReceiverDeliversEachEntryOnceAndInOrder`, with eight mutations.
