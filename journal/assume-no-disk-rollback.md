@@ -57,6 +57,7 @@ Damage confined to the last synced frames of a log looks like a torn write. The 
 ## Evidence
 
 - With the setting, the three scenarios of the table ended with 0 of 30 shards down and no violation, in one run each. 88, 28 and 155 of about 53,000, 53,000 and 60,000 calls failed, around the time without a majority.
+  Repeated beside a full test run on the same cores, the first and third passed again, with 439 and 1,587 failed calls.
 - On 6 processes sharing 4 busy cores, all 30 shards served 1.65, 1.65 and 1.82 s after the start of two zones that had lost power.
 - `TestSimulationWithoutDiskRollback` switches the setting, restores images while it is off, and requires a write within 5 s from any intact majority. 750 seeds passed before I limited the rule for learners to the setting, and 150 afterwards.
 - `TestEveryIntactMajorityResumesWithoutDiskRollback` enumerates safety and availability for three and five replicas. The `intact.*` mutations break each rule.
