@@ -45,7 +45,8 @@ type Config struct {
 	// DataDirectory is created if it does not exist. It must be empty or belong to this node.
 	DataDirectory string
 	// FS is the file system. The default is vfs.Default.
-	FS vfs.FS
+	FS          vfs.FS
+	isDefaultFS bool
 	// RuntimeDirectory is an existing directory in memory, which outlasts the process and is part of no copy of a disk. Without
 	// it, two voters that both restart wait for a demoted third replica. RuntimeFS is its file system, by default vfs.Default.
 	RuntimeDirectory string
@@ -140,7 +141,7 @@ func (c *Config) applyDefaults() {
 		c.KnownCommits = commitgossip.NewTable(len(c.Replicas))
 	}
 	if c.FS == nil {
-		c.FS = vfs.Default
+		c.FS, c.isDefaultFS = vfs.Default, true
 	}
 	if c.RuntimeFS == nil {
 		c.RuntimeFS = vfs.Default

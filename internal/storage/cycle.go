@@ -11,8 +11,8 @@ import (
 // nodeTasks run an incarnation in the cycle of the node's event loop, together with the tasks of its partitions.
 // A cycle yields one log write for all shards, and one frame for each peer.
 type nodeTasks struct {
-	// control handles ticks and everything rare, while no partition runs. flush sends the frames, and sync writes the log.
-	control, flush, sync *eventloop.Task
+	// control handles ticks and everything rare, while no partition runs. flush sends the frames.
+	control, flush *eventloop.Task
 	// isStarted is false while events may arrive, but the incarnation does not run yet.
 	isStarted atomic.Bool
 }
@@ -21,14 +21,7 @@ func (inc *incarnation) createTasks(loop *eventloop.Loop) {
 	t := &inc.tasks
 	t.control = loop.NewTask(eventloop.Apply, inc.guardTask(inc.runControl))
 	t.flush = t.control.NewChild(eventloop.Acknowledge, inc.guardTask(inc.flushFrames))
-	t.sync = loop.NewTask(eventloop.Sync, func() {
-		if writes := inc.logWrites.takeAll(); len(writes) > 0 && inc.lifetime.Err() == nil {
-			if err := inc.writeLog(writes); err != nil {
-				inc.stop(err)
-			}
-		}
-	})
-	inc.events.wakeConsumer, inc.logWrites.wakeConsumer = t.control.Schedule, t.sync.Schedule
+	inc.events.wakeConsumer, inc.logWriter = t.control.Schedule, newLogWriter(inc, loop)
 	for index := range getPartitionCount(cores.GetCount()) {
 		inc.partitions = append(inc.partitions, newPartition(inc, index))
 	}
@@ -36,11 +29,7 @@ func (inc *incarnation) createTasks(loop *eventloop.Loop) {
 
 // runLoop runs the tasks until the incarnation ends.
 func (inc *incarnation) runLoop() {
-	inc.startWorker(func() error {
-		<-inc.lifetime.Done()
-		inc.tasks.sync.Close()
-		return nil
-	})
+	inc.startWorker(inc.logWriter.watchCompletions)
 	inc.tasks.isStarted.Store(true)
 	inc.tasks.control.Schedule()
 	select {

@@ -38,6 +38,7 @@ func (inc *incarnation) openFiles() (err error) {
 	verification.Go(inc.verifyTables)
 	inc.log, err = raftlog.Open(raftlog.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, IsSpaceLow: inc.isSpaceLow,
+		MayBypassFS: config.isDefaultFS,
 		AfterReplay: func(log *raftlog.Log) error {
 			if err := verification.Wait(); err != nil {
 				return err

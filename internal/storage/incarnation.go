@@ -39,7 +39,7 @@ type incarnation struct {
 	log           *raftlog.Log
 	engine        *engine.Engine
 	events        *mailbox[func()]
-	logWrites     *mailbox[logWrite]
+	logWriter     *logWriter
 	flushes       *mailbox[func() error]
 	diskReads     readQueues
 	inboxBytes    atomic.Int64
@@ -52,9 +52,8 @@ type incarnation struct {
 	space             *space.Allocator
 	// hasUnverifiedFiles means that the start has skipped table files, and that the first scrub has not ended.
 	hasUnverifiedFiles atomic.Bool
-	// syncRecords and logUpdates belong to the log writer.
+	// syncRecords belongs to the log writer.
 	syncRecords *syncRecordFile
-	logUpdates  []raftlog.Update
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -110,7 +109,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		// A snapshot of memory includes the state of the random generator.
 		node: node, config: &node.config, id: (rand.Uint64() + uint64(time.Now().UnixNano())) | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
-		events: newMailbox[func()](), logWrites: newMailbox[logWrite](),
+		events:  newMailbox[func()](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
 		memoryMonitor: rollback.MemoryMonitor{
 			Logger: node.config.Logger, MaxPause: node.config.DemotionTimeout,

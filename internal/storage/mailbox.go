@@ -40,6 +40,12 @@ func (m *mailbox[T]) pushLazily(items ...T) bool {
 	return len(m.items) == len(items)
 }
 
+func (m *mailbox[T]) isEmpty() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.items) == 0
+}
+
 // takeAll returns the queued items in order. The slice is valid until the next call.
 func (m *mailbox[T]) takeAll() []T {
 	clear(m.taken)

@@ -187,7 +187,10 @@ func (n *simulatedNode) scheduleDiskOperations() {
 			p.queuedWrites = nil
 		}
 	}
-	scheduleConsumer(n, n.logWrites, inc.writeLog)
+	scheduleConsumer(n, n.logWrites, func(batch []logWrite) error {
+		inc.logWriter.setBatch(batch)
+		return inc.logWriter.writeBatch()
+	})
 	scheduleConsumer(n, inc.flushes, runTasks)
 	for len(inc.diskReads.loads) > 0 {
 		read := <-inc.diskReads.loads

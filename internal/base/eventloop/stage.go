@@ -28,4 +28,5 @@ func (s Stage) String() string {
 }
 
 // cycleStages sends before it syncs, so that replies do not wait for the disk, and leader and followers sync concurrently.
-var cycleStages = []Stage{Receive, Apply, Execute, Propose, Acknowledge, Send, Sync, Apply, Acknowledge, Send}
+// Sync occurs twice, so that a write that cannot be asynchronous starts in the same cycle.
+var cycleStages = []Stage{Receive, Apply, Execute, Propose, Acknowledge, Send, Sync, Sync, Apply, Acknowledge, Send}

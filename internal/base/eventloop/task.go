@@ -145,15 +145,14 @@ func (t *Task) isRunnable() bool {
 	return t.isPending && !g.isRunning && !g.isClosed && g.runningChildCount == 0 && (g.parent == nil || !g.parent.isRunning && !g.parent.isAwaitingChildren)
 }
 
-// IsLong reports whether t runs beside the cycle.
-func (t *Task) IsLong() bool {
-	t.loop.mutex.Lock()
-	defer t.loop.mutex.Unlock()
-	return t.isLong()
+// SmoothDuration adds duration to a moving mean. It is capped, so that one preemption does not take the mean above maxDuration.
+func SmoothDuration(mean, duration, maxDuration time.Duration) time.Duration {
+	return mean + (min(duration, 2*maxDuration)-mean)/durationSmoothing
 }
 
+// isLong reports whether t runs beside the cycle.
 func (t *Task) isLong() bool {
-	return t.meanDuration > t.loop.getMaxDuration(t.stage) || t.longUntil > t.loop.pacing.cycleStartedAt
+	return t.meanDuration > t.loop.GetMaxDuration(t.stage) || t.longUntil > t.loop.pacing.cycleStartedAt
 }
 
 func (l *Loop) removeTimer(t *Task) {
@@ -181,8 +180,7 @@ func (l *Loop) runTask(t *Task) time.Duration {
 	duration := l.getElapsed() - startedAt
 	l.mutex.Lock()
 	statistics.RunTime += duration
-	// The cap keeps one preemption from detaching the task.
-	t.meanDuration += (min(duration, 2*l.getMaxDuration(t.stage)) - t.meanDuration) / durationSmoothing
+	t.meanDuration = SmoothDuration(t.meanDuration, duration, l.GetMaxDuration(t.stage))
 	if g.isRunning = false; g.isClosed {
 		l.taskEnded.Broadcast()
 	}

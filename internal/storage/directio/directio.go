@@ -1,5 +1,5 @@
-// Package directio reads many ranges of files with two system calls, past the page cache. It works only on Linux.
-// It reports no error: the caller repeats a failed read in the ordinary way, which does.
+// Package directio transfers data past the page cache. It works only on Linux. A Queue reads many ranges of files with two
+// system calls. It reports no error: the caller repeats a failed read in the ordinary way, which does.
 package directio
 
 const (

@@ -20,9 +20,9 @@ func allocateAligned(sizeBytes int) []byte {
 	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%alignmentBytes:][:sizeBytes]
 }
 
-func alignUp(length int64) int64 {
-	return (length + alignmentBytes - 1) / alignmentBytes * alignmentBytes
-}
+func alignDown(length int64) int64 { return length / alignmentBytes * alignmentBytes }
+
+func alignUp(length int64) int64 { return alignDown(length + alignmentBytes - 1) }
 
 // directFile converts reads and appends of any size to aligned transfers.
 type directFile struct {

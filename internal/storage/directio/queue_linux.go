@@ -9,10 +9,30 @@ import (
 // controlBlock is struct iocb of linux/aio_abi.h. Its zero opcode is a read.
 type controlBlock struct {
 	readIndex              uint64
-	_                      [3]uint32
+	_                      [2]uint32
+	opcode, _              uint16
 	descriptor             uint32
 	buffer, length, offset uint64
-	_                      [2]uint64
+	_                      uint64
+	flags, notified        uint32
+}
+
+const (
+	// opcodeWrite is IOCB_CMD_PWRITE.
+	opcodeWrite = 1
+	// flagNotify is IOCB_FLAG_RESFD: the completion increments the eventfd in controlBlock.notified.
+	flagNotify = 1
+)
+
+// createContext returns 0 if the kernel refuses asynchronous I/O.
+func createContext(maxTransferCount uintptr) (context uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, maxTransferCount, uintptr(unsafe.Pointer(&context)), 0)
+	return context
+}
+
+// destroyContext waits for the transfers in progress.
+func destroyContext(context uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) // It fails only if context is 0.
 }
 
 // completion is struct io_event.
@@ -36,8 +56,8 @@ type Queue struct {
 
 // NewQueue returns nil if the kernel refuses asynchronous I/O.
 func NewQueue() *Queue {
-	q := &Queue{buffer: allocateAligned(MaxReadCount * readBufferBytes)}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, MaxReadCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+	q := &Queue{buffer: allocateAligned(MaxReadCount * readBufferBytes), context: createContext(MaxReadCount)}
+	if q.context == 0 {
 		return nil
 	}
 	return q
@@ -88,6 +108,6 @@ func (q *Queue) ReadAll(reads []Read) {
 
 // Close makes all later reads fail.
 func (q *Queue) Close() {
-	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // It fails only if the queue is closed.
+	destroyContext(q.context)
 	q.context = 0
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"jubilee.example/jubilee/internal/storage/directio"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 type Options struct {
 	// FS is the file system. The default is vfs.Default.
 	FS vfs.FS
+	// MayBypassFS enables StartWrite, which writes to the descriptors of the files of FS.
+	MayBypassFS bool
 	// Directory holds the log. Open creates it. The caller must make its parent durable, and must
 	// exclude other users of it, for example with a file lock.
 	Directory string
@@ -50,6 +54,11 @@ type Log struct {
 	writeErr error
 	// isReclaimDue means that the oldest segment may have become obsolete since the last check.
 	isReclaimDue bool
+	// appender is nil without asynchronous I/O. isAppenderReady means that it is idle, and at the end of a synced log.
+	appender        *directio.Appender
+	isAppenderReady bool
+	// startedUpdates are those that appender is writing, from the frame in encoder.
+	startedUpdates []Update
 
 	// fileMutex is held shared while entries are read, and exclusively while files are closed.
 	fileMutex sync.RWMutex
@@ -74,6 +83,9 @@ func Open(options Options) (*Log, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.MaxSpareSegments = cmp.Or(options.MaxSpareSegments, defaultMaxSpareSegments)
 	l := &Log{options: options, groups: groupTable{}}
+	if options.MayBypassFS {
+		l.appender = directio.NewAppender()
+	}
 	if err := l.recoverState(); err != nil {
 		return nil, fmt.Errorf("open raft log %q: %w", options.Directory, errors.Join(err, l.Close()))
 	}
@@ -109,20 +121,26 @@ func (l *Log) recoverState() (err error) {
 func (l *Log) Write(updates []Update, mustSync bool) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if l.writeErr != nil {
-		return l.writeErr
+	if err := l.beginBlockingWrite(); err != nil {
+		return err
 	}
 	if err := l.groups.validateUpdates(updates); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
-	err := l.appendUpdates(updates)
-	if err == nil && mustSync {
-		err = l.syncAndReclaim()
-	}
-	if err != nil {
+	if err := l.writeUpdates(updates, mustSync); err != nil {
 		l.writeErr = fmt.Errorf("write raft log %q: %w", l.options.Directory, err)
 	}
 	return l.writeErr
+}
+
+func (l *Log) writeUpdates(updates []Update, mustSync bool) error {
+	if err := l.appendUpdates(updates); err != nil || !mustSync {
+		return err
+	}
+	if err := l.syncAndReclaim(); err != nil {
+		return err
+	}
+	return l.prepareAppender()
 }
 
 func (l *Log) appendUpdates(updates []Update) error {
@@ -134,24 +152,33 @@ func (l *Log) appendUpdates(updates []Update) error {
 			return err
 		}
 	}
+	l.encodeFrame(updates)
+	active := l.getActiveSegment()
+	frameOffset := active.length
+	if err := active.appendFrame(l.encoder.frame, l.options.SegmentBytes); err != nil {
+		return err
+	}
+	l.publishUpdates(updates, frameOffset)
+	if cap(l.encoder.frame) > maxRetainedFrameBytes {
+		l.encoder = frameEncoder{}
+	}
+	return nil
+}
+
+func (l *Log) encodeFrame(updates []Update) {
 	l.encoder.startFrame()
 	for index := range updates {
 		update := &updates[index]
 		l.encoder.appendUpdate(update)
 		l.isReclaimDue = l.isReclaimDue || l.canDiscardEntries(update)
 	}
-	active := l.getActiveSegment()
-	payloadOffset := active.length + frameHeaderBytes
-	if err := active.appendFrame(l.encoder.frame, l.options.SegmentBytes); err != nil {
-		return err
-	}
+}
+
+// publishUpdates makes updates visible to reads. Their frame is in encoder, and at frameOffset of the active segment.
+func (l *Log) publishUpdates(updates []Update, frameOffset int64) {
 	l.stateMutex.Lock()
-	l.groups.applyUpdates(updates, active, payloadOffset, l.encoder.dataOffsets)
-	l.stateMutex.Unlock()
-	if cap(l.encoder.frame) > maxRetainedFrameBytes {
-		l.encoder = frameEncoder{}
-	}
-	return nil
+	defer l.stateMutex.Unlock()
+	l.groups.applyUpdates(updates, l.getActiveSegment(), frameOffset+frameHeaderBytes, l.encoder.dataOffsets)
 }
 
 // canDiscardEntries includes an update that replaces stored entries.
@@ -215,6 +242,9 @@ func (l *Log) activateSegment(next *segment) error {
 	l.stateMutex.Lock()
 	l.segments = append(l.segments, next)
 	l.stateMutex.Unlock()
+	if l.appender != nil {
+		l.appender.SetFile(next.file)
+	}
 	l.isReclaimDue = true
 	return l.directory.setLiveRange(l.directory.first, next.number)
 }
@@ -252,10 +282,13 @@ func (l *Log) closeOldestSegments(count int) error {
 	return errors.Join(errs...)
 }
 
-// Close releases the files. It does not sync. Further calls have no effect.
+// Close releases the files. It waits for a started write, but does not sync. Further calls have no effect.
 func (l *Log) Close() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	l.writeErr = ErrClosed
+	if l.appender != nil {
+		l.appender.Close()
+	}
+	l.appender, l.startedUpdates, l.writeErr = nil, nil, ErrClosed
 	return l.closeOldestSegments(len(l.segments))
 }

@@ -11,8 +11,8 @@ import (
 func (l *Log) StartPurge() (segmentNumber uint64, err error) {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if l.writeErr != nil {
-		return 0, l.writeErr
+	if err := l.beginBlockingWrite(); err != nil {
+		return 0, err
 	}
 	if err = l.directory.stopReuse(); err == nil {
 		err = l.startSegment()

@@ -14,8 +14,8 @@ const relocatedFrameBytes = 2 << 20
 func (l *Log) RelocateEntries(groupID uint64) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if l.writeErr != nil {
-		return l.writeErr
+	if err := l.beginBlockingWrite(); err != nil {
+		return err
 	}
 	state, relocate := l.getGroupOrEmpty(groupID), l.relocateInOneFrame
 	if l.GetGroupBytes(groupID) > l.options.SegmentBytes {

@@ -1,0 +1,69 @@
+package directio
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const appendedFileBytes = 8 * alignmentBytes
+
+// newTestAppender returns an Appender that follows prefix in a file of appendedFileBytes.
+func newTestAppender(t *testing.T, prefix []byte) (appender *Appender, path string) {
+	path = filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, append(prefix, make([]byte, appendedFileBytes-len(prefix))...), 0o600))
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	require.NoError(t, file.Sync())
+	appender = NewAppender()
+	if appender == nil {
+		t.Skip("the kernel refuses asynchronous I/O")
+	}
+	t.Cleanup(appender.Close)
+	appender.SetFile(file)
+	if appender.file == nil {
+		t.Skip("the temporary directory does not support direct I/O")
+	}
+	require.NoError(t, appender.SetPosition(int64(len(prefix)), appendedFileBytes))
+	return appender, path
+}
+
+func TestAppendsKeepEarlierBytesAndFileSize(t *testing.T) {
+	expected := bytes.Repeat([]byte("p"), alignmentBytes+5)
+	appender, path := newTestAppender(t, expected)
+	for index, length := range []int{1, alignmentBytes - 6, alignmentBytes, 2*alignmentBytes + 7, 3*alignmentBytes - 7} {
+		data := bytes.Repeat([]byte{byte(index + 1)}, length)
+		require.True(t, appender.StartAppend(data))
+		hasEnded, err := appender.FinishAppend(true)
+		require.NoError(t, err)
+		require.True(t, hasEnded)
+		expected = append(expected, data...)
+	}
+	require.False(t, appender.StartAppend([]byte{1}))
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestAppendsAreSynchronized(t *testing.T) {
+	appender, _ := newTestAppender(t, nil)
+	require.True(t, appender.StartAppend([]byte{1}))
+	flags, err := unix.FcntlInt(uintptr(appender.block.descriptor), unix.F_GETFL, 0)
+	require.NoError(t, err)
+	require.Equal(t, unix.O_DSYNC, flags&unix.O_DSYNC)
+}
+
+func TestShortAppendIsNotDurable(t *testing.T) {
+	appender, _ := newTestAppender(t, nil)
+	require.True(t, appender.StartAppend([]byte{1}))
+	appender.block.length += alignmentBytes // The kernel has already copied the block.
+	_, err := appender.FinishAppend(true)
+	require.ErrorIs(t, err, ErrNotAppended)
+	require.False(t, appender.StartAppend([]byte{1}))
+}
