@@ -34,7 +34,7 @@ type Values struct {
 // FillDefaults returns a copy of v in which the zero fields have their defaults.
 func (v Values) FillDefaults() *Values {
 	v.MaxCycleInterval = cmp.Or(v.MaxCycleInterval, 750*time.Microsecond)
-	v.SlackPercent = cmp.Or(v.SlackPercent, 20)
+	v.SlackPercent = cmp.Or(v.SlackPercent, 35)
 	v.MaxTaskDuration = cmp.Or(v.MaxTaskDuration, 2*time.Millisecond)
 	v.MaxSyncDuration = cmp.Or(v.MaxSyncDuration, 300*time.Microsecond)
 	v.ResolveDelay = cmp.Or(v.ResolveDelay, 4*time.Millisecond)
