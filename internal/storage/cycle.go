@@ -18,6 +18,7 @@ type nodeTasks struct {
 }
 
 func (inc *incarnation) createTasks(loop *eventloop.Loop) {
+	loop.AllowBlockingWaits()
 	t := &inc.tasks
 	t.control = loop.NewTask(eventloop.Apply, inc.guardTask(inc.runControl))
 	t.flush = t.control.NewChild(eventloop.Acknowledge, inc.guardTask(inc.flushFrames))

@@ -13,4 +13,8 @@ func (*poller) visitReadable(func(*Task)) {}
 
 func (*poller) waitForEvent(time.Duration, bool) {}
 
+func (*poller) blockUntilEvent(time.Duration, bool) {}
+
+func (*poller) wakeThread() {}
+
 func (*poller) setInterrupted(bool) {}
