@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"encoding/binary"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -15,11 +16,68 @@ import (
 
 // Each write follows the previous read at a different delay, so some arrive while the loop prepares to wait.
 func TestNoInputIsMissed(t *testing.T) {
+	t.Run("scheduler", func(t *testing.T) { checkNoInputIsMissed(t, newPollingLoop(t, false)) })
+	t.Run("kernel", func(t *testing.T) { checkNoInputIsMissed(t, newPollingLoop(t, true)) })
+}
+
+// newPollingLoop returns a Loop that has a poller.
+func newPollingLoop(t *testing.T, mayBlockThread bool) *Loop {
+	loop := New(tuning.Values{SlackPercent: 99})
+	t.Cleanup(loop.Close)
+	descriptor, err := unix.Eventfd(0, 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	unwatch, err := loop.Watch(descriptor, loop.NewTask(Receive, nil))
+	require.NoError(t, err)
+	unwatch()
+	loop.mutex.Lock()
+	defer loop.mutex.Unlock()
+	loop.mayBlockThread, loop.pacing.utilization = mayBlockThread, 0.5
+	return loop
+}
+
+func TestWakeThreadEndsTheWait(t *testing.T) {
+	p, err := newPoller()
+	require.NoError(t, err)
+	defer p.closeFiles()
+	for range 2 {
+		time.AfterFunc(time.Millisecond, p.wakeThread)
+		for len(p.pollEvents(p.sockets)) == 0 {
+			p.blockUntilEvent(maxWait, true)
+		}
+		require.Empty(t, p.pollEvents(p.sockets))
+	}
+}
+
+// The read of an empty eventfd stands for a write to a hung disk.
+func TestHungSystemCallStopsNeitherTasksNorCollector(t *testing.T) {
+	loop := newPollingLoop(t, true)
+	descriptor, err := unix.Eventfd(0, 0)
+	require.NoError(t, err)
+	file := os.NewFile(uintptr(descriptor), "eventfd")
+	defer file.Close()
+	events := make(chan string, 1)
+	loop.NewTask(Sync, func() {
+		events <- "hung"
+		_, _ = file.Read(make([]byte, 8))
+		events <- "resumed"
+	}).Schedule()
+	require.Equal(t, "hung", <-events)
+	other := loop.NewTask(Send, func() { events <- "sent" })
+	for range 5 {
+		other.Schedule()
+		require.Equal(t, "sent", <-events)
+		runtime.GC()
+	}
+	_, err = file.Write(binary.NativeEndian.AppendUint64(nil, 1))
+	require.NoError(t, err)
+	require.Equal(t, "resumed", <-events)
+}
+
+func checkNoInputIsMissed(t *testing.T, loop *Loop) {
 	if runtime.GOMAXPROCS(0) == 1 {
 		t.Skip("the writer spins while the loop runs, which needs two threads")
 	}
-	loop := New(tuning.Values{SlackPercent: 99})
-	defer loop.Close()
 	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK)
 	require.NoError(t, err)
 	defer unix.Close(descriptor)

@@ -61,7 +61,8 @@ func (a *Appender) SetFile(file vfs.File) {
 func (a *Appender) SetPosition(offset, size int64) error {
 	a.offset, a.size = offset, size
 	//mutation:appender.partialPage replace offset%alignmentBytes => 0
-	_, err := a.content.ReadAt(a.buffer[:offset%alignmentBytes], alignDown(offset))
+	partialPage := a.buffer[:offset%alignmentBytes]
+	_, err := a.content.ReadAt(partialPage, alignDown(offset))
 	return err
 }
 

@@ -37,6 +37,7 @@ type mutation struct {
 
 func listMutations() []mutation {
 	return slices.Concat(
+		logMutations,
 		upgradeMutations,
 		timestampMutations,
 		ownershipMutations,

@@ -1,0 +1,15 @@
+package main
+
+const (
+	directIOPackage = storagePackage + "/directio"
+	raftLogPackage  = storagePackage + "/raftlog"
+)
+
+// logMutations break the conditions of journal/asynchronous-log-writes.md.
+var logMutations = []mutation{
+	{name: "appender.sync", detector: "TestAppendsAreSynchronized", testPackage: directIOPackage},
+	{name: "appender.partialPage", detector: "TestAppendsKeepEarlierBytesAndFileSize", testPackage: directIOPackage},
+	{name: "appender.length", detector: "TestShortAppendIsNotDurable", testPackage: directIOPackage},
+	{name: "asyncWrite.order", detector: "TestStartedWritesMixWithAllOtherOperations", testPackage: raftLogPackage},
+	{name: "asyncWrite.position", detector: "TestWriteDoesNotStartAfterUnsyncedWrite", testPackage: raftLogPackage},
+}
