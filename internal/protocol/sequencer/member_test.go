@@ -143,6 +143,16 @@ func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {
 	n.isCutOff = false
 	n.runFor(200 * time.Millisecond)
 	require.True(t, n.IsOrdering())
+}
+
+func TestLateTicketSuspendsRequiredOrder(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.runFor(3 * time.Second)
+	n.isCutOff = true
+	n.runFor(60 * time.Millisecond)
+	n.isCutOff = false
+	n.runFor(200 * time.Millisecond)
+	require.True(t, n.IsOrdering())
 	require.False(t, n.CanRequireOrder())
 	n.runFor(time.Second)
 	require.True(t, n.CanRequireOrder())

@@ -54,7 +54,7 @@ var ticketMutations = []mutation{
 	{name: "N7.accepts", detector: "TestOnlyTwoRequiredOrdersReplaceRefresh", testPackage: agentPackage},
 	{name: "N7.earlierReply", detector: "TestRepeatedPrepareAddsNoRequiredSequencer", testPackage: agentPackage},
 	{name: "N7.keepRequirement", detector: "TestCommitKeepsRequiredSequencer", testPackage: writerPackage},
-	{name: "N7.lateTicket", detector: "TestOutageEndsOrderingAndChangesAggregator", testPackage: sequencerPackage},
+	{name: "N7.lateTicket", detector: "TestLateTicketSuspendsRequiredOrder", testPackage: sequencerPackage},
 	{name: "N7.reply", detector: "TestOnlyTwoRequiredOrdersReplaceRefresh", testPackage: agentPackage},
 	{name: "N7.retry", detector: "TestTwoRequiredSequencersCauseUnorderedRetry", testPackage: writerPackage},
 	{name: "N7.sharedRefresh", detector: "TestUnorderedPrepareSharesNoRefreshOfOrderedOne", testPackage: agentPackage},
