@@ -19,3 +19,8 @@ A model that wrote none of these changes compared each released test with its re
 | Outside stores | No assertion changed. The fake etcd member now serves metrics. |
 | [Undo](remove-undo.md) | The removed tests were judged by their names and by the removed code, which only the command used. The test of `accept-loss` in their file was kept. The audit and the test of table replacement are stricter. |
 | [Board](bug-board-refused-removal-forgotten.md) | As strict: a 409 became the requirement that the card exists and the member is gone. One case had been lost, since an injected unknown outcome now applies to the record instead of the removal. `TestPostCommitsAfterARemovalThatCommittedWithAnUnknownOutcome` restores it. |
+
+## With the recovery decision
+
+Four tests moved to `storage/recovery` and `storage/rollback` under their names. One expected message now says "1, 3 or 5" replicas.
+The test of a stalled birth-time file no longer skips on a file system without birth times.

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -89,10 +90,14 @@ func (o *operator) runUpgrade() {
 		o.replaceNodes(zone, o.newExecutable)
 	}
 	o.requireState(version.Unfinalized)
+	for _, err := range o.runGatedCommands() {
+		require.ErrorContains(o.t, err, "jubilee upgrade finalize")
+	}
 	o.runStep(func() { require.NoError(o.t, o.finalizeUpgrade()) })
 	o.requireState(version.Finalized)
 	o.replaceNodes(zones[0], o.newExecutable) // The old clients must also connect to a finalized node.
 	o.requireState(version.Finalized)
+	require.NoError(o.t, errors.Join(o.runGatedCommands()...))
 	status := o.requireCommand(o.newExecutable, "status", "--config", o.configPath)
 	require.Regexp(o.t, `old clients +\d+ connections from release 0.4.0`, status)
 	o.t.Log(status)
@@ -103,6 +108,18 @@ func (o *operator) runUpgrade() {
 func (o *operator) finalizeUpgrade() error {
 	_, err := o.runCommand(o.newExecutable, "upgrade", "finalize", "--config", o.configPath, "--timeout", stepTimeout.String())
 	return err
+}
+
+// runGatedCommands returns the result of each command that adds a new field to the placement table.
+func (o *operator) runGatedCommands() (results []error) {
+	if o.config.Store != nil {
+		return nil
+	}
+	for _, command := range []string{"node move-leaders --from-zone zone2", "node configure --assume-no-disk-rollback"} {
+		_, err := o.runCommand(o.newExecutable, append(strings.Fields(command), "--config", o.configPath)...)
+		results = append(results, err)
+	}
+	return results
 }
 
 func (o *operator) requireState(expected version.State) {
