@@ -8,4 +8,6 @@ Found by a model reviewing the fix of [replication-latency-never-relearned](bug-
 
 **Cause.** A node needs that long to tell a slow resource from a queue. In the model, 1,111 of 2,000 calls were refused in the 10 s after the disks' latency rose by 300 ms.
 
+Nodes now [time their own syncs](sync-service-time.md), which ends this for slow syncs of the bundled store. The test delays reads too, as a slow link does.
+
 **Test.** `TestLightLoadIsNotRefusedWhenDisksBecomeSlower` is expected to fail.

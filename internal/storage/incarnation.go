@@ -76,6 +76,7 @@ type incarnation struct {
 	meter       rateMeter
 	tasks       nodeTasks
 	balancer    loadBalancer
+	syncTimer   syncTimer
 	// largeWriteEndTick is the tick by which a slow but healthy disk has written the large entries so far.
 	largeWriteEndTick uint64
 	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount

@@ -37,6 +37,9 @@ func (s *peerSession) reportLoad(frame *storagepb.Frame) {
 	frame.RequestRate, frame.DelayUs = uint32(b.requestRate), uint32(b.delay.Microseconds())
 	frame.SlowRequestRate, frame.SlowDelayUs = uint32(b.slowPoint.requestRate), uint32(b.slowPoint.delay.Microseconds())
 	frame.IsEligible, frame.AcceptsLeaders = b.isEligible, b.acceptsLeaders
+	if s.incarnation.config.VersionGate.PermitsFeature(syncTimeFeature) {
+		frame.SyncTimeUs = uint32(s.incarnation.syncTimer.getServiceTime(b.delay).Microseconds())
+	}
 	s.roundTrips.stampFrame(frame, b.getTimestamp())
 }
 
@@ -46,6 +49,7 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 		slowPoint:  loadPoint{float64(frame.SlowRequestRate), time.Duration(frame.SlowDelayUs) * time.Microsecond},
 		isEligible: frame.IsEligible, acceptsLeaders: frame.AcceptsLeaders,
 	}
+	s.peerSyncTime = time.Duration(frame.SyncTimeUs) * time.Microsecond
 	if !frame.IsEligible {
 		s.refusalTick = s.incarnation.tickCount
 	}

@@ -49,6 +49,8 @@ type model struct {
 	group     sync.WaitGroup
 	// hasUniqueKeys makes offerLoad free of conflicts.
 	hasUniqueKeys bool
+	// reportsSyncTime models the bundled store. An outside store reports none.
+	reportsSyncTime atomic.Bool
 	// serverDelays is added to each request, by the server of the store that has its shard.
 	serverDelays []atomic.Int64
 	// replyTimeoutMs is the TimeoutMs of the latest reply to a Read.
@@ -99,7 +101,7 @@ func newModelWithServers(t *testing.T, nodeCount, clientCount, serverCount int) 
 		node.loop, node.store, m.nodes = eventloop.New(tuning.Values{}), store, append(m.nodes, node)
 		node.agents = agenthost.New(agenthost.Config{
 			Store: node, ShardCount: config.ShardCount, IDRetention: time.Hour, Loop: node.loop, ExpectedAgentCount: modelShardsPerNode,
-			Outbox: nodeOutbox{node}, GetLeaderHint: m.getLeader,
+			Outbox: nodeOutbox{node}, GetLeaderHint: m.getLeader, GetSyncTime: node.getSyncTime,
 		})
 	}
 	for shard := range config.ShardCount {
@@ -229,6 +231,13 @@ func (p *process) Submit(shard int, batch kv.Batch, done func([]kv.Result, error
 		latency += p.scheduleSync()
 	}
 	p.postWork(latency, func() { p.store.Submit(shard, batch, done) })
+}
+
+func (p *process) getSyncTime(int) time.Duration {
+	if !p.reportsSyncTime.Load() {
+		return 0
+	}
+	return time.Duration(p.syncDuration.Load())
 }
 
 // scheduleSync returns the time until the end of the first sync that starts from now on.

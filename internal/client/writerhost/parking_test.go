@@ -157,3 +157,34 @@ func TestHealthyCallsSucceedWhenShardsReturnAtHighLoad(t *testing.T) {
 		})
 	})
 }
+
+func TestLoadIsNotRefusedWhenSyncsBecomeSlower(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 400
+		m := newModel(t, 6, 16)
+		m.hasUniqueKeys = true
+		m.reportsSyncTime.Store(true)
+		m.offerLoad(rate, baselineDuration, nil)
+		for _, node := range m.nodes {
+			node.syncDuration.Store(int64(150 * time.Millisecond))
+		}
+		_, calls := m.offerLoad(rate, 10*time.Second, nil)
+		m.group.Wait()
+		t.Log(calls)
+		require.Equal(t, 1.0, calls.getDoneShare())
+	})
+}
+
+func TestOverloadIsRefusedAlthoughSyncsAreSlow(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	result := runFault(t, saturationTransient, func(m *model, messageGaps map[*process]time.Duration) *process {
+		m.reportsSyncTime.Store(true)
+		for _, node := range m.nodes {
+			node.syncDuration.Store(int64(50 * time.Millisecond))
+			node.messageCost.Store(int64(2 * messageGaps[node]))
+		}
+		return nil
+	})
+	result.others.requireNoCollapse(t)
+}

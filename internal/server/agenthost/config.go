@@ -60,6 +60,8 @@ type Config struct {
 	GetClusterTimeMs func() int64
 	// GetLeaderHint returns the node to name in a NOT_OWNER reply. The default returns 0.
 	GetLeaderHint func(shard int) uint32
+	// GetSyncTime returns the service time of the sync that a write to shard waits for. The default returns 0, for unknown.
+	GetSyncTime func(shard int) time.Duration
 	// IsShardCutOff is a fault hook: every message to or from the agent of such a shard is dropped.
 	IsShardCutOff func(shard int) bool
 	// NewAgent creates an agent, and may adjust config first. The default is agent.New.
@@ -81,6 +83,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.GetLeaderHint == nil {
 		c.GetLeaderHint = func(int) uint32 { return 0 }
+	}
+	if c.GetSyncTime == nil {
+		c.GetSyncTime = func(int) time.Duration { return 0 }
 	}
 	if c.IsShardCutOff == nil {
 		c.IsShardCutOff = func(int) bool { return false }

@@ -26,6 +26,13 @@ type queueingMeter [kindCount]kindMeter
 type kindMeter struct {
 	base delay.Base
 	delay.Meter
+	// serviceTime is the part of the latency that the store has measured to be no queueing, or 0.
+	serviceTime time.Duration
+}
+
+// setSyncTime counts a write's own sync, and half of the one that is in progress at its arrival.
+func (q *queueingMeter) setSyncTime(syncTime time.Duration) {
+	q[writeKind].serviceTime = syncTime + syncTime/2
 }
 
 // findMeter returns nil for a batch that is slow because of its size.
@@ -45,7 +52,9 @@ func (q *queueingMeter) findMeter(batch kv.Batch) *kindMeter {
 }
 
 func (m *kindMeter) addLatency(latency time.Duration, requestCount int, now time.Duration) {
-	m.AddSample(m.base.MeasureDelay(latency, requestCount, maxQueueing, now), now)
+	excess := m.base.MeasureDelay(latency, requestCount, maxQueueing, now)
+	// Like the normal latency of base, serviceTime counts twice.
+	m.AddSample(min(excess, max(latency-2*m.serviceTime, 0)), now)
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {

@@ -184,6 +184,7 @@ func bindToAgent[Result any](s *supervisor, meter *kindMeter, done func(Result, 
 	return func(result Result, err error) {
 		s.postCall(func() {
 			if meter != nil && err == nil {
+				s.meter.setSyncTime(s.host.config.GetSyncTime(s.shard))
 				meter.addLatency(s.elapsed-submittedAt, int(s.host.budget[agent.CountIndex].Load()), s.elapsed)
 			}
 			if s.agent != nil && s.replacementCount == replacementCount {

@@ -207,6 +207,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
 			return agent.New(agentConfig, environment)
 		},
+		GetSyncTime:   n.getSyncTime,
 		GetLeaderHint: func(shard int) uint32 { return n.leaders[shard].Load() },
 		IsShardCutOff: func(shard int) bool { return n.cutOffShards[shard].Load() },
 		Logger:        config.Logger,
@@ -293,4 +294,12 @@ func (n *Node) Close() (err error) {
 	n.transport.Close()
 	n.adminServer.Wait()
 	return err
+}
+
+// getSyncTime returns 0 for an outside store, whose syncs the node cannot time.
+func (n *Node) getSyncTime(shard int) time.Duration {
+	if store := n.store.Load(); store != nil {
+		return store.GetSyncTime(shard)
+	}
+	return 0
 }

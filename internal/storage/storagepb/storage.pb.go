@@ -460,8 +460,10 @@ type Frame struct {
 	ClockUs         int64 `protobuf:"varint,23,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	ReceivedClockUs int64 `protobuf:"varint,24,opt,name=received_clock_us,json=receivedClockUs,proto3" json:"received_clock_us,omitempty"`
 	ArrivalClockUs  int64 `protobuf:"varint,25,opt,name=arrival_clock_us,json=arrivalClockUs,proto3" json:"arrival_clock_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The service time of the sender's log syncs, from cluster version 5.
+	SyncTimeUs    uint32 `protobuf:"varint,26,opt,name=sync_time_us,json=syncTimeUs,proto3" json:"sync_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -651,6 +653,13 @@ func (x *Frame) GetReceivedClockUs() int64 {
 func (x *Frame) GetArrivalClockUs() int64 {
 	if x != nil {
 		return x.ArrivalClockUs
+	}
+	return 0
+}
+
+func (x *Frame) GetSyncTimeUs() uint32 {
+	if x != nil {
+		return x.SyncTimeUs
 	}
 	return 0
 }
@@ -1798,7 +1807,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
 	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
 	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\x12.\n" +
-	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\xca\b\n" +
+	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\xec\b\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1826,7 +1835,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x10confirmed_number\x18\x16 \x01(\x04R\x0fconfirmedNumber\x12\x19\n" +
 	"\bclock_us\x18\x17 \x01(\x03R\aclockUs\x12*\n" +
 	"\x11received_clock_us\x18\x18 \x01(\x03R\x0freceivedClockUs\x12(\n" +
-	"\x10arrival_clock_us\x18\x19 \x01(\x03R\x0earrivalClockUs\"x\n" +
+	"\x10arrival_clock_us\x18\x19 \x01(\x03R\x0earrivalClockUs\x12 \n" +
+	"\fsync_time_us\x18\x1a \x01(\rR\n" +
+	"syncTimeUs\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

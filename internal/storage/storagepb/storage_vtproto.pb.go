@@ -450,6 +450,13 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncTimeUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ArrivalClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalClockUs))
 		i--
@@ -1881,6 +1888,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.ArrivalClockUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArrivalClockUs))
+	}
+	if m.SyncTimeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3976,6 +3986,25 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArrivalClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncTimeUs", wireType)
+			}
+			m.SyncTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncTimeUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
