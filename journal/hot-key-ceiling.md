@@ -25,6 +25,22 @@ Release 0.4.0 loads a record with any number of versions, and the bound of 20 Mi
 
 **Not built.** A refresh in constant time for the versions whose status key is on the same shard would need a new safety argument for R3. A ReadAt that no refresh covers still visits all versions.
 
+## What the model hid
+
+The model, which has no CPU cost, then committed 14,749 of 15,000 per second with `--hop 14ms`, against 4,259 before, and failed no call. Real processes did not.
+Three nodes with 50 shards and 8 clients ran `hot-list` with random IDs behind proxies that add 14 ms, on 13 to 15 cores of an idle machine, three times alternately. Half of the transactions are reads.
+
+| Offered per second | Commits per second, 0.4.0 | 0c9a90c9 | Failed calls, 0.4.0 | 0c9a90c9 |
+|---|---|---|---|---|
+| 30,000 | 2,860; 4,711; 4,983 | 4,654; 4,928; 4,209 | 33 to 41% | 68 to 83% |
+| 80,000 | 1,207; 1,339; 1,651 | 4,138; 5,614; 6,085 | 72 to 78% | 87 to 89% |
+
+The model's status keys are mostly on the list's shard. With random IDs, reads raise their timestamps (R3), and each then visited all versions by itself.
+In profiles of the hot node, its second refresh took 28% of the agents' Flush. Without that, its known ticket (N5) took 22%.
+
+- Reads with the same raised timestamp now share the refresh. The clock had reached that timestamp when the first started it, so versions added later commit above it. A reload replaces the versions, and discards the refresh.
+- The reads of one Flush share the bound of N5. It stays true for the versions that it has covered. One whose Prepare replies afterwards is acknowledged above flushTs, which caps the shared bound. A load changes flushTs.
+
 ## A list at its size limit
 
 Each commit deleted the oldest of 100,000 fields and added one. The key's totals counted gross growth, so each Prepare ran the exact check of C4 several times, and that applies every version to a copy of the item.
@@ -34,5 +50,8 @@ Near a limit, a write that overlaps no version is now counted by its net growth 
 - While no other version overlaps it, nothing changes its names in the base. So its growth is exact under every outcome and order of the others.
 - A write that overlaps it is counted by its gross growth, which bounds what it adds before or after that version. So the totals are still a bound when that write is checked.
 - That write may be folded first and change the base. Adding it therefore returns the versions that it overlaps to their gross growth.
+
+With 256 callers on three nodes, in three alternating runs, a commit took 2.8 to 3.6 ms of CPU before, and takes 0.18 to 0.28 ms now. That is 0.9 to 1.1 times the cost with 90,000 fields, instead of 16 to 17.
+None of 4,000 commits is refused now, against 35 to 39.
 
 The exact check remains for writes that the totals refuse. So a full list still costs in proportion to its backlog while its writes overlap or are refused, and just after a takeover.

@@ -26,6 +26,9 @@ func (r *readRequest) awaitOtherNames(k *keyState, isReadAt bool) {
 	var shared **refresh
 	if !isReadAt {
 		shared = &k.versionRefresh
+	} else if r.snapshotTs == 0 { // The Reads that have shared a refresh raise their timestamps to the same value (R3).
+		//mutation:R3.sharedRaise skip
+		shared = &k.raisedRefresh
 	}
 	if r.body.Reserver != nil { // A commit with a condition on the version follows.
 		r.optionalDeadline = never

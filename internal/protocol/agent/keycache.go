@@ -73,6 +73,9 @@ type keyState struct {
 	readRefresh, writeRefresh *refresh
 	// versionRefresh is the latest refresh for the item's version in reads of named fields.
 	versionRefresh *refresh
+	// raisedRefresh is the latest such refresh at a raised read timestamp (R3).
+	raisedRefresh  *refresh
+	undecidedBound undecidedBound
 	// orderingRefresh is the latest one for writes of entries.
 	orderingRefresh  *refresh
 	awaitedRefreshes []*refresh

@@ -42,3 +42,33 @@ func TestBacklogOfCommittedVersionsIsBounded(t *testing.T) {
 	h.runUntilIdle()
 	require.Equal(t, h.agent.config.MaxKeyVersions, h.agent.getVersionLimit(k))
 }
+
+func TestRaisedReadsShareRefreshUntilReload(t *testing.T) {
+	h := newHarness(nil)
+	h.prepareBacklog(2, func(t transaction) string { return fmt.Sprint(t) })
+	k, raisedTs := h.agent.findKey(testKey), h.agent.clock.Tick()
+	startRefresh := func() *refresh {
+		r := &readRequest{body: t1.newRead(noLock, "a").GetRead()}
+		r.agent, r.refreshTs = h.agent, raisedTs
+		r.awaitOtherNames(k, true)
+		return r.refreshes[0]
+	}
+	first := startRefresh()
+	require.Same(t, first, startRefresh())
+	h.agent.reloadKey(k)
+	h.runUntilIdle()
+	require.NotSame(t, first, startRefresh())
+}
+
+func TestSharedUndecidedBoundCoversAllVersions(t *testing.T) {
+	h := newHarness(nil)
+	t1.sendRead(noLock).run(h)
+	k, flushTs := h.agent.findKey(testKey), h.agent.clock.Tick()
+	k.findUndecidedTs(&wholeFootprint, flushTs)
+	t2.sendPrepare(setField("a")).run(h)
+	acknowledgedTs := k.undecided[0].acknowledgedTs
+	require.LessOrEqual(t, k.findUndecidedTs(&wholeFootprint, flushTs), acknowledgedTs)
+	flushTs = h.agent.clock.Tick()
+	k.findUndecidedTs(&emptyFootprint, flushTs)
+	require.Equal(t, acknowledgedTs, k.findUndecidedTs(&wholeFootprint, flushTs))
+}

@@ -98,10 +98,8 @@ func (r *readRequest) findKnownTicket() sequencer.Ticket {
 		if read := r.body.Keys[index]; read.Selection == message.KeyRead_NAMES && read.IgnoresVersion && k.isCertainToExist(r.refreshTs) {
 			footprint = &r.footprints[index]
 		}
-		for v := range k.iterateOverlapping(footprint) {
-			//mutation:N5.undecided skip
-			undecidedTs = min(undecidedTs, v.getUndecidedTs())
-		}
+		//mutation:N5.undecided skip
+		undecidedTs = min(undecidedTs, k.findUndecidedTs(footprint, r.agent.flushTs))
 		k.visitWritesAbove(r.refreshTs, func(write item.WriteOrder) {
 			//mutation:N5.emptySelection false 1 of 2
 			if write.Footprint.IsWhole() || write.Footprint.Overlaps(footprint) { // A selection of no names still reads the existence.
@@ -111,6 +109,27 @@ func (r *readRequest) findKnownTicket() sequencer.Ticket {
 		})
 	}
 	return min(knownTicket, tickets.FindTicketBefore(undecidedTs))
+}
+
+// undecidedBound is the result of findUndecidedTs for the whole key in the Flush with flushTs.
+type undecidedBound struct{ flushTs, undecidedTs hlc.Timestamp }
+
+// findUndecidedTs returns a lower bound on getUndecidedTs of the versions that overlap footprint.
+// The reads of one Flush share that of the whole key.
+func (k *keyState) findUndecidedTs(footprint *item.Footprint, flushTs hlc.Timestamp) hlc.Timestamp {
+	if footprint.IsWhole() && k.undecidedBound.flushTs == flushTs {
+		//mutation:N5.sharedBound drop 2 of 2
+		return min(k.undecidedBound.undecidedTs, flushTs) // A Prepare may have replied since.
+	}
+	undecidedTs := hlc.Infinity
+	for v := range k.iterateOverlapping(footprint) {
+		undecidedTs = min(undecidedTs, v.getUndecidedTs())
+	}
+	//mutation:N5.sharedWholeOnly true
+	if footprint.IsWhole() {
+		k.undecidedBound = undecidedBound{flushTs, undecidedTs}
+	}
+	return undecidedTs
 }
 
 // getUndecidedTs returns a timestamp that the clock had reached before anyone could acknowledge v, unless the agent was deposed, or 0.
