@@ -51,3 +51,8 @@ The write also bypasses the file system interface that detects a hung disk, so t
 
 The log is no longer in the page cache. A follower that is behind the leader's tail in memory is served from the disk, through the existing read-ahead.
 The simulations have no descriptors, so they cover only the blocking path.
+
+## On real processes
+
+With one node's ext4 frozen for 25 s under small commits, that node still answered `status`, reported its hung disk, and led no shard. All shards were serving.
+A run of 60 s with `--faults kill,kill-all,pause,wipe,old-disk,partition` checked 33,629 transactions without a violation. A write that hangs in the device after `io_submit` has returned was not tested.

@@ -61,3 +61,16 @@ Three alternating, checked runs of 3 s per load, `jubilee bench --workload board
 | | Per core | 2,657 (2,209-2,687) | 2,743 (2,590-2,771) |
 
 The target was twice the transactions per core at 4,500/s. This is 1.6 times.
+
+## Other loads
+
+Three alternating, checked runs of 2 s with 20,000 keys. Cells are the median transactions per core, and the commit p50/p99.
+
+| Load | 8b23ec4e | With these changes |
+|---|---|---|
+| `hot-list` at 20,000/s | 2,260; 12.2/21 | 3,287; 12.9/26 |
+| `boards` at 600/s, three nodes and the client on the same two cores, `GOMAXPROCS=4` | 490; 4.4/10.1 | 585; 3.3/8.1 |
+| `boards` at 4,500/s, six nodes, `GOMAXPROCS=2` in every process | 978; 9.0/18 | **797**; 5.7/11.7 |
+
+The old latencies of `hot-list` ranged from 11.0/18 to 15.3/34. In the last row the old loop synced on its own thread, which made its cycles long and few. Such nodes now trade
+18% of their transactions per core for a third of their latency. A longer `max_cycle_interval` should reverse that. Neither it nor separate two-core machines were measured.
