@@ -14,4 +14,4 @@ State: fixed.
 | One state, which stores the timeout of the last refusal | A short timeout would end the shedding of the long ones, or prolong it. |
 
 **Test.** `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes`. Before the fix, 158 of its 500 calls with the default timeout were refused; now none is.
-On real, throttled nodes, none of 25,956 calls beside such reads was refused, in three runs of 10 s.
+On real, throttled nodes, none of 25,956 calls beside such reads was refused, in three runs of 10 s. Later on that host, 0.4.0 refused only 1.6%.

@@ -79,5 +79,6 @@ The constant delay is 14 ms between a client and a node too, where the random on
 likely cause is the clients' retransmission timeout. It grows with the gaps between replies, and its samples include earlier timeouts. That is unconfirmed.
 
 Without faults, at 10,000/s, the nodes used 372 to 378 µs per transaction before, and 373 to 381 µs now. The commit median was 14 to 25 ms before, and 19 to 23 ms now; it followed the VM's waits for its host.
+Three more pairs, alone on a VM, had 354 to 382 against 356 to 371 µs, medians of 9.1 to 11.5 against 8.6 to 10.1 ms, and a p99 of 16 to 33 against 16 to 21 ms.
 
 **Tests.** `TestReorderedFramesCauseNoRejection`, `TestLostAppendDoesNotSuspendLaterOnes`, `TestOvertakenFrameKeepsItsAppendsOnlyIfItFitsItsGap` and `TestReceiverDeliversEachEntryOnceAndInOrder`, with eight mutations.
