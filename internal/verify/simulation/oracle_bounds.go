@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
@@ -22,7 +23,10 @@ func newConditionPredicate(key string, condition *record.Condition, names nameSe
 // newBoundPredicate applies writes up to the one at index, which has bounds.
 func newBoundPredicate(writes []writer.Write, index int) predicate {
 	bounded := writes[index]
-	operations := convertWrites(writes[:index+1], bounded.Key)
+	// The overflow of another counter does not falsify the bounds. replayKey reports it, unless a later put discards it.
+	operations := slices.DeleteFunc(convertWrites(writes[:index+1], bounded.Key), func(operation *record.Operation) bool {
+		return operation.Kind == record.Operation_ADD_COUNTER && operation.Name != bounded.Name
+	})
 	holds := func(state item) bool {
 		hasOverflowed := state.applyOperations(operations, 1)
 		value := state.entries[getNameIndex(bounded.Name)].counter
