@@ -122,3 +122,35 @@ No call failed in any of them. At 100,000/s the median commit pays 20 ms for the
 - **A wait could outlast the orphan timeout.** That limit made tickets rare in a quiet simulation, so the lead grew. Round 1 was measured on the logical clock, whose jumps made the wait look acceptable.
   Every attempt of a call then waited until it was aborted: seeds 773 and 105655 failed `progress`. Round 1 now uses elapsed time, the wait is at most an eighth of the orphan timeout, and retries never wait.
 - **Irregular tickets aborted attempts.** On three overloaded processes, N7 aborted 395 attempts beside 913 ordered commits. An agent now requires order only after 50 timely answers in a row.
+
+## Checks
+
+- **Simulation.** After the last fix above, 290,829 seeds of the profile `tickets` had one report, `counter-bound` at seed 461732. It was the oracle's mistake. The commit added 2^62 to a counter of 2^62,
+  made a bounded addition to another counter, and then put the item, which discards both. The bound held, but its predicate counted the first counter's overflow. It now ignores other counters.
+- **Mutations.** Every mutation of N1 to N7 is detected. Random seeds missed 22 of the first 52 within 3,000 seeds. One of those mutations was itself wrong, and the others have scripted tests.
+- **The final code in the model** gave 71 / 29 / 0.04%, 18.7 messages, 37,000 on the busiest shard, 68/218 and 125/167. Another seed gave 72 / 28 / 0.04%, 18.4, 33,000, 68/214 and 125/167.
+  Neither had a pause, nor had the runs with doubled hops or a tenth of slow nodes.
+
+## Real processes
+
+These ran on four cores of a shared, busy machine, alternating builds with and without tickets. Every answer was checked, and no run had a violation.
+
+| `boards` on three nodes | Tickets | One round, % | Read p50 | Commit p50 | Transactions per core-second |
+|---|---|---|---|---|---|
+| 100 clients, 50 shards, 750/s, a proxy that adds 10 ms per hop | Off | 42, 42, 45 | 91, 98, 96 | 103, 118, 114 | 379, 357, 356 |
+| | On | 99.2, 99.5, 99.4 | 48, 50, 52 | 100, 108, 111 | 389, 364, 368 |
+| 2 clients, 15 shards, 4,000/s, no delay | Off | 98.3 to 98.5 | 10, 12, 10, 12 | 19, 22, 18, 22 | 1,520, 1,489, 1,460, 1,412 |
+| | On | 97.2 to 99.0 | 18, 12, 11, 10 | 42, 21, 21, 20 | 1,515, 1,497, 1,543, 1,443 |
+
+Two earlier pairs at 3,000/s gave 1,064 and 1,177 per core-second with tickets, and 1,216 and 1,157 without. So a cost of a few percent would be hidden in the noise.
+
+- With hops of 15 ms, most commits were ordered. Shard 0 was then cut off for 7 s, beside a client of release 0.4.0. N7 aborted 16 attempts in all. The read median rose from 70 to 115 ms, and was back within 2 s of the return.
+- `contractor` ran on four nodes under kills, pauses, empty disks and cut-off shards. At 700/s, 0.05 and 1.0% of the calls failed with tickets, and 0.26 and 1.2% without; the commit medians were 16 and 50 ms against 13 and 25.
+  At 1,500/s, which overloaded it, 26% failed against 17%, in one run each. I have not separated those differences from the machine's noise.
+
+## Open
+
+- 80% of reads in one round, and 17 messages per transaction, are missed. Fewer raised Reads would help both.
+- Shard 0 and the aggregators can share a node with a hot key. Nothing moves the sequencer elsewhere while shard 0 is cut off.
+- Conditions (V4) use no tickets.
+- Restores and `accept-loss` have no test with many tickets in use. They rest on the argument that nothing is stored.
