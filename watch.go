@@ -125,10 +125,8 @@ func (w *itemWatch) addRegistrations(ctx context.Context, host *writerhost.Host)
 	if err != nil {
 		return err
 	}
-	if !host.GetVersionGate().PermitsFeature(watch.Feature) { // A client learns the version from its first connection.
-		if _, err := w.readStates(ctx, host); err != nil {
-			return err
-		}
+	if err := w.waitForClusterVersion(ctx, host); err != nil {
+		return err
 	}
 	registrations, err := host.StartWatch(read.ListSelections())
 	if err != nil {
@@ -137,6 +135,21 @@ func (w *itemWatch) addRegistrations(ctx context.Context, host *writerhost.Host)
 	w.removeRegistrations()
 	w.host, w.registrations = host, registrations
 	return nil
+}
+
+// waitForClusterVersion lets host learn whether watches are permitted. That takes a connection, and a node announces
+// a finalization on an open one only within 250 ms.
+func (w *itemWatch) waitForClusterVersion(ctx context.Context, host *writerhost.Host) error {
+	const pollInterval, maxPollCount = 50 * time.Millisecond, 40
+	gate := host.GetVersionGate()
+	if gate.PermitsFeature(watch.Feature) {
+		return nil
+	}
+	_, err := w.readStates(ctx, host)
+	for count := 0; count < maxPollCount && err == nil && !gate.PermitsFeature(watch.Feature); count++ {
+		err = wait.ForDuration(ctx, pollInterval)
+	}
+	return err
 }
 
 func (w *itemWatch) removeRegistrations() {

@@ -205,5 +205,10 @@ func TestWatchRequiresAFinalizedCluster(t *testing.T) {
 		defer handle.Close()
 		results := startWatch(t.Context(), (*jubilee.Client)(handle), jubilee.ReadRequest{Keys: jubilee.SelectKeys("card")})
 		require.ErrorContains(t, requireFinalError(t, results, jubilee.ErrInvalidArgument), "upgrade finalize")
+
+		results = startWatch(t.Context(), (*jubilee.Client)(handle), jubilee.ReadRequest{Keys: jubilee.SelectKeys("card")})
+		time.Sleep(250 * time.Millisecond)
+		handle.GetHost().GetVersionGate().RaiseVersion(version.Current)
+		receiveItem(t, results)
 	})
 }

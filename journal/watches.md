@@ -27,6 +27,12 @@ Clients of 0.4.0 ignore the field.
 A watch that retries silently during an outage is stale without saying so, and one that ends makes every application write a retry loop.
 So it yields `ErrWatchInterrupted` and continues if its caller does.
 
+The API method is a server stream per watch. A long poll would need no stream, but 100,000 idle watches would then register and read 1,700 times per second.
+An idle stream has no keepalive messages for the same reason; the TypeScript client sends PINGs on a connection that carries only watches.
+
+The first watch through a new cluster's coordinator failed with "requires cluster version 5": the coordinator had connected before the finalization, which nodes announce within 250 ms.
+A watch now waits up to 2 s for that announcement.
+
 ## Why a watch never stays stale
 
 Every snapshot is an ordinary read, so only liveness needs an argument. Let faults end, and let a commit change a selection of a watch.

@@ -332,6 +332,69 @@ func (x *ReadResponse) GetRoundCount() int32 {
 	return 0
 }
 
+// WatchResponse has exactly one of its fields.
+type WatchResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *ReadResponse          `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The latest snapshot may be stale. The watch continues, and sends its next snapshot even if that is unchanged.
+	Interruption *CallError `protobuf:"bytes,2,opt,name=interruption,proto3" json:"interruption,omitempty"`
+	// The last response. The status of the call repeats it.
+	Error         *CallError `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WatchResponse) GetSnapshot() *ReadResponse {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetInterruption() *CallError {
+	if x != nil {
+		return x.Interruption
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetError() *CallError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type Item struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -349,7 +412,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[4]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +424,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[4]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +437,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Item) GetKey() string {
@@ -444,7 +507,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +519,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +532,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Condition) GetKey() string {
@@ -575,7 +638,7 @@ type FieldEquals struct {
 
 func (x *FieldEquals) Reset() {
 	*x = FieldEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +650,7 @@ func (x *FieldEquals) String() string {
 func (*FieldEquals) ProtoMessage() {}
 
 func (x *FieldEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +663,7 @@ func (x *FieldEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldEquals.ProtoReflect.Descriptor instead.
 func (*FieldEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FieldEquals) GetField() string {
@@ -628,7 +691,7 @@ type FieldExists struct {
 
 func (x *FieldExists) Reset() {
 	*x = FieldExists{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +703,7 @@ func (x *FieldExists) String() string {
 func (*FieldExists) ProtoMessage() {}
 
 func (x *FieldExists) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +716,7 @@ func (x *FieldExists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldExists.ProtoReflect.Descriptor instead.
 func (*FieldExists) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FieldExists) GetField() string {
@@ -681,7 +744,7 @@ type CounterEquals struct {
 
 func (x *CounterEquals) Reset() {
 	*x = CounterEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +756,7 @@ func (x *CounterEquals) String() string {
 func (*CounterEquals) ProtoMessage() {}
 
 func (x *CounterEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +769,7 @@ func (x *CounterEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterEquals.ProtoReflect.Descriptor instead.
 func (*CounterEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CounterEquals) GetCounter() string {
@@ -741,7 +804,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +816,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +829,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetKey() string {
@@ -874,7 +937,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +949,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +962,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Put) GetValue() []byte {
@@ -931,7 +994,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1006,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1019,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 // SetField creates the key if it is absent.
@@ -970,7 +1033,7 @@ type SetField struct {
 
 func (x *SetField) Reset() {
 	*x = SetField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1045,7 @@ func (x *SetField) String() string {
 func (*SetField) ProtoMessage() {}
 
 func (x *SetField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1058,7 @@ func (x *SetField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetField.ProtoReflect.Descriptor instead.
 func (*SetField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetField) GetField() string {
@@ -1021,7 +1084,7 @@ type DeleteField struct {
 
 func (x *DeleteField) Reset() {
 	*x = DeleteField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1096,7 @@ func (x *DeleteField) String() string {
 func (*DeleteField) ProtoMessage() {}
 
 func (x *DeleteField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1109,7 @@ func (x *DeleteField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteField.ProtoReflect.Descriptor instead.
 func (*DeleteField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteField) GetField() string {
@@ -1070,7 +1133,7 @@ type AddCounter struct {
 
 func (x *AddCounter) Reset() {
 	*x = AddCounter{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1145,7 @@ func (x *AddCounter) String() string {
 func (*AddCounter) ProtoMessage() {}
 
 func (x *AddCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1158,7 @@ func (x *AddCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCounter.ProtoReflect.Descriptor instead.
 func (*AddCounter) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddCounter) GetCounter() string {
@@ -1143,7 +1206,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1218,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1231,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1217,7 +1280,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1292,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1305,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitResponse) GetSessionToken() string {
@@ -1270,7 +1333,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1345,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1358,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettleRequest) GetTransactionId() string {
@@ -1324,7 +1387,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1399,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1412,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettleResponse) GetSessionToken() string {
@@ -1384,7 +1447,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1459,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1472,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1438,7 +1501,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1513,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1526,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOutcomeResponse) GetSessionToken() string {
@@ -1496,7 +1559,7 @@ type NewTransactionIdRequest struct {
 
 func (x *NewTransactionIdRequest) Reset() {
 	*x = NewTransactionIdRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1571,7 @@ func (x *NewTransactionIdRequest) String() string {
 func (*NewTransactionIdRequest) ProtoMessage() {}
 
 func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1584,7 @@ func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NewTransactionIdRequest) GetHomeKey() string {
@@ -1542,7 +1605,7 @@ type NewTransactionIdResponse struct {
 
 func (x *NewTransactionIdResponse) Reset() {
 	*x = NewTransactionIdResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1617,7 @@ func (x *NewTransactionIdResponse) String() string {
 func (*NewTransactionIdResponse) ProtoMessage() {}
 
 func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1630,7 @@ func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NewTransactionIdResponse) GetTransactionId() string {
@@ -1599,7 +1662,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1674,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1687,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1658,7 +1721,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1733,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1746,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FailedCondition) GetIndex() int32 {
@@ -1731,7 +1794,7 @@ type UnavailableShard struct {
 
 func (x *UnavailableShard) Reset() {
 	*x = UnavailableShard{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1806,7 @@ func (x *UnavailableShard) String() string {
 func (*UnavailableShard) ProtoMessage() {}
 
 func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1819,7 @@ func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableShard.ProtoReflect.Descriptor instead.
 func (*UnavailableShard) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UnavailableShard) GetShard() int32 {
@@ -1776,7 +1839,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1851,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1864,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -1832,7 +1895,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1907,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1920,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -1970,7 +2033,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2045,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2058,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -2023,7 +2086,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2098,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2111,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -2175,7 +2238,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2250,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2263,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallError) GetCode() string {
@@ -2265,7 +2328,11 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\rsession_token\x18\x01 \x01(\tR\fsessionToken\x12&\n" +
 	"\x05items\x18\x02 \x03(\v2\x10.jubilee.v1.ItemR\x05items\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\x05R\n" +
-	"roundCount\"\xe5\x02\n" +
+	"roundCount\"\xad\x01\n" +
+	"\rWatchResponse\x124\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x18.jubilee.v1.ReadResponseR\bsnapshot\x129\n" +
+	"\finterruption\x18\x02 \x01(\v2\x15.jubilee.v1.CallErrorR\finterruption\x12+\n" +
+	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\"\xe5\x02\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x18\n" +
@@ -2413,7 +2480,7 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_EXPIRED\x10\x03\x12\x15\n" +
-	"\x11OUTCOME_UNDECIDED\x10\x042\xc5\x03\n" +
+	"\x11OUTCOME_UNDECIDED\x10\x042\x84\x04\n" +
 	"\x12TransactionService\x129\n" +
 	"\x04Read\x12\x17.jubilee.v1.ReadRequest\x1a\x18.jubilee.v1.ReadResponse\x12?\n" +
 	"\x06Commit\x12\x19.jubilee.v1.CommitRequest\x1a\x1a.jubilee.v1.CommitResponse\x12?\n" +
@@ -2421,7 +2488,8 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"GetOutcome\x12\x1d.jubilee.v1.GetOutcomeRequest\x1a\x1e.jubilee.v1.GetOutcomeResponse\x12]\n" +
 	"\x10NewTransactionId\x12#.jubilee.v1.NewTransactionIdRequest\x1a$.jubilee.v1.NewTransactionIdResponse\x12F\n" +
-	"\aExecute\x12\x1a.jubilee.v1.ExecuteRequest\x1a\x1b.jubilee.v1.ExecuteResponse(\x010\x01B'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
+	"\aExecute\x12\x1a.jubilee.v1.ExecuteRequest\x1a\x1b.jubilee.v1.ExecuteResponse(\x010\x01\x12=\n" +
+	"\x05Watch\x12\x17.jubilee.v1.ReadRequest\x1a\x19.jubilee.v1.WatchResponse0\x01B'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
 
 var (
 	file_jubilee_v1_transaction_proto_rawDescOnce sync.Once
@@ -2436,98 +2504,104 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(*ReadRequest)(nil),              // 1: jubilee.v1.ReadRequest
 	(*KeySelector)(nil),              // 2: jubilee.v1.KeySelector
 	(*FieldRange)(nil),               // 3: jubilee.v1.FieldRange
 	(*ReadResponse)(nil),             // 4: jubilee.v1.ReadResponse
-	(*Item)(nil),                     // 5: jubilee.v1.Item
-	(*Condition)(nil),                // 6: jubilee.v1.Condition
-	(*FieldEquals)(nil),              // 7: jubilee.v1.FieldEquals
-	(*FieldExists)(nil),              // 8: jubilee.v1.FieldExists
-	(*CounterEquals)(nil),            // 9: jubilee.v1.CounterEquals
-	(*Write)(nil),                    // 10: jubilee.v1.Write
-	(*Put)(nil),                      // 11: jubilee.v1.Put
-	(*Delete)(nil),                   // 12: jubilee.v1.Delete
-	(*SetField)(nil),                 // 13: jubilee.v1.SetField
-	(*DeleteField)(nil),              // 14: jubilee.v1.DeleteField
-	(*AddCounter)(nil),               // 15: jubilee.v1.AddCounter
-	(*CommitRequest)(nil),            // 16: jubilee.v1.CommitRequest
-	(*CommitResponse)(nil),           // 17: jubilee.v1.CommitResponse
-	(*SettleRequest)(nil),            // 18: jubilee.v1.SettleRequest
-	(*SettleResponse)(nil),           // 19: jubilee.v1.SettleResponse
-	(*GetOutcomeRequest)(nil),        // 20: jubilee.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 21: jubilee.v1.GetOutcomeResponse
-	(*NewTransactionIdRequest)(nil),  // 22: jubilee.v1.NewTransactionIdRequest
-	(*NewTransactionIdResponse)(nil), // 23: jubilee.v1.NewTransactionIdResponse
-	(*Rejection)(nil),                // 24: jubilee.v1.Rejection
-	(*FailedCondition)(nil),          // 25: jubilee.v1.FailedCondition
-	(*UnavailableShard)(nil),         // 26: jubilee.v1.UnavailableShard
-	(*ExecuteRequest)(nil),           // 27: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 28: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 29: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 30: jubilee.v1.CallResult
-	(*CallError)(nil),                // 31: jubilee.v1.CallError
-	nil,                              // 32: jubilee.v1.Item.FieldsEntry
-	nil,                              // 33: jubilee.v1.Item.CountersEntry
-	nil,                              // 34: jubilee.v1.Put.FieldsEntry
-	nil,                              // 35: jubilee.v1.Put.CountersEntry
+	(*WatchResponse)(nil),            // 5: jubilee.v1.WatchResponse
+	(*Item)(nil),                     // 6: jubilee.v1.Item
+	(*Condition)(nil),                // 7: jubilee.v1.Condition
+	(*FieldEquals)(nil),              // 8: jubilee.v1.FieldEquals
+	(*FieldExists)(nil),              // 9: jubilee.v1.FieldExists
+	(*CounterEquals)(nil),            // 10: jubilee.v1.CounterEquals
+	(*Write)(nil),                    // 11: jubilee.v1.Write
+	(*Put)(nil),                      // 12: jubilee.v1.Put
+	(*Delete)(nil),                   // 13: jubilee.v1.Delete
+	(*SetField)(nil),                 // 14: jubilee.v1.SetField
+	(*DeleteField)(nil),              // 15: jubilee.v1.DeleteField
+	(*AddCounter)(nil),               // 16: jubilee.v1.AddCounter
+	(*CommitRequest)(nil),            // 17: jubilee.v1.CommitRequest
+	(*CommitResponse)(nil),           // 18: jubilee.v1.CommitResponse
+	(*SettleRequest)(nil),            // 19: jubilee.v1.SettleRequest
+	(*SettleResponse)(nil),           // 20: jubilee.v1.SettleResponse
+	(*GetOutcomeRequest)(nil),        // 21: jubilee.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 22: jubilee.v1.GetOutcomeResponse
+	(*NewTransactionIdRequest)(nil),  // 23: jubilee.v1.NewTransactionIdRequest
+	(*NewTransactionIdResponse)(nil), // 24: jubilee.v1.NewTransactionIdResponse
+	(*Rejection)(nil),                // 25: jubilee.v1.Rejection
+	(*FailedCondition)(nil),          // 26: jubilee.v1.FailedCondition
+	(*UnavailableShard)(nil),         // 27: jubilee.v1.UnavailableShard
+	(*ExecuteRequest)(nil),           // 28: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 29: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 30: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 31: jubilee.v1.CallResult
+	(*CallError)(nil),                // 32: jubilee.v1.CallError
+	nil,                              // 33: jubilee.v1.Item.FieldsEntry
+	nil,                              // 34: jubilee.v1.Item.CountersEntry
+	nil,                              // 35: jubilee.v1.Put.FieldsEntry
+	nil,                              // 36: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
-	6,  // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
+	7,  // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
 	2,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
 	3,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
-	5,  // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
-	32, // 4: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	33, // 5: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
-	7,  // 6: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
-	8,  // 7: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
-	9,  // 8: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
-	11, // 9: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
-	12, // 10: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
-	13, // 11: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
-	14, // 12: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
-	15, // 13: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	34, // 14: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	35, // 15: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
-	6,  // 16: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
-	10, // 17: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
-	0,  // 18: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
-	0,  // 19: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	28, // 20: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
-	1,  // 21: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
-	16, // 22: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
-	18, // 23: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
-	20, // 24: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
-	22, // 25: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	30, // 26: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	31, // 27: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
-	4,  // 28: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
-	17, // 29: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
-	19, // 30: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
-	21, // 31: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
-	23, // 32: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
-	25, // 33: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
-	26, // 34: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
-	1,  // 35: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	16, // 36: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	18, // 37: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	20, // 38: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	22, // 39: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	27, // 40: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
-	4,  // 41: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	17, // 42: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	19, // 43: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	21, // 44: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	23, // 45: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	29, // 46: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
-	41, // [41:47] is the sub-list for method output_type
-	35, // [35:41] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
+	4,  // 4: jubilee.v1.WatchResponse.snapshot:type_name -> jubilee.v1.ReadResponse
+	32, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
+	32, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
+	33, // 7: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	34, // 8: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	8,  // 9: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
+	9,  // 10: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
+	10, // 11: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
+	12, // 12: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
+	13, // 13: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
+	14, // 14: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
+	15, // 15: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
+	16, // 16: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
+	35, // 17: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	36, // 18: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	7,  // 19: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
+	11, // 20: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
+	0,  // 21: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
+	0,  // 22: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
+	29, // 23: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	1,  // 24: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
+	17, // 25: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
+	19, // 26: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
+	21, // 27: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
+	23, // 28: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
+	31, // 29: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	32, // 30: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	4,  // 31: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
+	18, // 32: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
+	20, // 33: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
+	22, // 34: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
+	24, // 35: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
+	26, // 36: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	27, // 37: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	1,  // 38: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	17, // 39: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	19, // 40: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	21, // 41: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	23, // 42: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	28, // 43: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	1,  // 44: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
+	4,  // 45: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	18, // 46: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	20, // 47: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	22, // 48: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	24, // 49: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	30, // 50: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	5,  // 51: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
+	45, // [45:52] is the sub-list for method output_type
+	38, // [38:45] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -2535,30 +2609,30 @@ func file_jubilee_v1_transaction_proto_init() {
 	if File_jubilee_v1_transaction_proto != nil {
 		return
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[5].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[6].OneofWrappers = []any{
 		(*Condition_VersionEquals)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_FieldEquals)(nil),
 		(*Condition_FieldExists)(nil),
 		(*Condition_CounterEquals)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[7].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[9].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[10].OneofWrappers = []any{
 		(*Write_Put)(nil),
 		(*Write_Delete)(nil),
 		(*Write_SetField)(nil),
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[27].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[28].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[29].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[30].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
@@ -2572,7 +2646,7 @@ func file_jubilee_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ type coordinatorCommand struct {
 	ShutdownTimeout  time.Duration   `default:"10s" help:"How long calls in progress may continue after SIGINT or SIGTERM."`
 	MaxConnectionAge time.Duration   `default:"2m" help:"Ask a caller to connect again after 50 to 100% of this time, so that a load balancer can spread the callers."`
 	MaxCalls         int             `default:"8192" help:"Limit on the calls in progress."`
+	MaxWatches       int             `default:"131072" help:"Limit on the open watches."`
 	MaxBufferedBytes int64           `default:"268435456" help:"Limit on the size of the requests and replies in progress."`
 	TraceEndpoint    string          `placeholder:"URL" help:"Send the spans of calls with a sampled traceparent header to this OTLP/HTTP URL, such as http://localhost:4318/v1/traces."`
 
@@ -48,6 +49,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 		checkFlagMinimum("shutdown-timeout", &c.ShutdownTimeout, time.Millisecond),
 		checkFlagMinimum("max-connection-age", &c.MaxConnectionAge, time.Second),
 		checkFlagMinimum("max-calls", &c.MaxCalls, 1),
+		checkFlagMinimum("max-watches", &c.MaxWatches, 1),
 		checkFlagMinimum("max-buffered-bytes", &c.MaxBufferedBytes, 1),
 	); err != nil {
 		return withExitCode(exitUsage, err)
@@ -139,6 +141,7 @@ func (c *coordinatorCommand) loadOptions(config *topology.Config) (address strin
 	options = coordinator.Options{
 		DefaultTimeout: c.DefaultTimeout, ShutdownTimeout: c.ShutdownTimeout, MaxCalls: c.MaxCalls, MaxBufferedBytes: c.MaxBufferedBytes,
 		MaxConnectionAge: c.MaxConnectionAge,
+		MaxWatches:       c.MaxWatches,
 	}
 	if address = c.ListenAddress; address == "" {
 		node, err := config.GetCoordinator(c.NodeID)

@@ -52,6 +52,9 @@ const (
 	// TransactionServiceExecuteProcedure is the fully-qualified name of the TransactionService's
 	// Execute RPC.
 	TransactionServiceExecuteProcedure = "/jubilee.v1.TransactionService/Execute"
+	// TransactionServiceWatchProcedure is the fully-qualified name of the TransactionService's Watch
+	// RPC.
+	TransactionServiceWatchProcedure = "/jubilee.v1.TransactionService/Watch"
 )
 
 // TransactionServiceClient is a client for the jubilee.v1.TransactionService service.
@@ -66,8 +69,11 @@ type TransactionServiceClient interface {
 	GetOutcome(context.Context, *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error)
 	// NewTransactionId returns an ID whose status key is on the shard of a given key.
 	NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error)
-	// Execute carries many calls of the other methods on one HTTP/2 stream, at a lower cost per call.
+	// Execute carries many calls of the methods above on one HTTP/2 stream, at a lower cost per call.
 	Execute(context.Context) *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
+	// Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
+	// only with an error. After `unavailable` or `resource_exhausted`, call it again with the latest session token.
+	Watch(context.Context, *connect.Request[jubileev1.ReadRequest]) (*connect.ServerStreamForClient[jubileev1.WatchResponse], error)
 }
 
 // NewTransactionServiceClient constructs a client for the jubilee.v1.TransactionService service. By
@@ -117,6 +123,12 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("Execute")),
 			connect.WithClientOptions(opts...),
 		),
+		watch: connect.NewClient[jubileev1.ReadRequest, jubileev1.WatchResponse](
+			httpClient,
+			baseURL+TransactionServiceWatchProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -128,6 +140,7 @@ type transactionServiceClient struct {
 	getOutcome       *connect.Client[jubileev1.GetOutcomeRequest, jubileev1.GetOutcomeResponse]
 	newTransactionId *connect.Client[jubileev1.NewTransactionIdRequest, jubileev1.NewTransactionIdResponse]
 	execute          *connect.Client[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
+	watch            *connect.Client[jubileev1.ReadRequest, jubileev1.WatchResponse]
 }
 
 // Read calls jubilee.v1.TransactionService.Read.
@@ -160,6 +173,11 @@ func (c *transactionServiceClient) Execute(ctx context.Context) *connect.BidiStr
 	return c.execute.CallBidiStream(ctx)
 }
 
+// Watch calls jubilee.v1.TransactionService.Watch.
+func (c *transactionServiceClient) Watch(ctx context.Context, req *connect.Request[jubileev1.ReadRequest]) (*connect.ServerStreamForClient[jubileev1.WatchResponse], error) {
+	return c.watch.CallServerStream(ctx, req)
+}
+
 // TransactionServiceHandler is an implementation of the jubilee.v1.TransactionService service.
 type TransactionServiceHandler interface {
 	// Read returns items from one snapshot.
@@ -172,8 +190,11 @@ type TransactionServiceHandler interface {
 	GetOutcome(context.Context, *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error)
 	// NewTransactionId returns an ID whose status key is on the shard of a given key.
 	NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error)
-	// Execute carries many calls of the other methods on one HTTP/2 stream, at a lower cost per call.
+	// Execute carries many calls of the methods above on one HTTP/2 stream, at a lower cost per call.
 	Execute(context.Context, *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error
+	// Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
+	// only with an error. After `unavailable` or `resource_exhausted`, call it again with the latest session token.
+	Watch(context.Context, *connect.Request[jubileev1.ReadRequest], *connect.ServerStream[jubileev1.WatchResponse]) error
 }
 
 // NewTransactionServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -219,6 +240,12 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("Execute")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceWatchHandler := connect.NewServerStreamHandler(
+		TransactionServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(transactionServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/jubilee.v1.TransactionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TransactionServiceReadProcedure:
@@ -233,6 +260,8 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceNewTransactionIdHandler.ServeHTTP(w, r)
 		case TransactionServiceExecuteProcedure:
 			transactionServiceExecuteHandler.ServeHTTP(w, r)
+		case TransactionServiceWatchProcedure:
+			transactionServiceWatchHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -264,4 +293,8 @@ func (UnimplementedTransactionServiceHandler) NewTransactionId(context.Context, 
 
 func (UnimplementedTransactionServiceHandler) Execute(context.Context, *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.Execute is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) Watch(context.Context, *connect.Request[jubileev1.ReadRequest], *connect.ServerStream[jubileev1.WatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.Watch is not implemented"))
 }

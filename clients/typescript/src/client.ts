@@ -4,6 +4,7 @@ import { checkInteger, checkProperties, JubileeError } from "./errors.js";
 import { type CallOptions, CoordinatorPool, maxTimeoutMs } from "./pool.js";
 import { Session } from "./session.js";
 import { TransactionIdSource } from "./transactionid.js";
+import { WatchPool } from "./watch.js";
 
 export interface ClientOptions {
   /** The coordinators: `https://` URLs, or `http://` on loopback. */
@@ -22,6 +23,7 @@ export interface ClientOptions {
 export class Client {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
+  readonly #watches: WatchPool;
 
   constructor(options: ClientOptions) {
     checkProperties("client options", options, ["urls", "apiToken", "caCertificate", "timeoutMs", "maxInFlight"]);
@@ -35,11 +37,12 @@ export class Client {
       checkInteger("maxInFlight", options.maxInFlight ?? 8192, Number.MAX_SAFE_INTEGER),
     );
     this.#idSource = new TransactionIdSource(this.#pool);
+    this.#watches = new WatchPool(options.urls.map((url: string) => new URL(url).origin), credentialSource);
   }
 
   /** Returns a session with the history of `token`, or with none. It needs no closing. */
   newSession(token = ""): Session {
-    const session = new Session(this.#pool, this.#idSource);
+    const session = new Session(this.#pool, this.#idSource, this.#watches);
     session.mergeToken(token);
     return session;
   }
@@ -52,5 +55,6 @@ export class Client {
   /** Ends the calls in progress with `canceled`. An idle client does not keep the process alive, so this is optional. */
   close(): void {
     this.#pool.close();
+    this.#watches.close();
   }
 }

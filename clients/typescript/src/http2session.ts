@@ -52,6 +52,11 @@ export class SingleSessionManager {
     return this.#session.request({ ...headers, ":method": method, ":path": path }).on("error", ignoreError);
   }
 
+  /** Sends nothing before the session is connected, or after its end. */
+  sendPing(onAnswer: () => void): void {
+    if (!this.isConnecting && !this.#session.destroyed) this.#session.ping((error) => error ?? onAnswer());
+  }
+
   notifyResponseByteRead(): void {}
 
   /**

@@ -9,3 +9,4 @@ export {
 export type { Bytes, Condition, ItemContent, KeyRead, Write } from "./operations.js";
 export type { CallOptions } from "./pool.js";
 export type { CommitRequest, CommitResult, OutcomeResult, ReadRequest, Session } from "./session.js";
+export type { WatchOptions } from "./watch.js";

@@ -18,9 +18,9 @@ const shortAttemptTimeoutMs = 250;
 const maxAttemptTimeoutMs = 60_000;
 /** The part of a request's timeout that is kept for one attempt, so that retries do not make a slow call fail. */
 const lastAttemptShare = 0.6;
-const maxBackoffMs = 1000;
+export const maxBackoffMs = 1000;
 
-const retryableCodes: readonly ErrorCode[] = ["unavailable", "resource_exhausted"];
+export const retryableCodes: readonly ErrorCode[] = ["unavailable", "resource_exhausted"];
 /** The codes that a coordinator returns when the attempt had no effect or the ID has a final outcome. */
 const definiteCodes: readonly string[] = [
   "failed_precondition", "aborted", "already_exists", "out_of_range", "invalid_argument", "unauthenticated", "resource_exhausted",
@@ -62,7 +62,7 @@ export function encodeRequest<Schema extends DescMessage>(schema: Schema, reques
   return encoded;
 }
 
-function convertCallError(error: api.CallError): JubileeError {
+export function convertCallError(error: api.CallError): JubileeError {
   const code = definiteCodes.includes(error.code) ? (error.code as ErrorCode) : "unavailable";
   const failed = error.failedCondition;
   return new JubileeError(code, error.message, {

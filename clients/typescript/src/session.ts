@@ -1,3 +1,4 @@
+import { fromBinary } from "@bufbuild/protobuf";
 import { checkProperties, type ErrorCode, JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { convertItem, type Item } from "./item.js";
@@ -6,6 +7,7 @@ import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest
 import { TokenSet } from "./token.js";
 import type { TransactionIdSource } from "./transactionid.js";
 import { type UnknownCommit, UnknownCommits } from "./unknowncommits.js";
+import type { WatchOptions, WatchPool } from "./watch.js";
 
 export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[]> {
   /** Evaluated in the same snapshot. If one is false, the read throws `failed_precondition`. */
@@ -55,10 +57,12 @@ interface CommitCall {
 export class Session {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
+  readonly #watches: WatchPool;
   readonly #unknownCommits = new UnknownCommits((transactionId, context) => this.#settlePredecessor(transactionId, context));
   readonly #tokens = new TokenSet((sessionToken, context) => this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken })], context));
 
-  constructor(pool: CoordinatorPool, idSource: TransactionIdSource) {
+  constructor(pool: CoordinatorPool, idSource: TransactionIdSource, watches: WatchPool) {
+    this.#watches = watches;
     this.#pool = pool;
     this.#idSource = idSource;
   }
@@ -93,6 +97,22 @@ export class Session {
     const { items } = await this.#tokens.runRequest(this.#pool.newContext(options), (sessionToken, context) =>
       this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
     return items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };
+  }
+
+  /**
+   * Yields the result of `read`, and a new one whenever the selected data changes. It may skip or repeat a state, but reaches the latest,
+   * also across failures of coordinators. Once a condition is false, it throws `failed_precondition`.
+   */
+  async *watchItems<const Keys extends readonly KeyRead[]>(
+    request: Omit<ReadRequest<Keys>, "reserveForTransactionId">, options: WatchOptions = {},
+  ): AsyncGenerator<{ -readonly [Index in keyof Keys]: Item }, void> {
+    checkProperties("watch request", request, ["conditions", "keys"]);
+    checkProperties("watch options", options, ["signal", "onInterruption"]);
+    const encoded = encodeRequest(api.ReadRequestSchema, { conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead) });
+    const snapshots = this.#watches.iterateLatest<api.Item[]>(options.signal, (onSnapshot, signal) =>
+      this.#tokens.runRequest(this.#pool.newContext({ signal }), (sessionToken, { onToken }) =>
+        this.#watches.runWatch({ ...fromBinary(api.ReadRequestSchema, encoded), sessionToken }, { ...options, signal, onToken, onSnapshot })));
+    for await (const items of snapshots) yield items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };
   }
 
   /**

@@ -47,6 +47,7 @@ func (s *service) newHandlers() map[string]http.Handler {
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceNewTransactionIdProcedure, s.newTransactionID)
 	const executeProcedure = jubileev1connect.TransactionServiceExecuteProcedure
 	handlers[executeProcedure] = connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions)
+	handlers[jubileev1connect.TransactionServiceWatchProcedure] = s.newWatchHandler()
 	return handlers
 }
 

@@ -16,6 +16,9 @@ type metrics struct {
 
 	unauthenticated, callLimit, byteLimit, cpuLimit prometheus.Counter
 	alternateTokenCalls                             prometheus.Counter
+
+	watchLimit prometheus.Counter
+	watches    prometheus.Gauge
 }
 
 type methodMetrics struct {
@@ -33,7 +36,7 @@ func newMetrics() *metrics {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
 	}, []string{"method"})
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "jubilee_coordinator_refusals_total", Help: "Calls refused for their API token, for lack of CPU time, or by --max-calls or --max-buffered-bytes.",
+		Name: "jubilee_coordinator_refusals_total", Help: "Calls refused for their API token, for lack of CPU time, or by --max-calls, --max-watches or --max-buffered-bytes.",
 	}, []string{"reason"})
 	newMethod := func(name string) methodMetrics {
 		method := methodMetrics{duration: durations.WithLabelValues(name)}
@@ -53,11 +56,13 @@ func newMetrics() *metrics {
 		callLimit:       refusals.WithLabelValues("max_calls"),
 		byteLimit:       refusals.WithLabelValues("max_buffered_bytes"),
 		cpuLimit:        refusals.WithLabelValues("cpu"),
+		watchLimit:      refusals.WithLabelValues("max_watches"),
+		watches:         prometheus.NewGauge(prometheus.GaugeOpts{Name: "jubilee_coordinator_watches", Help: "Open calls of Watch."}),
 		alternateTokenCalls: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "jubilee_coordinator_alternate_token_requests_total", Help: "Requests with an accepted API token other than the one in api-token.",
 		}),
 	}
-	m.collectors = []prometheus.Collector{calls, durations, refusals, m.alternateTokenCalls}
+	m.collectors = []prometheus.Collector{calls, durations, refusals, m.watches, m.alternateTokenCalls}
 	return m
 }
 

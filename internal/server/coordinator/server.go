@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/workerpool"
 	"jubilee.example/jubilee/internal/client/writerhost"
@@ -47,6 +49,8 @@ type Options struct {
 	MaxConnectionAge time.Duration
 	// MaxCalls bounds the calls in progress; further ones get resource_exhausted. Default: 8,192.
 	MaxCalls int
+	// MaxWatches bounds the calls of Watch, which do not count toward MaxCalls. Default: 131,072.
+	MaxWatches int
 	// MaxBufferedBytes bounds the estimated size of the requests and read replies in progress; further
 	// ones get resource_exhausted. Default: 256 MiB.
 	MaxBufferedBytes int64
@@ -70,11 +74,13 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	options.ShutdownTimeout = cmp.Or(options.ShutdownTimeout, 10*time.Second)
 	options.MaxConnectionAge = cmp.Or(options.MaxConnectionAge, 2*time.Minute)
 	options.MaxCalls = cmp.Or(options.MaxCalls, 8192)
+	options.MaxWatches = cmp.Or(options.MaxWatches, 131072)
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 256<<20)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
 	methods.workers = workerpool.New(methods.shutdown)
+	methods.watchCapacity = semaphore.NewWeighted(int64(options.MaxWatches))
 	admission := newAdmissionHandler(options, methods.metrics)
 	methods.gate = admission.gate
 	return &Server{options: options, service: methods, admission: admission}, nil
@@ -104,6 +110,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer watchers.Wait()
 	watchContext, stopWatchers := context.WithCancel(ctx)
 	defer stopWatchers()
+	s.service.watchLifetime = watchContext
 	watchers.Go(func() { s.options.APITokens.Watch(watchContext, s.options.Logger, nil) })
 	watchers.Go(func() { s.watchCluster(watchContext) })
 	if certificate := s.options.Certificate; certificate != nil {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/base/workerpool"
@@ -27,6 +29,9 @@ type service struct {
 	// workers runs the calls of HTTP/2 connections.
 	workers   *workerpool.Pool
 	itemSizes itemSizeTable
+	// watchCapacity has Options.MaxWatches, and watchLifetime ends at shutdown.
+	watchCapacity *semaphore.Weighted
+	watchLifetime context.Context
 }
 
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.

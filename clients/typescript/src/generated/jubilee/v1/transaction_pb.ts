@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file jubilee/v1/transaction.proto.
  */
 export const file_jubilee_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUilQIKBEl0ZW0SCwoDa2V5GAEgASgJEg4KBmV4aXN0cxgCIAEoCBIPCgd2ZXJzaW9uGAMgASgJEg0KBXZhbHVlGAQgASgMEiwKBmZpZWxkcxgFIAMoCzIcLmp1YmlsZWUudjEuSXRlbS5GaWVsZHNFbnRyeRIwCghjb3VudGVycxgGIAMoCzIeLmp1YmlsZWUudjEuSXRlbS5Db3VudGVyc0VudHJ5EhAKCGhhc19tb3JlGAcgASgIGi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIuMBCglDb25kaXRpb24SCwoDa2V5GAEgASgJEhgKDnZlcnNpb25fZXF1YWxzGAIgASgJSAASEAoGZXhpc3RzGAMgASgISAASLwoMZmllbGRfZXF1YWxzGAQgASgLMhcuanViaWxlZS52MS5GaWVsZEVxdWFsc0gAEi8KDGZpZWxkX2V4aXN0cxgFIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFeGlzdHNIABIzCg5jb3VudGVyX2VxdWFscxgGIAEoCzIZLmp1YmlsZWUudjEuQ291bnRlckVxdWFsc0gAQgYKBGtpbmQiKwoLRmllbGRFcXVhbHMSDQoFZmllbGQYASABKAkSDQoFdmFsdWUYAiABKAwiPAoLRmllbGRFeGlzdHMSDQoFZmllbGQYASABKAkSEwoGZXhpc3RzGAIgASgISACIAQFCCQoHX2V4aXN0cyIvCg1Db3VudGVyRXF1YWxzEg8KB2NvdW50ZXIYASABKAkSDQoFdmFsdWUYAiABKAMi7QEKBVdyaXRlEgsKA2tleRgBIAEoCRIeCgNwdXQYAiABKAsyDy5qdWJpbGVlLnYxLlB1dEgAEiQKBmRlbGV0ZRgDIAEoCzISLmp1YmlsZWUudjEuRGVsZXRlSAASKQoJc2V0X2ZpZWxkGAQgASgLMhQuanViaWxlZS52MS5TZXRGaWVsZEgAEi8KDGRlbGV0ZV9maWVsZBgFIAEoCzIXLmp1YmlsZWUudjEuRGVsZXRlRmllbGRIABItCgthZGRfY291bnRlchgGIAEoCzIWLmp1YmlsZWUudjEuQWRkQ291bnRlckgAQgYKBGtpbmQi0gEKA1B1dBINCgV2YWx1ZRgBIAEoDBIrCgZmaWVsZHMYAiADKAsyGy5qdWJpbGVlLnYxLlB1dC5GaWVsZHNFbnRyeRIvCghjb3VudGVycxgDIAMoCzIdLmp1YmlsZWUudjEuUHV0LkNvdW50ZXJzRW50cnkaLQoLRmllbGRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgMOgI4ARovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiCAoGRGVsZXRlIigKCFNldEZpZWxkEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIhwKC0RlbGV0ZUZpZWxkEg0KBWZpZWxkGAEgASgJInAKCkFkZENvdW50ZXISDwoHY291bnRlchgBIAEoCRINCgVkZWx0YRgCIAEoAxIUCgdtaW5pbXVtGAMgASgDSACIAQESFAoHbWF4aW11bRgEIAEoA0gBiAEBQgoKCF9taW5pbXVtQgoKCF9tYXhpbXVtIqsBCg1Db21taXRSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkSHQoVYWZ0ZXJfdHJhbnNhY3Rpb25faWRzGAMgAygJEikKCmNvbmRpdGlvbnMYBCADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIhCgZ3cml0ZXMYBSADKAsyES5qdWJpbGVlLnYxLldyaXRlIjgKDkNvbW1pdFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSDwoHdmVyc2lvbhgCIAEoCSI+Cg1TZXR0bGVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiXgoOU2V0dGxlUmVzcG9uc2USFQoNc2Vzc2lvbl90b2tlbhgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuanViaWxlZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAyABKAkiQgoRR2V0T3V0Y29tZVJlcXVlc3QSFgoOdHJhbnNhY3Rpb25faWQYASABKAkSFQoNc2Vzc2lvbl90b2tlbhgCIAEoCSJiChJHZXRPdXRjb21lUmVzcG9uc2USFQoNc2Vzc2lvbl90b2tlbhgBIAEoCRIkCgdvdXRjb21lGAIgASgOMhMuanViaWxlZS52MS5PdXRjb21lEg8KB3ZlcnNpb24YAyABKAkiKwoXTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3QSEAoIaG9tZV9rZXkYASABKAkiRwoYTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhMKC3NoYXJkX2NvdW50GAIgASgFIisKCVJlamVjdGlvbhIMCgRjb2RlGAEgASgJEhAKCGlzX2ZpbmFsGAIgASgIInQKD0ZhaWxlZENvbmRpdGlvbhINCgVpbmRleBgBIAEoBRILCgNrZXkYAiABKAkSDQoFZmllbGQYAyABKAkSHAoUYWZ0ZXJfdHJhbnNhY3Rpb25faWQYBCABKAkSGAoQaXNfY291bnRlcl9ib3VuZBgFIAEoCCIhChBVbmF2YWlsYWJsZVNoYXJkEg0KBXNoYXJkGAEgASgFIjEKDkV4ZWN1dGVSZXF1ZXN0Eh8KBWNhbGxzGAEgAygLMhAuanViaWxlZS52MS5DYWxsIrICCgRDYWxsEg8KB2NhbGxfaWQYASABKAMSEgoKdGltZW91dF9tcxgCIAEoBRInCgRyZWFkGAMgASgLMhcuanViaWxlZS52MS5SZWFkUmVxdWVzdEgAEisKBmNvbW1pdBgEIAEoCzIZLmp1YmlsZWUudjEuQ29tbWl0UmVxdWVzdEgAEisKBnNldHRsZRgFIAEoCzIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdEgAEjQKC2dldF9vdXRjb21lGAYgASgLMh0uanViaWxlZS52MS5HZXRPdXRjb21lUmVxdWVzdEgAEkEKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIjLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3RIAEIJCgdyZXF1ZXN0IjoKD0V4ZWN1dGVSZXNwb25zZRInCgdyZXN1bHRzGAEgAygLMhYuanViaWxlZS52MS5DYWxsUmVzdWx0ItICCgpDYWxsUmVzdWx0Eg8KB2NhbGxfaWQYASABKAMSJgoFZXJyb3IYAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvckgAEigKBHJlYWQYAyABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZUgAEiwKBmNvbW1pdBgEIAEoCzIaLmp1YmlsZWUudjEuQ29tbWl0UmVzcG9uc2VIABIsCgZzZXR0bGUYBSABKAsyGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlSAASNQoLZ2V0X291dGNvbWUYBiABKAsyHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZUgAEkIKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIkLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlSABCCgoIcmVzcG9uc2UisQEKCUNhbGxFcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSFQoNc2Vzc2lvbl90b2tlbhgDIAEoCRI1ChBmYWlsZWRfY29uZGl0aW9uGAQgASgLMhsuanViaWxlZS52MS5GYWlsZWRDb25kaXRpb24SNwoRdW5hdmFpbGFibGVfc2hhcmQYBSABKAsyHC5qdWJpbGVlLnYxLlVuYXZhaWxhYmxlU2hhcmQqegoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARITCg9PVVRDT01FX0FCT1JURUQQAhITCg9PVVRDT01FX0VYUElSRUQQAxIVChFPVVRDT01FX1VOREVDSURFRBAEMsUDChJUcmFuc2FjdGlvblNlcnZpY2USOQoEUmVhZBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRI/CgZDb21taXQSGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3QaGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlEj8KBlNldHRsZRIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdBoaLmp1YmlsZWUudjEuU2V0dGxlUmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZRJdChBOZXdUcmFuc2FjdGlvbklkEiMuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVxdWVzdBokLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEkYKB0V4ZWN1dGUSGi5qdWJpbGVlLnYxLkV4ZWN1dGVSZXF1ZXN0GhsuanViaWxlZS52MS5FeGVjdXRlUmVzcG9uc2UoATABQidaJWp1YmlsZWUuZXhhbXBsZS9qdWJpbGVlL2FwaS9qdWJpbGVldjFiBnByb3RvMw");
+  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUijgEKDVdhdGNoUmVzcG9uc2USKgoIc25hcHNob3QYASABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRIrCgxpbnRlcnJ1cHRpb24YAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchIkCgVlcnJvchgDIAEoCzIVLmp1YmlsZWUudjEuQ2FsbEVycm9yIpUCCgRJdGVtEgsKA2tleRgBIAEoCRIOCgZleGlzdHMYAiABKAgSDwoHdmVyc2lvbhgDIAEoCRINCgV2YWx1ZRgEIAEoDBIsCgZmaWVsZHMYBSADKAsyHC5qdWJpbGVlLnYxLkl0ZW0uRmllbGRzRW50cnkSMAoIY291bnRlcnMYBiADKAsyHi5qdWJpbGVlLnYxLkl0ZW0uQ291bnRlcnNFbnRyeRIQCghoYXNfbW9yZRgHIAEoCBotCgtGaWVsZHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAw6AjgBGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCKyAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SABCCQoHcmVxdWVzdCI6Cg9FeGVjdXRlUmVzcG9uc2USJwoHcmVzdWx0cxgBIAMoCzIWLmp1YmlsZWUudjEuQ2FsbFJlc3VsdCLSAgoKQ2FsbFJlc3VsdBIPCgdjYWxsX2lkGAEgASgDEiYKBWVycm9yGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3JIABIoCgRyZWFkGAMgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2VIABIsCgZjb21taXQYBCABKAsyGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlSAASLAoGc2V0dGxlGAUgASgLMhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZUgAEjUKC2dldF9vdXRjb21lGAYgASgLMh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2VIABJCChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZUgAQgoKCHJlc3BvbnNlIrEBCglDYWxsRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDXNlc3Npb25fdG9rZW4YAyABKAkSNQoQZmFpbGVkX2NvbmRpdGlvbhgEIAEoCzIbLmp1YmlsZWUudjEuRmFpbGVkQ29uZGl0aW9uEjcKEXVuYXZhaWxhYmxlX3NoYXJkGAUgASgLMhwuanViaWxlZS52MS5VbmF2YWlsYWJsZVNoYXJkKnoKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhUKEU9VVENPTUVfQ09NTUlUVEVEEAESEwoPT1VUQ09NRV9BQk9SVEVEEAISEwoPT1VUQ09NRV9FWFBJUkVEEAMSFQoRT1VUQ09NRV9VTkRFQ0lERUQQBDKEBAoSVHJhbnNhY3Rpb25TZXJ2aWNlEjkKBFJlYWQSFy5qdWJpbGVlLnYxLlJlYWRSZXF1ZXN0GhguanViaWxlZS52MS5SZWFkUmVzcG9uc2USPwoGQ29tbWl0EhkuanViaWxlZS52MS5Db21taXRSZXF1ZXN0GhouanViaWxlZS52MS5Db21taXRSZXNwb25zZRI/CgZTZXR0bGUSGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3QaGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlEksKCkdldE91dGNvbWUSHS5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXF1ZXN0Gh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2USXQoQTmV3VHJhbnNhY3Rpb25JZBIjLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3QaJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRJGCgdFeGVjdXRlEhouanViaWxlZS52MS5FeGVjdXRlUmVxdWVzdBobLmp1YmlsZWUudjEuRXhlY3V0ZVJlc3BvbnNlKAEwARI9CgVXYXRjaBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGS5qdWJpbGVlLnYxLldhdGNoUmVzcG9uc2UwAUInWiVqdWJpbGVlLmV4YW1wbGUvanViaWxlZS9hcGkvanViaWxlZXYxYgZwcm90bzM");
 
 /**
  * @generated from message jubilee.v1.ReadRequest
@@ -144,6 +144,39 @@ export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
   messageDesc(file_jubilee_v1_transaction, 3);
 
 /**
+ * WatchResponse has exactly one of its fields.
+ *
+ * @generated from message jubilee.v1.WatchResponse
+ */
+export type WatchResponse = Message<"jubilee.v1.WatchResponse"> & {
+  /**
+   * @generated from field: jubilee.v1.ReadResponse snapshot = 1;
+   */
+  snapshot?: ReadResponse;
+
+  /**
+   * The latest snapshot may be stale. The watch continues, and sends its next snapshot even if that is unchanged.
+   *
+   * @generated from field: jubilee.v1.CallError interruption = 2;
+   */
+  interruption?: CallError;
+
+  /**
+   * The last response. The status of the call repeats it.
+   *
+   * @generated from field: jubilee.v1.CallError error = 3;
+   */
+  error?: CallError;
+};
+
+/**
+ * Describes the message jubilee.v1.WatchResponse.
+ * Use `create(WatchResponseSchema)` to create a new message.
+ */
+export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 4);
+
+/**
  * @generated from message jubilee.v1.Item
  */
 export type Item = Message<"jubilee.v1.Item"> & {
@@ -192,7 +225,7 @@ export type Item = Message<"jubilee.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 4);
+  messageDesc(file_jubilee_v1_transaction, 5);
 
 /**
  * Condition is a predicate on one key. It has exactly one kind.
@@ -246,7 +279,7 @@ export type Condition = Message<"jubilee.v1.Condition"> & {
  * Use `create(ConditionSchema)` to create a new message.
  */
 export const ConditionSchema: GenMessage<Condition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 5);
+  messageDesc(file_jubilee_v1_transaction, 6);
 
 /**
  * @generated from message jubilee.v1.FieldEquals
@@ -268,7 +301,7 @@ export type FieldEquals = Message<"jubilee.v1.FieldEquals"> & {
  * Use `create(FieldEqualsSchema)` to create a new message.
  */
 export const FieldEqualsSchema: GenMessage<FieldEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 6);
+  messageDesc(file_jubilee_v1_transaction, 7);
 
 /**
  * @generated from message jubilee.v1.FieldExists
@@ -292,7 +325,7 @@ export type FieldExists = Message<"jubilee.v1.FieldExists"> & {
  * Use `create(FieldExistsSchema)` to create a new message.
  */
 export const FieldExistsSchema: GenMessage<FieldExists> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 7);
+  messageDesc(file_jubilee_v1_transaction, 8);
 
 /**
  * CounterEquals holds if the counter exists and has the value. An absent counter does not equal 0.
@@ -316,7 +349,7 @@ export type CounterEquals = Message<"jubilee.v1.CounterEquals"> & {
  * Use `create(CounterEqualsSchema)` to create a new message.
  */
 export const CounterEqualsSchema: GenMessage<CounterEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 8);
+  messageDesc(file_jubilee_v1_transaction, 9);
 
 /**
  * Write is an operation on one key. It has exactly one kind.
@@ -370,7 +403,7 @@ export type Write = Message<"jubilee.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 9);
+  messageDesc(file_jubilee_v1_transaction, 10);
 
 /**
  * Put replaces the whole item.
@@ -399,7 +432,7 @@ export type Put = Message<"jubilee.v1.Put"> & {
  * Use `create(PutSchema)` to create a new message.
  */
 export const PutSchema: GenMessage<Put> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 10);
+  messageDesc(file_jubilee_v1_transaction, 11);
 
 /**
  * @generated from message jubilee.v1.Delete
@@ -412,7 +445,7 @@ export type Delete = Message<"jubilee.v1.Delete"> & {
  * Use `create(DeleteSchema)` to create a new message.
  */
 export const DeleteSchema: GenMessage<Delete> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 11);
+  messageDesc(file_jubilee_v1_transaction, 12);
 
 /**
  * SetField creates the key if it is absent.
@@ -436,7 +469,7 @@ export type SetField = Message<"jubilee.v1.SetField"> & {
  * Use `create(SetFieldSchema)` to create a new message.
  */
 export const SetFieldSchema: GenMessage<SetField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 12);
+  messageDesc(file_jubilee_v1_transaction, 13);
 
 /**
  * @generated from message jubilee.v1.DeleteField
@@ -453,7 +486,7 @@ export type DeleteField = Message<"jubilee.v1.DeleteField"> & {
  * Use `create(DeleteFieldSchema)` to create a new message.
  */
 export const DeleteFieldSchema: GenMessage<DeleteField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 13);
+  messageDesc(file_jubilee_v1_transaction, 14);
 
 /**
  * AddCounter creates the key if it is absent. A counter starts at 0.
@@ -489,7 +522,7 @@ export type AddCounter = Message<"jubilee.v1.AddCounter"> & {
  * Use `create(AddCounterSchema)` to create a new message.
  */
 export const AddCounterSchema: GenMessage<AddCounter> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 14);
+  messageDesc(file_jubilee_v1_transaction, 15);
 
 /**
  * @generated from message jubilee.v1.CommitRequest
@@ -534,7 +567,7 @@ export type CommitRequest = Message<"jubilee.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 15);
+  messageDesc(file_jubilee_v1_transaction, 16);
 
 /**
  * @generated from message jubilee.v1.CommitResponse
@@ -558,7 +591,7 @@ export type CommitResponse = Message<"jubilee.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 16);
+  messageDesc(file_jubilee_v1_transaction, 17);
 
 /**
  * @generated from message jubilee.v1.SettleRequest
@@ -582,7 +615,7 @@ export type SettleRequest = Message<"jubilee.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 17);
+  messageDesc(file_jubilee_v1_transaction, 18);
 
 /**
  * @generated from message jubilee.v1.SettleResponse
@@ -611,7 +644,7 @@ export type SettleResponse = Message<"jubilee.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 18);
+  messageDesc(file_jubilee_v1_transaction, 19);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeRequest
@@ -635,7 +668,7 @@ export type GetOutcomeRequest = Message<"jubilee.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 19);
+  messageDesc(file_jubilee_v1_transaction, 20);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeResponse
@@ -664,7 +697,7 @@ export type GetOutcomeResponse = Message<"jubilee.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 20);
+  messageDesc(file_jubilee_v1_transaction, 21);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdRequest
@@ -681,7 +714,7 @@ export type NewTransactionIdRequest = Message<"jubilee.v1.NewTransactionIdReques
  * Use `create(NewTransactionIdRequestSchema)` to create a new message.
  */
 export const NewTransactionIdRequestSchema: GenMessage<NewTransactionIdRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 21);
+  messageDesc(file_jubilee_v1_transaction, 22);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdResponse
@@ -705,7 +738,7 @@ export type NewTransactionIdResponse = Message<"jubilee.v1.NewTransactionIdRespo
  * Use `create(NewTransactionIdResponseSchema)` to create a new message.
  */
 export const NewTransactionIdResponseSchema: GenMessage<NewTransactionIdResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 22);
+  messageDesc(file_jubilee_v1_transaction, 23);
 
 /**
  * Rejection is the error detail that states what became of a call. An error without it leaves the outcome
@@ -735,7 +768,7 @@ export type Rejection = Message<"jubilee.v1.Rejection"> & {
  * Use `create(RejectionSchema)` to create a new message.
  */
 export const RejectionSchema: GenMessage<Rejection> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 23);
+  messageDesc(file_jubilee_v1_transaction, 24);
 
 /**
  * FailedCondition is the error detail of `failed_precondition`.
@@ -779,7 +812,7 @@ export type FailedCondition = Message<"jubilee.v1.FailedCondition"> & {
  * Use `create(FailedConditionSchema)` to create a new message.
  */
 export const FailedConditionSchema: GenMessage<FailedCondition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 24);
+  messageDesc(file_jubilee_v1_transaction, 25);
 
 /**
  * UnavailableShard is an error detail that names the shard that did not answer.
@@ -798,7 +831,7 @@ export type UnavailableShard = Message<"jubilee.v1.UnavailableShard"> & {
  * Use `create(UnavailableShardSchema)` to create a new message.
  */
 export const UnavailableShardSchema: GenMessage<UnavailableShard> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 25);
+  messageDesc(file_jubilee_v1_transaction, 26);
 
 /**
  * ExecuteRequest holds independent calls. They run concurrently, in no particular order.
@@ -817,7 +850,7 @@ export type ExecuteRequest = Message<"jubilee.v1.ExecuteRequest"> & {
  * Use `create(ExecuteRequestSchema)` to create a new message.
  */
 export const ExecuteRequestSchema: GenMessage<ExecuteRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 26);
+  messageDesc(file_jubilee_v1_transaction, 27);
 
 /**
  * Call is one call of another method of the service.
@@ -880,7 +913,7 @@ export type Call = Message<"jubilee.v1.Call"> & {
  * Use `create(CallSchema)` to create a new message.
  */
 export const CallSchema: GenMessage<Call> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 27);
+  messageDesc(file_jubilee_v1_transaction, 28);
 
 /**
  * ExecuteResponse holds the results of calls that have ended, in no particular order.
@@ -899,7 +932,7 @@ export type ExecuteResponse = Message<"jubilee.v1.ExecuteResponse"> & {
  * Use `create(ExecuteResponseSchema)` to create a new message.
  */
 export const ExecuteResponseSchema: GenMessage<ExecuteResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 28);
+  messageDesc(file_jubilee_v1_transaction, 29);
 
 /**
  * @generated from message jubilee.v1.CallResult
@@ -957,7 +990,7 @@ export type CallResult = Message<"jubilee.v1.CallResult"> & {
  * Use `create(CallResultSchema)` to create a new message.
  */
 export const CallResultSchema: GenMessage<CallResult> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 29);
+  messageDesc(file_jubilee_v1_transaction, 30);
 
 /**
  * CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
@@ -1000,7 +1033,7 @@ export type CallError = Message<"jubilee.v1.CallError"> & {
  * Use `create(CallErrorSchema)` to create a new message.
  */
 export const CallErrorSchema: GenMessage<CallError> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 30);
+  messageDesc(file_jubilee_v1_transaction, 31);
 
 /**
  * @generated from enum jubilee.v1.Outcome
@@ -1103,7 +1136,7 @@ export const TransactionService: GenService<{
     output: typeof NewTransactionIdResponseSchema;
   },
   /**
-   * Execute carries many calls of the other methods on one HTTP/2 stream, at a lower cost per call.
+   * Execute carries many calls of the methods above on one HTTP/2 stream, at a lower cost per call.
    *
    * @generated from rpc jubilee.v1.TransactionService.Execute
    */
@@ -1111,6 +1144,17 @@ export const TransactionService: GenService<{
     methodKind: "bidi_streaming";
     input: typeof ExecuteRequestSchema;
     output: typeof ExecuteResponseSchema;
+  },
+  /**
+   * Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
+   * only with an error. After `unavailable` or `resource_exhausted`, call it again with the latest session token.
+   *
+   * @generated from rpc jubilee.v1.TransactionService.Watch
+   */
+  watch: {
+    methodKind: "server_streaming";
+    input: typeof ReadRequestSchema;
+    output: typeof WatchResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_jubilee_v1_transaction, 0);
