@@ -25,7 +25,7 @@ type watchClient struct {
 
 // enableWatches adds watches to another profile. A later write repairs a missed invalidation, so the workload ends early.
 func enableWatches(s *scheduler, p *parameters) {
-	choose(s, choose(s, profiles...).adjustParameters, profiles[0].adjustParameters, favorTakeovers)(s, p)
+	choose(s, choose(s, profiles...).adjustParameters, profiles[0].adjustParameters, favorTakeovers, enableTickets)(s, p)
 	p.watchCount = choose(s, 2, 6, 12)
 	if !p.hasTemporaryPartition && !p.hasLastingPartition {
 		p.faultDuration = s.drawDuration(15*time.Millisecond, p.faultDuration)
