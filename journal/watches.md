@@ -67,3 +67,28 @@ An agent that stops, and a lost connection, cause a renewal at once. A silent fa
 
 The profile `watches` adds watches to the other profiles. The oracle checks each snapshot like any read. `stale-watch` requires each watch to reach the replay of all commits,
 also during a lasting partition if its keys are available. `leaked-watch` requires the agents to forget closed watches and crashed clients.
+22,000 seeds passed before the profile included tickets. Scripted tests detect the mutations that need rare schedules.
+
+## Measurements
+
+Three storage nodes with 15 shards, one coordinator and the load shared four cores of a busy host.
+
+| Target | Result |
+|---|---|
+| Delivery within three read latencies at p99 | Met by the library. Three runs of 500 sequential commits: p99 5.2, 3.4 and 4.3 ms from the acknowledgment, against 5.3, 4.5 and 4.7 ms for a read. |
+| 100,000 idle watches of two keys within 10% of a core | Met: 1.5% in a coordinator with gRPC streams, and 1.9% in a library process. One sample of 15 s each. |
+| The same within 1 GiB | **Missed:** 2,660 MiB resident in the coordinator, and 1,118 MiB in the library process, 18 s after the last watch opened. Each storage node had under 160 MiB. |
+| 1,500 watchers by field cost writers at most 10% | Met. 64 writers of a list of 1,500 fields: 4,749, 3,408 and 5,105 commits/s alone; 4,778, 3,416 and 4,880 with one watcher per field. Runs of 3 s, alternating. |
+| The same for watchers of the whole list | **Missed** in two of three runs: 3,696, 3,551 and 3,552 commits/s, with 333 to 417 snapshots/s. The watchers decoded on the same cores. |
+
+W6 limited the watchers by field to about 1,000 snapshots/s in total, so a hot key does not meet the delivery target.
+
+## What remains
+
+- Memory per watch. It has not been profiled; a goroutine with a grown stack and an HTTP stream per watch are the likely causes. Try many watches per stream, and reads on pooled goroutines.
+- W6 should count entries, not only bytes, and equal watches of one client could share a read. Its rate limit is too strict for watches by field.
+- The limit on registrations is per shard, not per node. A coordinator charges a snapshot to its budget only after the read, so up to 256 large ones are unaccounted.
+- No watch has run on real processes through relays, on an outside store, or during a restore, and the history checker has no watch workload.
+- Node.js sends no PING after a GOAWAY. So the TypeScript client should move its watches at the GOAWAY of `--max-connection-age`; by its code, it reports an interruption about 10 s later.
+- The example board does not update live. A prototype sent an empty server-sent event per snapshot, and a script reloaded the lists. It showed new cards and kept the draft.
+  It missed the removal, because the page of a 403 uses the board's template. It also erases the leak that the browser test expects from the variant with two reads, so that test must check the response, not the page.
