@@ -3,6 +3,8 @@
 A key took 1,024 versions divided by their lifetime. With hops of 14 ms, `hot-list` committed 4,088 of 5,000 writes per second on real processes.
 A plain limit of 4,096 had been [worse on saturated nodes](small-clients.md), and we had guessed that the rewrite of all versions by each CAS was the cause.
 
+We tried 8,192, and [went back to 1,024](#why-the-limit-stays). The reductions of cost remain.
+
 ## What grew with the backlog
 
 We profiled the scale model with a plain limit of 8,192: `--workload hot-list --rate 30000 --shards 50 --clients 20 --keys 200000 --warm-up 2s --duration 1s`.
@@ -40,6 +42,19 @@ In profiles of the hot node, its second refresh took 28% of the agents' Flush. W
 
 - Reads with the same raised timestamp now share the refresh. The clock had reached that timestamp when the first started it, so versions added later commit above it. A reload replaces the versions, and discards the refresh.
 - The reads of one Flush share the bound of N5. It stays true for the versions that it has covered. One whose Prepare replies afterwards is acknowledged above flushTs, which caps the shared bound. A load changes flushTs.
+
+## Why the limit stays
+
+54a39a80 has those two changes, the limit of 8,192 and tickets. Each row ran on 8 or 12 cores, beside the other two, three times alternately.
+
+| Offered per second; IDs | Commits per second, 0.4.0 | 54a39a80 | Failed calls, 0.4.0 | 54a39a80 | Read p50 in ms, 0.4.0 | 54a39a80 |
+|---|---|---|---|---|---|---|
+| 16,000; random | 3,767; 4,696; 5,058 | 7,936; 7,278; 7,992 | 18 to 27% | 0 | 148 to 158 | 141 to 387 |
+| 30,000; random | 3,385; 3,591; 3,772 | 5,222; 6,042; 5,058 | 38 to 42% | 70 to 74% | 168 to 195 | 1,626 to 1,711 |
+| 30,000; home | 3,447; 4,426; 5,070 | 9,624; 7,167; 8,989 | 33 to 44% | 61 to 69% | 104 to 156 | 338 to 468 |
+
+The target of 15,000 commits per second is missed. The higher limit always commits more, but under overload most reads fail too. Probably the low limit refuses writes before the node saturates.
+So the default is 1,024 again, at which the intervals apply only to a full key. We did not measure that final state. The next step is a limit that rises only while the node reports no queueing.
 
 ## A list at its size limit
 

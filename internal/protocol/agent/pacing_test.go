@@ -17,7 +17,7 @@ func (h *harness) prepareBacklog(versionCount transaction, getName func(transact
 }
 
 func TestBacklogPacesReadsAndWrites(t *testing.T) {
-	h := newHarness(nil)
+	h := newHarness(func(c *Config) { c.MaxKeyVersions = 2 * versionsPerPacingStep })
 	h.prepareBacklog(versionsPerPacingStep, func(t transaction) string { return fmt.Sprint(t) })
 	read := t1.newRead(noLock, "a")
 	read.GetRead().Reserver = nil
