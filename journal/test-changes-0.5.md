@@ -24,3 +24,19 @@ A model that wrote none of these changes compared each released test with its re
 
 Four tests moved to `storage/recovery` and `storage/rollback` under their names. One expected message now says "1, 3 or 5" replicas.
 The test of a stalled birth-time file no longer skips on a file system without birth times.
+
+## Second independent review
+
+The model of [the history check](audit-of-0.5.md) reviewed these. Each released test that no longer existed at d07cd5a4 is named in the journal.
+
+| Change | Verdict |
+|---|---|
+| [Tiers](test-tiers.md) | As strict in CI, which runs the integration tier with and without the race detector. A plain `go test ./...` checks less. |
+| Five tests of the store in virtual time | As strict, with unchanged bodies. The two with a bound on time still fail without the rate limiter, and without the limit on probes. |
+| `TestBurstIsNotRefused` | Stricter on a slow store and late calls. It no longer has a backlog of CPU work, as its entry says. |
+| `TestExhaustedBudgetRefusesNewWorkOnly`, and the skip of standby tests | As strict. CI turns that skip into a failure on release 18. |
+| [Space](space-allocation.md) | As strict. The four tests of the planner keep their assertions, and the store's test checks the sizes that replace the list. |
+| [Recovery](recovery-decision.md), zones and blocking snapshots | Renames and moves only |
+| The [upgrade test](rolling-upgrades.md), which is not released, runs alone (e53fa73d, 3f5a45d2). | Its rate, timeouts and assertions are unchanged, but its conditions became easier three times after failures. No run without an upgrade shows that the refusals came from the host's load alone. etcd's data stayed in memory, although that guess was wrong. So "no call fails" is tested only on a host with spare cores. |
+| [A replay confirms a simulated hang](bug-starved-worker-counts-as-hang.md) | As strict: a run still ends only when its worker does. A hang that does not repeat now blocks the run, and is not reported. |
+| The oracle's counter bounds ignore other counters (35ee1b08). | As strict. An overflow of the bounded counter still falsifies the bound, and `replayKey` checks the others. |
