@@ -17,3 +17,8 @@ We chose the smaller gain. The model runs no read-modify-write. By calculation, 
 The measured round trip is short there. For the same reason, a read that may take locks keeps the lookahead of one CAS. We did not measure closures on real processes.
 
 Safety does not depend on the length: the ceiling bounds it, and a Prepare waits for it.
+
+## Reverted
+
+The change is commit 495aece7, which a later commit reverts. It gained no latency, and its cost for closures was not measured. With it, `TestCutOffShardCausesNoRefusalOnAHealthyKey`
+also no longer detected the mutation `Q6.behindBacklog`. Another attempt needs a scripted test of that clause first.

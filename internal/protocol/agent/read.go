@@ -178,7 +178,7 @@ func (r *readRequest) extendValidity() {
 	}
 	a := r.agent
 	//mutation:R3.leadCeiling replace a.storedShard.CeilingTs => hlc.Infinity
-	untilTs := min(a.clock.Read()+hlc.ConvertDuration(r.getValidityLookahead()), a.storedShard.CeilingTs)
+	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLookahead()), a.storedShard.CeilingTs)
 	for _, pin := range r.pins {
 		k := pin.key
 		if len(k.undecided) > 0 { // A Prepare may be waiting for the clock to pass validUntilTs.
@@ -203,17 +203,9 @@ func (r *readRequest) extendValidity() {
 }
 
 // getValidityLookahead returns how far validUntilTs may exceed the clock (R3). A write that follows the
-// read spends about that long on its CAS anyway. A round trip is added, because the shards of a read answer up to that far apart.
-// A closure would only delay its own write with it. journal/validity-lookahead.md has the measurements.
-func (r *readRequest) getValidityLookahead() time.Duration {
-	a := r.agent
-	lookahead := a.writeLatency
-	//mutation:R3.leadOfClosure true
-	if r.body.Reserver == nil {
-		//mutation:R3.leadRoundTrip skip
-		lookahead += min(a.queryRoundTrip, a.writeLatency*3/2) // The bound keeps a slow status shard from delaying other writes.
-	}
-	return min(lookahead*time.Duration(a.config.ValidityLookaheadPercent)/100, a.config.MaxValidityLookahead)
+// read spends about that long on its CAS anyway. journal/hot-cards.md has the measurements.
+func (a *Agent) getValidityLookahead() time.Duration {
+	return min(a.writeLatency*time.Duration(a.config.ValidityLookaheadPercent)/100, a.config.MaxValidityLookahead)
 }
 
 func (r *readRequest) pinKeys() {

@@ -48,8 +48,6 @@ var readMutations = []mutation{
 	{name: "R3.raisedRefresh", detector: "all"},
 	{name: "R3.raisedReload", detector: "all"},
 	{name: "R3.leadWait", detector: "all"},
-	{name: "R3.leadOfClosure", detector: "TestValidityLookaheadIncludesRoundTrip", testPackage: agentPackage},
-	{name: "R3.leadRoundTrip", detector: "TestValidityLookaheadIncludesRoundTrip", testPackage: agentPackage},
 	{name: "R3.leadEvicted", detector: "all"},
 	{name: "R3.leadCeiling", detector: "all"},
 	{name: "R3.leadStarvation", detector: "TestReadsDoNotStarveWrite"},
