@@ -5,6 +5,38 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 A commit that is marked "not kept" is not in this repository's history. A rejected design is now committed and then reverted, so that its hash stays valid.
 Entries keep the names of their time: settledTs is now resolvedTs, its exceptions are the unresolved list, and a clock's lead is its lookahead.
 
+## Release 0.5.0
+
+| Entry | Subject |
+|---|---|
+| [agent-components.md](agent-components.md) | Components of the agent |
+| [assume-no-disk-rollback.md](assume-no-disk-rollback.md) | Standard Raft availability for disks that are never restored |
+| [asynchronous-log-writes.md](asynchronous-log-writes.md) | Asynchronous log writes |
+| [audit-of-0.5.md](audit-of-0.5.md) | History check and review of recovery, storage and versions after 0.4.0 |
+| [blocking-snapshots.md](blocking-snapshots.md) | The copy that a shard waits for after `accept-loss` |
+| [coordinator-rebalancing.md](coordinator-rebalancing.md) | Coordinators behind a load balancer |
+| [cycle-pacing.md](cycle-pacing.md) | Fewer and cheaper cycles |
+| [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
+| [hot-key-ceiling.md](hot-key-ceiling.md) | The ceiling of one key |
+| [import-from-standard-input.md](import-from-standard-input.md) | Import from standard input |
+| [mutation-directives.md](mutation-directives.md) | Mutations that move with the code |
+| [offline-export.md](offline-export.md) | Exporting given-up data directories offline |
+| [recovery-decision.md](recovery-decision.md) | One decision function for recovery |
+| [remove-undo.md](remove-undo.md) | Removing `node undo` and rule G13 |
+| [reordered-replication.md](reordered-replication.md) | Replication over a network that reorders frames |
+| [review-of-0.5-safety-fixes.md](review-of-0.5-safety-fixes.md) | Review of the safety fixes of 0.5.0 |
+| [review-of-tickets-and-watches.md](review-of-tickets-and-watches.md) | Review of tickets, hot keys and watches |
+| [rolling-upgrades.md](rolling-upgrades.md) | Rolling upgrades: fence every node, then permit new formats |
+| [space-allocation.md](space-allocation.md) | One allocator for disk space, and a planner that knows sizes |
+| [sync-service-time.md](sync-service-time.md) | A slow sync is not a queue |
+| [test-changes-0.5.md](test-changes-0.5.md) | Released tests that changed after 0.4.0 |
+| [test-tiers.md](test-tiers.md) | Quick and integration tests, and parallel CI |
+| [tickets.md](tickets.md) | Tickets: real-time order without validations |
+| [validity-lookahead.md](validity-lookahead.md) | A longer lookahead of validUntilTs |
+| [watches.md](watches.md) | Watches |
+| [zone-maintenance.md](zone-maintenance.md) | Moving only the leaders out of a zone |
+| [zone-placement.md](zone-placement.md) | Every shard spans the zones, at any node count |
+
 ## Design and protocol
 
 | Entry | Subject |

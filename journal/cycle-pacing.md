@@ -73,4 +73,19 @@ Three alternating, checked runs of 2 s with 20,000 keys. Cells are the median tr
 | `boards` at 4,500/s, six nodes, `GOMAXPROCS=2` in every process | 978; 9.0/18 | **797**; 5.7/11.7 |
 
 The old latencies of `hot-list` ranged from 11.0/18 to 15.3/34. In the last row the old loop synced on its own thread, which made its cycles long and few. Such nodes now trade
-18% of their transactions per core for a third of their latency. A longer `max_cycle_interval` should reverse that. Neither it nor separate two-core machines were measured.
+18% of their transactions per core for a third of their latency. Separate two-core machines were not measured.
+
+## With the other changes
+
+`boards` on six nodes with 100,000 keys, in three alternating, checked runs of 4 s. Cells are the transactions per core (median and range), and the median commit p50/p99.
+
+| Load | 8b23ec4e | 5d249fb2 |
+|---|---|---|
+| 4,500/s | 582 (568-587); 7.3/13.1 | 936 (896-940); 6.6/14.1 |
+| 25,000/s | 1,821 (1,665-2,004); 14.6/28 | 2,253 (2,175-2,336); 17.5/33 |
+| 60,000/s, which overloaded each build in two runs | 1,641 (1,403-2,523) | 1,748 (1,649-2,540) |
+| `GOMAXPROCS=2`, 4,500/s | 968 (918-987); 8.9/17.4 | 813 (797-820); 5.7/12.0 |
+| The same with `max_cycle_interval: 2ms` | 991 (908-997); 9.3/18.7 | 1,007 (991-1,009); 7.9/14.5 |
+| `GOMAXPROCS=2`, 15,000/s | 2,528 (2,509-2,577); 18.8/41 | 2,242 (2,226-2,263); 15.0/43 |
+
+So 2 ms recovers the CPU of two-core nodes at 4,500/s, with a lower latency than the release has. It is not their default yet, because it was not measured at higher loads.
