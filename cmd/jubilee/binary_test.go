@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -97,6 +99,24 @@ func startUp(t *testing.T, directory string, flags ...string) *upProcess {
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal([]byte(up.line), &up.upResult))
 	return up
+}
+
+// killCluster kills `up` and its children, and waits until the storage nodes have released their ports and directories.
+// The kernel closes the files of a killed node only after it has destroyed the node's asynchronous I/O contexts.
+func (u *upProcess) killCluster(t *testing.T) {
+	t.Helper()
+	config, err := topology.Load(u.Config)
+	require.NoError(t, err)
+	killProcessGroup(t, u.process)
+	for _, node := range config.StorageNodes {
+		require.Eventually(t, func() bool {
+			connection, err := net.Dial("tcp", node.Address)
+			if err == nil {
+				_ = connection.Close()
+			}
+			return errors.Is(err, syscall.ECONNREFUSED)
+		}, processTimeout, 10*time.Millisecond, "node %d still listens", node.ID)
+	}
 }
 
 // runClient runs a client command against the cluster. Its timeout is long, unless arguments have one.

@@ -200,7 +200,7 @@ func TestWriteFixture(t *testing.T) {
 	w.session = client.NewSession()
 	w.writeItems("second/")
 	w.abandonTransactions(client)
-	killProcessGroup(t, up.process)
+	up.killCluster(t)
 	w.SessionToken = w.session.GetToken()
 
 	manifest, err := json.Marshal(w.fixtureManifest)

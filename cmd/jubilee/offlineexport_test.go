@@ -122,7 +122,7 @@ func killUnderLoad(t *testing.T, up *upProcess) (commitCounts []atomic.Int64) {
 		})
 		require.Eventually(t, func() bool { return commitCounts[writer].Load() > 10 }, processTimeout, time.Millisecond)
 	}
-	killProcessGroup(t, up.process)
+	up.killCluster(t)
 	return commitCounts
 }
 
@@ -132,6 +132,7 @@ func startStorageNodes(t *testing.T, configPath string, directories []string) (k
 	for index, directory := range directories {
 		processes = append(processes, exec.Command(testbinary.GetPath(t), "storage", "--config", configPath,
 			"--node-id", fmt.Sprint(index+1), "--data-dir", directory))
+		processes[index].Stderr = t.Output()
 		startProcessGroup(t, processes[index])
 	}
 	require.Eventually(t, func() bool {

@@ -104,7 +104,7 @@ func TestClientAndCoordinatorFollowRestoreIntoNewCluster(t *testing.T) {
 	waitUntilCoordinatorReads(t, url, source.APIToken, "key", "old")
 
 	source.runClient(t, exitSuccess, "", "backup", backupPath)
-	killProcessGroup(t, source.process)
+	source.killCluster(t)
 	target.runClient(t, exitSuccess, "", "restore", backupPath)
 	require.NoError(t, os.Remove(link))
 	require.NoError(t, os.Symlink(filepath.Dir(target.Config), link))

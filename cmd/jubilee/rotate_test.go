@@ -208,7 +208,7 @@ func TestForcedSwitchOfAStoppedClusterIssuesTheRequestedCertificates(t *testing.
 	t.Parallel()
 	directory := t.TempDir()
 	up := startUp(t, directory, "--shards=1", "--coordinators=0")
-	killProcessGroup(t, up.process)
+	up.killCluster(t)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "credentials", "storage-4.crt"), nil, 0o600))
 	up.runClient(t, exitSuccess, "", "rotate", "certificates", "begin")
 	require.Contains(t, up.runClient(t, exitSuccess, "", "rotate", "certificates", "switch", "--force", "--timeout=5s").stdout, "storage-4.key")

@@ -28,7 +28,7 @@ func TestCommandsRememberAnUnknownCommit(t *testing.T) {
 	}
 	up.runClient(t, exitSuccess, "", "settle", "--waive", deleteWithUnknownOutcome())
 	removalID := deleteWithUnknownOutcome()
-	killProcessGroup(t, up.process)
+	up.killCluster(t)
 	up = startUp(t, directory)
 
 	failure := decodeObject(t, up.runClient(t, exitFailure, "", "put", "card", "confidential", "--json").stderr)
@@ -47,7 +47,7 @@ func TestCommandThatWaitsForInputRemembersAnUnknownCommit(t *testing.T) {
 	}
 	removalID := newUUIDv7()
 	runBinary(t, exitOutcomeUnknown, "", "delete", "acl", "--field=carl", "--config", up.Config, "--timeout=200ms", "--transaction-id", removalID)
-	killProcessGroup(t, up.process)
+	up.killCluster(t)
 	up = startUp(t, directory)
 
 	var finishCommands []func()

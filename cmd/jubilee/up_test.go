@@ -53,7 +53,7 @@ func TestDataSurvivesSIGKILLOfEveryProcess(t *testing.T) {
 	for index := range keyCount {
 		first.runClient(t, exitSuccess, "", "put", fmt.Sprint("card/", index), fmt.Sprint("value ", index))
 	}
-	killProcessGroup(t, first.process)
+	first.killCluster(t)
 
 	second := startUp(t, directory, "--shards=15")
 	require.Equal(t, first.APIToken, second.APIToken)
@@ -176,7 +176,7 @@ func TestUpReopensConfigurationWithOnlySeeds(t *testing.T) {
 	first := startUp(t, directory, "--shards=3", "--coordinators=0")
 	first.runClient(t, exitSuccess, "", "put", "card", "before")
 	printed := runBinary(t, exitSuccess, "", "node", "print-config", "--config", first.Config).stdout
-	killProcessGroup(t, first.process)
+	first.killCluster(t)
 	require.NoError(t, os.WriteFile(first.Config, []byte(printed), 0o600))
 	second := startUp(t, directory)
 	require.Contains(t, second.runClient(t, exitSuccess, "", "get", "card").stdout, "before")
