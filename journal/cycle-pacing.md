@@ -89,3 +89,7 @@ The old latencies of `hot-list` ranged from 11.0/18 to 15.3/34. In the last row 
 | `GOMAXPROCS=2`, 15,000/s | 2,528 (2,509-2,577); 18.8/41 | 2,242 (2,226-2,263); 15.0/43 |
 
 So 2 ms recovers the CPU of two-core nodes at 4,500/s, with a lower latency than the release has. It is not their default yet, because it was not measured at higher loads.
+
+## The threshold of the announced period
+
+A fixed threshold of 70% put the announced period out of reach of `TestHistoryIsValidUnderAllFaults`, which lowers `slack_percent` to start every mechanism under a light load, and fails if one has not run. It failed with "no process has reached announcedPeriod"; its history had no violation. The threshold is now the lesser of 70% and twice `slack_percent`, which is the same by default. The test is unchanged.
