@@ -1,6 +1,6 @@
 # A commit to many large items is refused on a small node
 
-State: open after an attempt.
+State: fixed.
 
 Found by a model fixing [the same refusal of reads](bug-wide-read-is-refused.md).
 
@@ -13,4 +13,6 @@ On three real nodes with `GOMEMLIMIT=384MiB`, caches of 96 MiB and an overloaded
 Both tries failed as unavailable after 30 s, and a node reached 590 and 531 MiB resident. Without the change, nine such commits were refused in 11 s, at 514 MiB, of which 473 were anonymous.
 A node that its memory limit kills is worse than a refusal, so we dropped the change.
 
-**Test.** `TestSmallCommitToItemsBeyondLoadBudgetSucceeds` is expected to fail.
+**Fix.** Such a request [keeps only the entries that it uses](partial-items.md). [Large values](bug-whole-items-exceed-load-budget.md) still cause the refusal.
+
+**Tests.** `TestSmallCommitToItemsBeyondLoadBudgetSucceeds` and `TestWideRequestOmitsUnusedChunks`.

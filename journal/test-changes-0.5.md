@@ -40,3 +40,9 @@ The model of [the history check](audit-of-0.5.md) reviewed these. Each released 
 | The [upgrade test](rolling-upgrades.md), which is not released, runs alone (e53fa73d, 3f5a45d2). | Its rate, timeouts and assertions are unchanged, but its conditions became easier three times after failures. No run without an upgrade shows that the refusals came from the host's load alone. etcd's data stayed in memory, although that guess was wrong. So "no call fails" is tested only on a host with spare cores. |
 | [A replay confirms a simulated hang](bug-starved-worker-counts-as-hang.md) | As strict: a run still ends only when its worker does. A hang that does not repeat now blocks the run, and is not reported. |
 | The oracle's counter bounds ignore other counters (35ee1b08). | As strict. An overflow of the bounded counter still falsifies the bound, and `replayKey` checks the others. |
+
+## With partial items
+
+`TestWideRequestBeyondLoadBudgetIsRefused` no longer expects a refusal for fields in chunks, unless they are read whole: `TestWideRequestOmitsUnusedChunks` expects success within the same budget.
+The helper of both counts resident bytes instead of loaded keys. `TestSplitReadEndsBesideWritesOfSmallItems` keeps its lists in their data records, so that its read is still split.
+`TestQuickSeeds` leaves the two paths of L4 to `TestQuickSeedsWithPartialItems`.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxChunkRuns bounds the runs of one item. Each load that is followed by a spill adds one.
+	// maxChunkRuns bounds the runs of a complete item. Each load that is followed by a spill adds one.
 	maxChunkRuns = 8
 	// encodedEntryBytes estimates the encoding overhead of an entry.
 	encodedEntryBytes = 8
@@ -81,7 +81,7 @@ func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) 
 // splitEntries returns the chunk runs and the inline entries that together give the entries of state. The deletions
 // in the overlay have no bound during a spill, so the item itself replaces an overlay that exceeds both it and chunkBytes.
 func (c *chunkState) splitEntries(state *item.Item, chunkBytes int) ([]*record.ChunkRun, []*record.Entry) {
-	if c == nil || len(c.runs) == 0 || c.overlay.sizeBytes > max(sumEncodedBytes(state), chunkBytes) {
+	if c == nil || len(c.runs) == 0 || !state.IsPartial() && c.overlay.sizeBytes > max(sumEncodedBytes(state), chunkBytes) {
 		return nil, state.ListEntries()
 	}
 	return c.runs, c.overlay.entries.Values()
@@ -92,8 +92,8 @@ func (c *chunkState) splitEntries(state *item.Item, chunkBytes int) ([]*record.C
 func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	state := k.base.GetItem()
 	itemBytes := sumEncodedBytes(state)
-	//mutation:L1.replaced false 1 of 2
-	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 {
+	//mutation:L1.replaced false 1 of 3
+	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 && !state.IsPartial() {
 		k.chunks = nil
 		return
 	}
@@ -114,7 +114,8 @@ func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 		}
 	}
 	if !c.isSpilling() && c.overlay.sizeBytes > a.config.MaxInlineBytes {
-		a.startSpill(k, c.runBytes+c.overlay.sizeBytes > 2*itemBytes || len(c.runs) >= maxChunkRuns)
+		isRewriteDue := c.runBytes+c.overlay.sizeBytes > 2*itemBytes || len(c.runs) >= maxChunkRuns
+		a.startSpill(k, isRewriteDue && !state.IsPartial())
 	}
 }
 

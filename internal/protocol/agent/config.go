@@ -99,6 +99,8 @@ type Config struct {
 	CacheBytes int
 	// LoadBudget is shared by the agents of one process.
 	LoadBudget *LoadBudget
+	// AlwaysOmitsEntries applies L4 to every request, however small its items are. Only simulations set it.
+	AlwaysOmitsEntries bool
 	// MaxInlineBytes is the size of entries above which a data record moves them to chunks.
 	MaxInlineBytes int
 	// ChunkBytes is the target size of a chunk.

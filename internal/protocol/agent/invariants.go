@@ -38,12 +38,15 @@ func (a *Agent) assertInvariants() {
 
 func (a *Agent) assertVersionInvariants(k *keyState) {
 	var totals item.Totals
+	var written item.Subset
 	sizeBytes := 0
 	for _, v := range slices.Concat(k.undecided, k.committed) {
 		totals.Add(&v.Write, 1)
 		sizeBytes += v.sizeBytes
+		written.AddNames(v.Footprint.ListNames()...)
 		a.assertTrue(max(v.stored.PrepareTs, v.CommitTs) <= a.clock.Read(), "the clock covers every version (T1)", k.key)
 	}
+	a.assertTrue(k.base.HasEntries(&written), "the entries that versions write are in memory (L4)", k.key)
 	a.assertTrue(totals == k.versionTotals && sizeBytes == k.versionBytes, "versionTotals and versionBytes sum up the versions", k.key)
 	a.assertTrue(slices.IsSortedFunc(k.committed, func(x, y *version) int { return cmp.Compare(x.CommitTs, y.CommitTs) }), "committed is in commitTs order", k.key)
 	hasMask := func(v *version, mask item.Mask) bool { return v.Footprint.GetMask() == mask }

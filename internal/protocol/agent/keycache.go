@@ -113,6 +113,8 @@ type residency struct {
 const (
 	maxPlainEntryCount   = 32
 	plainKeyCacheDivisor = 32
+	// partialKeyCacheDivisor is that ratio for the idle partial keys.
+	partialKeyCacheDivisor = 4
 )
 
 // idleList holds idle keys, starting with the next to evict.
@@ -130,7 +132,9 @@ type keyCache struct {
 	activeKeys ringList[keyState]
 	// An idle plain key is cheap to load again, and the store has its own cache. Keeping few
 	// of them keeps the heap that the garbage collector traverses small.
-	idlePlainKeys, idleMapKeys                idleList
+	idlePlainKeys, idleMapKeys idleList
+	// A large item must not evict the partial ones, which a wide request needs again when it is repeated (L4).
+	idlePartialKeys                           idleList
 	changedKeys                               []*keyState
 	chargedKeys                               []*keyState
 	keysToWrite                               []*keyState
@@ -147,15 +151,8 @@ func (c *keyCache) findKey(key string) *keyState {
 	return c.keys.findValue(hashString(key), func(k *keyState) bool { return k.key == key })
 }
 
-// pinKey returns the state of key, which stays in the cache until pinCount is decremented.
-func (a *Agent) pinKey(key string) *keyState {
-	k := a.pinKeyWithoutLoad(key)
-	a.startLoad(k)
-	return k
-}
-
-// pinKeyWithoutLoad is pinKey for a request that calls waitForLoads.
-func (c *keyCache) pinKeyWithoutLoad(key string) *keyState {
+// pinKey returns the state of key, which stays in the cache until pinCount is decremented. startLoad loads it.
+func (c *keyCache) pinKey(key string) *keyState {
 	k := c.findKey(key)
 	if k == nil {
 		storeKey := record.GetDataKey(key)
@@ -230,11 +227,15 @@ func (a *Agent) updateResidency(k *keyState) {
 
 func (c *keyCache) addIdleKey(k *keyState) {
 	state := k.base.GetItem()
-	k.idleList = &c.idlePlainKeys
-	if state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0 {
+	switch {
+	case state.IsPartial():
+		k.idleList = &c.idlePartialKeys
+	case state.CountEntries() > maxPlainEntryCount || len(k.storedRuns) > 0:
 		k.idleList = &c.idleMapKeys
+	default:
+		k.idleList = &c.idlePlainKeys
 	}
-	k.idleBytes = keyOverheadBytes + len(k.key) + len(state.GetValue()) + state.SumEntryBytes() + entryOverheadBytes*state.CountEntries()
+	k.idleBytes = keyOverheadBytes + len(k.key) + k.estimateItemBytes()
 	k.idleList.sizeBytes += k.idleBytes
 	if k.isCollected {
 		k.idleList.pushFront(&k.position, k)
@@ -243,6 +244,20 @@ func (c *keyCache) addIdleKey(k *keyState) {
 	}
 	if len(k.waiters)+len(k.writeWaiters) == 0 {
 		k.resetSlices()
+	}
+}
+
+// estimateItemBytes returns the memory of the value and the resident entries.
+func (k *keyState) estimateItemBytes() int {
+	entryCount, sizeBytes := k.base.GetItem().MeasureResidentEntries()
+	return len(k.base.GetItem().GetValue()) + sizeBytes + entryOverheadBytes*entryCount
+}
+
+// measureIdleKey must follow a change of the resident entries of k.
+func (c *keyCache) measureIdleKey(k *keyState) {
+	if k.idleList != nil {
+		k.leaveIdleList()
+		c.addIdleKey(k)
 	}
 }
 
@@ -255,6 +270,7 @@ func (k *keyState) leaveIdleList() {
 func (c *keyCache) evictKeys() {
 	c.evictFromList(&c.idlePlainKeys, c.config.CacheBytes/plainKeyCacheDivisor)
 	c.evictFromList(&c.idleMapKeys, c.config.CacheBytes)
+	c.evictFromList(&c.idlePartialKeys, c.config.CacheBytes/partialKeyCacheDivisor)
 }
 
 // evictFromList shrinks keys to maxBytes. It keeps a last key that is larger, unless maxBytes is 0,

@@ -23,6 +23,8 @@ type keyRequest struct {
 	unverifiedStatusCount uint64
 	// needsReserve reports that the request is in the queue of the loadReserve, and hasReserve that it is the first.
 	needsReserve, hasReserve bool
+	// isWide reports that the complete items of the request exceed the LoadBudget (L4).
+	isWide bool
 }
 
 type keyPin struct {
@@ -30,16 +32,19 @@ type keyPin struct {
 	generation uint32
 }
 
-// waitForLoads reports whether all pinned keys are loaded, and notes their generations.
+// waitForLoads reports whether all pinned keys are loaded with the entries that the request uses, and notes their generations.
 func (r *keyRequest) waitForLoads() bool {
 	for index := range r.pins {
 		pin := &r.pins[index]
-		if !pin.key.isLoaded {
+		if !r.hasEntries(index) {
 			r.waitForKey(pin.key, nil)
 			r.startLoads(index)
 			return false
 		}
 		pin.generation = pin.key.generation
+	}
+	if r.isWide || r.agent.config.AlwaysOmitsEntries {
+		r.omitUnusedEntries()
 	}
 	r.releaseReserve()
 	r.refreshes, r.newestAwaitedTs = nil, 0

@@ -32,7 +32,10 @@ type loadCharge struct {
 	chargedBytes int
 	chargedAt    time.Duration
 	// decodedBytes is the most that a load of the key has decoded, including the discarded ones.
-	decodedBytes int
+	// recordBytes is the part of the data record, which stays in memory when entries are omitted.
+	decodedBytes, recordBytes int
+	// isCompleting reports that the omitted entries are being loaded (L4).
+	isCompleting bool
 	// isPostponed reports that the load waits for the budget, and hasReserve that the holder of the reserve has pinned the key.
 	isLoadStarted, isPostponed, hasReserve bool
 }
@@ -69,70 +72,106 @@ func (c *keyCache) releaseCharges(isReleased func(*keyState) bool) {
 	})
 }
 
+// reduceCharge lowers the charge of k to at most sizeBytes.
+func (c *keyCache) reduceCharge(k *keyState, sizeBytes int) {
+	if budget := c.config.LoadBudget; k.chargedBytes <= sizeBytes {
+		return
+	} else if sizeBytes <= budget.limitBytes/maxChargedKeys {
+		c.releaseCharges(func(charged *keyState) bool { return charged == k })
+	} else {
+		budget.usedBytes.Add(int64(sizeBytes - k.chargedBytes))
+		k.chargedBytes = sizeBytes
+	}
+}
+
 // isChargeEnded reports whether k can be evicted, or has outlasted its request. A key in constant use must not stop all other loads.
 func (c *keyCache) isChargeEnded(k *keyState) bool {
 	return k.pinCount == 0 && !k.hasWork() || c.now-k.chargedAt > c.config.RequestTimeout
+}
+
+func estimateDecodedBytes(encoded []byte, entries []*record.Entry) int {
+	return len(encoded) + entryOverheadBytes*len(entries)
 }
 
 // chargeRecord adds a decoded data record or chunk to the memory of the load. If that exceeds the budget, it
 // discards the load, and starts another once the budget has room. It reports whether the load continues.
 func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
 	a, k := l.agent, l.key
-	l.sizeBytes += len(encoded) + entryOverheadBytes*len(entries)
+	l.sizeBytes += estimateDecodedBytes(encoded, entries)
 	k.decodedBytes = max(k.decodedBytes, l.sizeBytes)
 	if a.chargeLoad(k, l.sizeBytes) {
 		return true
 	}
-	a.releaseCharges(func(charged *keyState) bool { return charged == k })
-	l.isEnded, k.isPostponed = true, true
-	a.resumeLoad(k, l.sizeBytes+min(l.unreadChunkCount, 1)*l.sizeBytes)
+	a.reduceCharge(k, 0)
+	l.isEnded, k.isPostponed, l.chunks = true, true, nil
+	l.resumeLoad(max(l.sizeBytes+min(l.unreadChunkCount, 1)*l.sizeBytes, k.decodedBytes))
 	return false
 }
 
-// resumeLoad loads k again once the budget has sizeBytes, unless nothing waits for it by then.
-func (a *Agent) resumeLoad(k *keyState, sizeBytes int) {
+// resumeLoad repeats the discarded load once the budget has sizeBytes, unless nothing waits for it by then.
+func (l *keyLoad) resumeLoad(sizeBytes int) {
+	a, k := l.agent, l.key
 	a.wakeTasks(&k.waiters)
 	a.scheduleAfter(a.config.RetryInterval/budgetPollsPerRetry, func() {
 		if k.hasReserve { // An overestimate could take the room of the request's other keys.
 			sizeBytes = k.decodedBytes
 		}
-		switch {
-		case a.abandonLoad(k):
-		case a.chargeLoad(k, sizeBytes):
+		switch isCompletion := l.partialItem != nil; {
+		case isCompletion && (k.base.GetItem() != l.partialItem || k.pinCount == 1 && !k.hasWork()):
+			l.endCompletion()
+		case !isCompletion && a.abandonLoad(k):
+		case !a.chargeLoad(k, sizeBytes):
+			l.resumeLoad(sizeBytes)
+		case isCompletion:
+			l.endCompletion()
+			a.startLoad(k)
+		default:
 			k.isPostponed = false
 			a.loadKey(k)
-		default:
-			a.resumeLoad(k, sizeBytes)
 		}
 	})
 }
 
-// startLoad starts the first load of k, once.
+// startLoad starts the first load of k, or that of its omitted entries. It has no effect while either is in progress.
 func (a *Agent) startLoad(k *keyState) {
-	if !k.isLoadStarted {
+	switch {
+	case !k.isLoadStarted:
 		k.isLoadStarted = true
 		a.loadKey(k)
+	case !k.base.IsPartial() || k.isCompleting:
+	case !k.base.GetItem().IsPartial():
+		k.base.DiscardPartialHistory()
+		a.wakeTasks(&k.waiters)
+	default:
+		(&keyLoad{agent: a, key: k}).startCompletion()
 	}
 }
 
 // startLoads loads the next keys of the request, whose first loadedCount are loaded. Their sizes are unknown, so it starts with
 // few, and takes more at a time while all are small. It may fail the request.
 func (r *keyRequest) startLoads(loadedCount int) {
-	a, unloaded := r.agent, r.pins[loadedCount:]
+	a, count := r.agent, len(r.pins)
 	if budget := a.config.LoadBudget; budget != nil {
 		r.requestReserve()
+		if r.isWide = r.isWide || r.exceedsLoadBudget(r.getDecodedBytes); r.isWide {
+			r.omitUnusedEntries()
+		}
 		if r.refuseLoads() {
 			return
 		}
 		const initialDivisor = 4
 		maxCount := max(budget.limitBytes/record.MaxItemBytes, 1)
-		count := max(maxCount/initialDivisor, 1)
-		if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return pin.key.chargedBytes > 0 }) {
+		count = max(maxCount/initialDivisor, 1)
+		if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return pin.key.isLarge() }) {
 			count = min(count+loadedCount, maxCount)
 		}
-		unloaded = unloaded[:min(count, len(unloaded))]
 	}
-	for _, pin := range unloaded {
-		a.startLoad(pin.key)
+	for index := loadedCount; index < min(loadedCount+count, len(r.pins)); index++ {
+		if !r.hasEntries(index) {
+			a.startLoad(r.pins[index].key)
+		}
 	}
 }
+
+// isLarge reports whether the load of k uses the budget, or would if its omitted entries were needed.
+func (k *keyState) isLarge() bool { return k.chargedBytes > 0 || k.isPostponed || k.base.IsPartial() }

@@ -37,39 +37,59 @@ func newMetadataRead(keys ...string) *message.Message {
 	return &message.Message{Body: &message.Message_Read{Read: read}}
 }
 
-// requireLoadsWithinBudget runs the agent until its requests have ended.
-func (h *harness) requireLoadsWithinBudget(t *testing.T) {
+// requireRequestsWithinBudget runs the agent until its requests have ended.
+func (h *harness) requireRequestsWithinBudget(t *testing.T) {
 	for h.agent.requests.length > 0 {
 		h.advanceTime(time.Millisecond)
-		loadedCount := 0
+		residentBytes := 0
 		for k := range h.agent.keys.iterateValues() {
-			if k.isLoaded {
-				loadedCount++
-			}
+			residentBytes += k.estimateItemBytes()
 		}
-		require.LessOrEqual(t, loadedCount, budgetItemCount)
+		require.LessOrEqual(t, residentBytes/largeItemBytes, budgetItemCount)
 	}
+}
+
+// requireLoadsWithinBudget also requires that all memory is released afterwards.
+func (h *harness) requireLoadsWithinBudget(t *testing.T) {
+	h.requireRequestsWithinBudget(t)
 	h.advanceTime(time.Second)
 	require.Zero(t, h.agent.keys.length)
 	require.Zero(t, h.agent.config.LoadBudget.usedBytes.Load())
 }
 
-func TestWideRequestBeyondLoadBudgetIsRefused(t *testing.T) {
-	keys := listTestKeys(3 * budgetItemCount)
-	prepare := t1.newPrepare(func(r *message.PrepareRequest) {
+func newWidePrepare(keys []string) *message.Message {
+	return t1.newPrepare(func(r *message.PrepareRequest) {
 		r.Keys = nil
 		for _, key := range keys {
 			r.Keys = append(r.Keys, &message.KeyPrepare{Key: key, Operations: []*record.Operation{setField("b")}})
 		}
 	})
-	for _, kind := range []record.Operation_Kind{record.Operation_PUT, record.Operation_SET_FIELD} { // Inline, and in chunks.
-		for _, request := range []*message.Message{newMetadataRead(keys...), prepare} {
-			h := newLargeItemHarness(t, keys, kind)
-			h.queueMessage(t1, request)
-			h.requireLoadsWithinBudget(t)
-			t2.sendMessage(newMetadataRead(keys[:budgetItemCount]...)).run(h)
-			require.Equal(t, []string{"T1 OVERLOADED", "T2 answered"}, h.events)
-		}
+}
+
+func TestWideRequestBeyondLoadBudgetIsRefused(t *testing.T) {
+	keys := listTestKeys(3 * budgetItemCount)
+	wholeRead := newMetadataRead(keys...)
+	for _, read := range wholeRead.GetRead().Keys {
+		read.Selection = message.KeyRead_ALL
+	}
+	for request, kind := range map[*message.Message]record.Operation_Kind{
+		newMetadataRead(keys...): record.Operation_PUT, newWidePrepare(keys): record.Operation_PUT, wholeRead: record.Operation_SET_FIELD,
+	} {
+		h := newLargeItemHarness(t, keys, kind)
+		h.queueMessage(t1, request)
+		h.requireLoadsWithinBudget(t)
+		t2.sendMessage(newMetadataRead(keys[:budgetItemCount]...)).run(h)
+		require.Equal(t, []string{"T1 OVERLOADED", "T2 answered"}, h.events)
+	}
+}
+
+func TestWideRequestOmitsUnusedChunks(t *testing.T) {
+	keys := listTestKeys(3 * budgetItemCount)
+	for request, event := range map[*message.Message]string{newMetadataRead(keys...): "T1 answered", newWidePrepare(keys): "T1 prepared"} {
+		h := newLargeItemHarness(t, keys, record.Operation_SET_FIELD)
+		h.queueMessage(t1, request)
+		h.requireRequestsWithinBudget(t)
+		require.Equal(t, []string{event}, h.events)
 	}
 }
 

@@ -89,7 +89,7 @@ func (a *Agent) releaseLoadBudget() {
 func (r *keyRequest) refuseLoads() bool {
 	switch a := r.agent; {
 	case !r.needsReserve:
-	case r.exceedsLoadBudget():
+	case r.exceedsLoadBudget(r.getRequiredBytes):
 		a.countPath(pathOverloaded)
 		detail := fmt.Sprintf("the items of the request exceed the node's %d bytes for loading keys", a.config.LoadBudget.limitBytes)
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_OVERLOADED, Key: r.blockingKey, Detail: detail})
@@ -100,14 +100,28 @@ func (r *keyRequest) refuseLoads() bool {
 	return r.isEnded
 }
 
-// exceedsLoadBudget reports whether several keys of the request need the budget, and together more than its limit.
-func (r *keyRequest) exceedsLoadBudget() bool {
-	budget, isCounted, sizeBytes := r.agent.config.LoadBudget, map[*keyState]bool{}, 0
-	for _, pin := range r.pins {
-		if k := pin.key; (k.chargedBytes > 0 || k.isPostponed) && !isCounted[k] {
-			isCounted[k] = true
-			sizeBytes += k.decodedBytes
+// exceedsLoadBudget reports whether several keys of the request are large, and the sum of their sizes exceeds the limit.
+func (r *keyRequest) exceedsLoadBudget(getSizeBytes func(pinIndex int) int) bool {
+	sizes, sumBytes := map[*keyState]int{}, 0
+	for index, pin := range r.pins {
+		if k := pin.key; k.isLarge() {
+			addedBytes := max(getSizeBytes(index)-sizes[k], 0)
+			sizes[k], sumBytes = sizes[k]+addedBytes, sumBytes+addedBytes
 		}
 	}
-	return len(isCounted) > 1 && sizeBytes > budget.limitBytes
+	return len(sizes) > 1 && sumBytes > r.agent.config.LoadBudget.limitBytes
+}
+
+func (r *keyRequest) getDecodedBytes(pinIndex int) int { return r.pins[pinIndex].key.decodedBytes }
+
+// getRequiredBytes returns the memory that a key needs for as long as the request lasts. It must follow omitUnusedEntries.
+func (r *keyRequest) getRequiredBytes(pinIndex int) int {
+	switch k := r.pins[pinIndex].key; {
+	case r.getSubset(pinIndex).IsWhole():
+		return k.decodedBytes
+	case k.isLoaded:
+		return k.estimateItemBytes()
+	default:
+		return k.recordBytes
+	}
 }

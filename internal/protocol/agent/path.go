@@ -67,6 +67,8 @@ const (
 	pathIntentStored
 	pathIntentDeleted
 	pathChunksCompacted
+	pathEntriesOmitted
+	pathEntriesRestored
 	pathItemSpilled
 	pathOverlaySpilled
 	pathSpillAbandoned
@@ -166,6 +168,8 @@ var pathNames = [pathCount]string{
 	pathIntentStored:              "G10 intent record stored",
 	pathIntentDeleted:             "G10 intent record deleted",
 	pathChunksCompacted:           "L1 log rewritten by a scan",
+	pathEntriesOmitted:            "L4 entries omitted",
+	pathEntriesRestored:           "L4 entries restored",
 	pathItemSpilled:               "L1 item spilled",
 	pathOverlaySpilled:            "L1 overlay spilled",
 	pathSpillAbandoned:            "L1 spill abandoned",

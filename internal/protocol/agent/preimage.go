@@ -51,6 +51,11 @@ func (a *Agent) waitForPreImage(k *keyState) bool {
 		if k.isPreserving {
 			return true
 		}
+		//mutation:L4.preImage false
+		if k.base.GetItem().IsPartial() {
+			a.startLoad(k)
+			return true
+		}
 		blocker := a.refreshKeyAt(k, snapshotTs)
 		//mutation:S3.final true
 		if blocker == nil {

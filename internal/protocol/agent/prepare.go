@@ -120,7 +120,7 @@ func (r *prepareRequest) pinKeys() bool {
 	r.attempt.prepares = append(r.attempt.prepares, r)
 	r.pins, r.keys = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineKey, len(r.body.Keys))
 	for index, body := range r.body.Keys {
-		r.pins[index].key = a.pinKeyWithoutLoad(body.Key)
+		r.pins[index].key = a.pinKey(body.Key)
 		r.keys[index] = prepareKey{
 			request:            r,
 			body:               body,

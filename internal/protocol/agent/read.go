@@ -211,7 +211,7 @@ func (a *Agent) getValidityLookahead() time.Duration {
 func (r *readRequest) pinKeys() {
 	r.pins, r.footprints = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineFootprint, len(r.body.Keys))
 	for index, read := range r.body.Keys {
-		r.pins[index].key = r.agent.pinKeyWithoutLoad(read.Key)
+		r.pins[index].key = r.agent.pinKey(read.Key)
 		switch read.Selection {
 		case message.KeyRead_NAMES:
 			r.footprints[index] = item.NewNamesFootprint(slices.Clone(read.Names))

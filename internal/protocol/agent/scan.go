@@ -29,8 +29,9 @@ type scan struct {
 // scanner creates scans. A scan holds one page at a time, and releases its keys before it reads the next.
 type scanner struct {
 	*executionContext
-	store  *storeQueue
-	pinKey func(key string) *keyState
+	store     *storeQueue
+	cache     *keyCache
+	startLoad func(*keyState)
 }
 
 func (r *scanner) startScan(start, end string, pageInterval time.Duration, visit func(*scan, kv.Entry) bool, done func()) {
@@ -86,18 +87,19 @@ func (s *scan) makeProgress() {
 	}
 }
 
-// waitForKey returns the state of key if it is loaded. Otherwise the scan is woken when it may be.
+// waitForKey returns the state of key if it is complete. Otherwise the scan is woken when it may be.
 func (s *scan) waitForKey(key string) *keyState {
 	k := s.pins[key]
 	if k == nil {
 		if s.pins == nil {
 			s.pins = map[string]*keyState{}
 		}
-		k = s.scanner.pinKey(key)
+		k = s.scanner.cache.pinKey(key)
 		s.pins[key] = k
 	}
-	if !k.isLoaded {
+	if !k.isComplete() {
 		k.addWaiter(&s.task)
+		s.scanner.startLoad(k)
 		return nil
 	}
 	return k

@@ -136,7 +136,7 @@ func (r *snapshotScan) resolveRows() bool {
 		//mutation:S5.refresh false
 		if blocker := r.agent.refreshKeyAt(k, snapshotTs); blocker != nil {
 			attempt = blocker.attempt
-		} else if k.isLoaded {
+		} else if k.isComplete() {
 			row.item, row.loading = k.getItemAt(snapshotTs), nil
 			continue
 		}
@@ -145,6 +145,7 @@ func (r *snapshotScan) resolveRows() bool {
 			r.waitForKey(k, attempt)
 			r.requestReserve()
 		}
+		r.agent.startLoad(k)
 	}
 	return isResolved
 }

@@ -18,6 +18,8 @@ type Base struct {
 	// floorTs is the oldest snapshot that the undo log reaches, and floorVersion is ts in it.
 	floorTs, floorVersion hlc.Timestamp
 	undoLog               []undoRecord // In commit timestamp order.
+	// resident, unless it is nil, is the only part in which the states are known to be exact (L4).
+	resident *Subset
 }
 
 // undoRecord reverts one folded version.

@@ -18,6 +18,7 @@ type Item struct {
 	value      []byte
 	entries    *btree.Map[string, *record.Entry] // nil until the first entry is set.
 	entryBytes int
+	omitted    *omission // nil unless the item is partial (L4).
 	// createdTs is the lowest commit timestamp at which the item exists.
 	createdTs hlc.Timestamp
 }
@@ -67,6 +68,9 @@ func (i *Item) CountEntries() int {
 	if i == nil || i.entries == nil {
 		return 0
 	}
+	if i.omitted != nil {
+		return i.entries.Len() + i.omitted.entryCount
+	}
 	return i.entries.Len()
 }
 
@@ -78,8 +82,11 @@ func (i *Item) SumEntryBytes() int {
 	return i.entryBytes
 }
 
-// ListEntries returns all entries in name order.
+// ListEntries returns all entries in name order. It panics if i is partial, since a record would then lose entries.
 func (i *Item) ListEntries() []*record.Entry {
+	if i.IsPartial() {
+		panic("item: ListEntries of a partial item")
+	}
 	if i.CountEntries() == 0 {
 		return nil
 	}

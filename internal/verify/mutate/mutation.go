@@ -12,6 +12,7 @@ const (
 	adminPackage      = "./internal/cluster/admin"
 	backupPackage     = "./internal/tools/backup"
 	etcdPackage       = "./kv/etcd"
+	itemPackage       = "./internal/protocol/item"
 	leasePackage      = "./internal/cluster/lease"
 	nodePackage       = "./internal/server/node"
 	offlinePackage    = "./internal/tools/offline"

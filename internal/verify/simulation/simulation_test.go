@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,7 +46,8 @@ func TestQuickSeeds(t *testing.T) {
 	const unreachablePath = "agent: L2 chunk missing at load"
 	require.Contains(t, report.PathCounts, "agent: G2 late duplicate dropped")
 	for name, count := range report.PathCounts {
-		assert.True(t, count > 0 || name == unreachablePath, "the path %q never ran", name)
+		isOfOtherProfile := strings.HasPrefix(name, "agent: L4 ") // TestQuickSeedsWithPartialItems requires these.
+		assert.True(t, count > 0 || name == unreachablePath || isOfOtherProfile, "the path %q never ran", name)
 	}
 	for _, name := range expectedPaths {
 		assert.Positive(t, report.PathCounts[name], "the path %q never ran", name)

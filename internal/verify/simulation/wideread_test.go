@@ -12,16 +12,29 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testtier"
+)
+
+// itemLayout says where the bytes of a large item are. An agent can omit chunks (L4), but keeps a data record whole.
+type itemLayout string
+
+const (
+	layoutChunks itemLayout = "chunks"
+	layoutInline itemLayout = "inline"
 )
 
 // createItemsBeyondLoadBudget returns the keys of items that no agent has in memory. Two exceed the budget that the agents share.
 // The field "owner" of each holds its key.
-func createItemsBeyondLoadBudget(t *testing.T, shardCount int) (*closureLoad, []string) {
+func createItemsBeyondLoadBudget(t *testing.T, shardCount int, layout itemLayout) (*closureLoad, []string) {
+	const keyCount = 7
 	budget := agent.NewLoadBudget(record.MaxItemBytes)
 	l := &closureLoad{t: t, timeout: 5 * time.Second, latencyModel: newLatencyModel(shardCount, 1, func(config *agent.Config) {
 		config.CacheBytes, config.LoadBudget = 0, budget
+		if layout == layoutInline {
+			config.MaxInlineBytes = 2 * record.MaxItemBytes
+		}
 	})}
-	keys := l.createLargeLists(7)
+	keys := l.createLargeLists(keyCount)
 	for _, key := range keys {
 		l.startCommit(writer.CommitRequest{Writes: []writer.Write{{Key: key, Kind: record.Operation_SET_FIELD, Name: "owner", Value: []byte(key)}}})
 		l.runUntil(l.now + time.Second)
@@ -45,11 +58,13 @@ func (l *closureLoad) readOwners(keys []string) *writer.Read {
 func TestSmallReadOfItemsBeyondLoadBudgetIsAnswered(t *testing.T) {
 	t.Parallel()
 	for _, shardCount := range []int{1, 2} {
-		l, keys := createItemsBeyondLoadBudget(t, shardCount)
-		read := l.readOwners(keys)
-		require.NoError(t, read.Err)
-		for index, key := range keys {
-			require.Equal(t, key, string(read.Result.States[index].Entries[0].Field))
+		for _, layout := range []itemLayout{layoutChunks, layoutInline} {
+			l, keys := createItemsBeyondLoadBudget(t, shardCount, layout)
+			read := l.readOwners(keys)
+			require.NoError(t, read.Err)
+			for index, key := range keys {
+				require.Equal(t, key, string(read.Result.States[index].Entries[0].Field))
+			}
 		}
 	}
 }
@@ -66,7 +81,7 @@ func (l *closureLoad) startWrites(keys []string, writeInterval time.Duration) {
 
 func TestSplitReadEndsBesideWritesOfSmallItems(t *testing.T) {
 	t.Parallel()
-	l, keys := createItemsBeyondLoadBudget(t, 2)
+	l, keys := createItemsBeyondLoadBudget(t, 2, layoutInline)
 	smallKeys := []string{"card0", "card1", "card2", "card3"}
 	keys = append(keys, smallKeys...)
 	require.NoError(t, l.readOwners(keys).Err, "read without concurrent writes")
@@ -81,18 +96,18 @@ func TestSplitReadEndsBesideWritesOfSmallItems(t *testing.T) {
 
 func TestSplitReadEndsBesideWritesOfLargeItems(t *testing.T) {
 	t.Parallel()
-	l, keys := createItemsBeyondLoadBudget(t, 2)
+	l, keys := createItemsBeyondLoadBudget(t, 2, layoutChunks)
 	smallKeys := []string{"card0", "card1", "card2", "card3"}
 	l.startWrites(smallKeys, 5*time.Millisecond)
 	l.startWrites(keys, 100*time.Millisecond)
 	read := l.readOwners(append(smallKeys, keys...))
 	require.Empty(t, l.otherErrors)
-	knownbug.ExpectFailure(t, "split-read-never-ends", func(t require.TestingT) { require.NoError(t, read.Err) })
+	require.NoError(t, read.Err)
 }
 
 func TestSplitReadEndsBesideWritesOfManySmallItems(t *testing.T) {
 	t.Parallel()
-	l, keys := createItemsBeyondLoadBudget(t, 2)
+	l, keys := createItemsBeyondLoadBudget(t, 2, layoutChunks)
 	var smallKeys []string
 	var creation writer.CommitRequest
 	for index := range 500 {
@@ -108,12 +123,12 @@ func TestSplitReadEndsBesideWritesOfManySmallItems(t *testing.T) {
 	require.NoError(t, l.readOwners(smallKeys).Err, "read without large items")
 	read := l.readOwners(keys)
 	require.Empty(t, l.otherErrors)
-	knownbug.ExpectFailure(t, "split-read-never-ends", func(t require.TestingT) { require.NoError(t, read.Err) })
+	require.NoError(t, read.Err)
 }
 
-func TestSmallCommitToItemsBeyondLoadBudgetSucceeds(t *testing.T) {
-	t.Parallel()
-	l, keys := createItemsBeyondLoadBudget(t, 1)
+// commitOwners sets the field "owner" of all items in one commit.
+func commitOwners(t *testing.T, layout itemLayout) error {
+	l, keys := createItemsBeyondLoadBudget(t, 1, layout)
 	var request writer.CommitRequest
 	for _, key := range keys {
 		request.Writes = append(request.Writes, setField(key, "owner"))
@@ -121,5 +136,21 @@ func TestSmallCommitToItemsBeyondLoadBudgetSucceeds(t *testing.T) {
 	commit, err := writer.NewCommit(1, &writer.Session{}, request)
 	require.NoError(t, err)
 	l.writers[0].waitForOperation(commit, l.now+l.timeout)
-	knownbug.ExpectFailure(t, "wide-commit-is-refused", func(t require.TestingT) { require.NoError(t, commit.Err) })
+	return commit.Err
+}
+
+func TestSmallCommitToItemsBeyondLoadBudgetSucceeds(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, commitOwners(t, layoutChunks))
+}
+
+func TestSmallCommitToDataRecordsBeyondLoadBudgetSucceeds(t *testing.T) {
+	t.Parallel()
+	err := commitOwners(t, layoutInline)
+	knownbug.ExpectFailure(t, "whole-items-exceed-load-budget", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestQuickSeedsWithPartialItems(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	runQuickProfile(t, "partial-items", "agent: L4 entries omitted", "agent: L4 entries restored")
 }

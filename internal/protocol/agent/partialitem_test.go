@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+func TestPartialItemIsNotCompletedWithoutAChunk(t *testing.T) {
+	h := newLargeItemHarness(t, []string{testKey}, record.Operation_SET_FIELD)
+	h.agent.config.AlwaysOmitsEntries, h.agent.config.CacheBytes = true, 1<<20
+	t1.sendMessage(newMetadataRead(testKey)).run(h)
+	require.True(t, h.agent.findKey(testKey).base.IsPartial())
+
+	h.interceptBatch = func(batch kv.Batch, done func([]kv.Result, error)) bool {
+		if !strings.HasPrefix(batch.Operations[0].Key, record.ChunkKeyPrefix) {
+			return false
+		}
+		h.interceptBatch = nil
+		deferCompletion(h, done)(make([]kv.Result, len(batch.Operations)), nil)
+		return true
+	}
+	read := newMetadataRead(testKey)
+	read.GetRead().Keys[0].Selection = message.KeyRead_ALL
+	h.queueMessage(t2, read)
+	h.advanceTime(time.Second)
+	require.Nil(t, h.interceptBatch)
+	require.Equal(t, []string{"T1 answered", "T2 answered"}, h.events)
+	require.Len(t, h.lastReply.GetReadReply().States[0].Entries, 1)
+}

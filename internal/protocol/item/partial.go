@@ -1,0 +1,136 @@
+package item
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// Subset selects the entries of an item that some requests and writes use (L4). The zero value selects none.
+type Subset struct {
+	isWhole bool
+	// names holds every name that may be written. The other entries of a partial item never change.
+	names  map[string]bool
+	ranges []nameRange
+	pages  []page
+}
+
+type page struct {
+	startAfter string
+	limit      int
+}
+
+// AddAll selects every entry.
+func (s *Subset) AddAll() { s.isWhole = true }
+
+// IsWhole reports whether AddAll was called.
+func (s *Subset) IsWhole() bool { return s.isWhole }
+
+// AddNames selects the entries with names, whether or not they exist.
+func (s *Subset) AddNames(names ...string) {
+	if s.names == nil {
+		s.names = map[string]bool{}
+	}
+	for _, name := range names {
+		s.names[name] = true
+	}
+}
+
+// AddPage selects what ListRange(startAfter, limit) returns.
+func (s *Subset) AddPage(startAfter string, limit int) {
+	s.pages = append(s.pages, page{startAfter, limit})
+}
+
+// AddCondition selects the entries on which condition depends.
+func (s *Subset) AddCondition(condition *record.Condition) {
+	if condition.Kind == record.Condition_RANGE_EQUALS {
+		//mutation:L4.rangeCondition skip
+		s.ranges = append(s.ranges, nameRange{startAfter: condition.Name, end: condition.EndName})
+	} else if condition.IsOnEntry() {
+		//mutation:L4.entryCondition skip
+		s.AddNames(condition.Name)
+	}
+}
+
+func (s *Subset) containsSubset(other *Subset) bool {
+	for name := range other.names {
+		if !s.names[name] {
+			return false
+		}
+	}
+	lacksRange := func(r nameRange) bool { return !slices.Contains(s.ranges, r) }
+	lacksPage := func(p page) bool { return !slices.Contains(s.pages, p) }
+	return !other.isWhole && !slices.ContainsFunc(other.ranges, lacksRange) && !slices.ContainsFunc(other.pages, lacksPage)
+}
+
+// omission sums up the entries that a partial Item does not have in memory.
+type omission struct{ entryCount, sizeBytes int }
+
+// IsPartial reports whether Base.OmitEntries has removed entries of i from memory. Its totals still include them.
+func (i *Item) IsPartial() bool { return i != nil && i.omitted != nil }
+
+// MeasureResidentEntries returns the number and the size of the entries that are in memory.
+func (i *Item) MeasureResidentEntries() (entryCount, sizeBytes int) {
+	if !i.IsPartial() {
+		return i.CountEntries(), i.SumEntryBytes()
+	}
+	return i.entries.Len(), i.entryBytes - i.omitted.sizeBytes
+}
+
+// IsPartial reports whether a state of b may lack entries.
+func (b *Base) IsPartial() bool { return b.resident != nil }
+
+// HasEntries reports whether all states of b are exact in subset.
+func (b *Base) HasEntries(subset *Subset) bool {
+	return b.resident == nil || b.resident.containsSubset(subset)
+}
+
+// OmitEntries frees the entries outside subset, of which it takes ownership. b must have an item and must not be
+// partial, and subset must not be whole. Until RestoreEntries, only the names of subset may be written. It has no effect
+// if subset has all entries, so a partial item never becomes empty.
+func (b *Base) OmitEntries(subset *Subset) {
+	for index := range b.undoLog {
+		//mutation:L4.history skip
+		subset.AddNames(b.undoLog[index].footprint.ListNames()...)
+	}
+	whole, part := b.item, &Item{entries: new(btree.Map[string, *record.Entry])}
+	for name := range subset.names { // The order has no effect.
+		part.SetEntry(whole.GetEntryOrDeletion(name))
+	}
+	for _, names := range subset.ranges {
+		for entry := range whole.iterateRange(names) {
+			part.SetEntry(entry)
+		}
+	}
+	for _, p := range subset.pages {
+		// A page includes the next name, and the deletion of each writable name can extend it by one entry.
+		//mutation:L4.pageDeletions replace p.limit+1+len(subset.names) => p.limit+1
+		entries, _ := whole.ListRange(p.startAfter, p.limit+1+len(subset.names))
+		for _, entry := range entries {
+			part.SetEntry(entry)
+		}
+	}
+	omitted := &omission{whole.CountEntries() - part.CountEntries(), whole.entryBytes - part.entryBytes}
+	if omitted.entryCount > 0 {
+		whole.entries, whole.omitted, b.resident = part.entries, omitted, subset
+	}
+}
+
+// RestoreEntries ends the effect of OmitEntries on the item of b, which must be partial. It takes the omitted
+// entries from stored, which may be any state of that item since OmitEntries, and which it consumes.
+func (b *Base) RestoreEntries(stored *Item) {
+	for name := range b.resident.names { // The order has no effect.
+		//mutation:L4.residentFirst skip
+		stored.SetEntry(b.item.GetEntryOrDeletion(name))
+	}
+	b.item.entries, b.item.omitted, b.resident = stored.entries, nil, nil
+}
+
+// DiscardPartialHistory ends the effect of OmitEntries after a put or delete has replaced the partial item.
+func (b *Base) DiscardPartialHistory() {
+	//mutation:L4.replacedHistory skip
+	b.DiscardHistory(0)
+	b.resident = nil
+}
