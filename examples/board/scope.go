@@ -43,7 +43,7 @@ type requestScope struct {
 	returnPath string
 	// changeName describes the submitted form on an error page.
 	changeName string
-	// isReplySent is set by sendEarlyRedirect. The result of the action is then discarded.
+	// isReplySent is set by an action that has written its own reply. Its result is then discarded.
 	isReplySent bool
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"embed"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ func newHandler(client *jubilee.Client) http.Handler {
 		{"POST /sign-out", "", signOut},
 		{"POST /boards", "Create a board", requireUser(createBoard)},
 		{"GET /boards/{board}", "", requireUser(showBoard)},
+		{"GET /boards/{board}/events", "", requireUser(streamBoardEvents)},
 		{"POST /boards/{board}/members", "Add a member", requireUser(addMember)},
 		{"POST /boards/{board}/members/remove", "Remove a member", requireUser(removeMember)},
 		{"POST /boards/{board}/cards", "Post a card", requireUser(createCard)},
@@ -66,13 +68,15 @@ func newHandler(client *jubilee.Client) http.Handler {
 		mux.Handle("GET "+formPath, http.RedirectHandler("/", http.StatusSeeOther))
 	}
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
+	mux.Handle("GET /assets/live.js", http.FileServerFS(assets))
 	protected := http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isLoopback(request.Host) { // Otherwise DNS rebinding would open the demo sign-in to other sites.
 			http.Error(writer, "header Host is not a loopback address", http.StatusMisdirectedRequest)
 			return
 		}
-		writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'")
+		writer.Header().Set("Content-Security-Policy",
+			"default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; form-action 'self'; frame-ancestors 'none'")
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
 		protected.ServeHTTP(writer, request)
@@ -148,7 +152,9 @@ func describeError(err error, method string) (status int, message string) {
 	case errors.Is(err, jubilee.ErrInvalidToken):
 		return http.StatusBadRequest, "Your session cookie was not from this cluster and has been reset. Try again."
 	}
-	slog.Error("request failed", "error", err)
+	if !errors.Is(err, context.Canceled) { // A browser abandons a live update when it leaves the page.
+		slog.Error("request failed", "error", err)
+	}
 	return http.StatusServiceUnavailable, "The service is unavailable. " + describeOutage(err, method)
 }
 
@@ -211,7 +217,10 @@ func showBoardList(scope *requestScope) (response, error) {
 
 func showBoard(scope *requestScope) (response, error) {
 	result, err := readBoard(scope.request.Context(), scope.session, scope.user, scope.request.PathValue("board"), scope.cursor)
-	return response{templateName: "board", data: result}, err
+	if err != nil {
+		return response{}, err
+	}
+	return response{templateName: "board", data: result}, nil
 }
 
 func createBoard(scope *requestScope) (response, error) {

@@ -90,14 +90,49 @@ async function loadDuringRemoval(url: string): Promise<string> {
   const pausedResponse = await pause;
   await removeAndPost();
   pausedResponse.end();
-  await navigation;
-  return contractor.content();
+  return (await navigation)!.text(); // A live update would soon clear the page itself.
 }
 
 function assertNoLeak(content: string): void {
   assert.match(content, /Welcome, Carl|no access/);
   assert.ok(!content.includes(confidentialText), "the contractor sees the confidential card");
 }
+
+test("an open board updates, keeps a half-typed card, and stops for a removed member", async () => {
+  const { manager, contractor, path } = await createBoard("Live");
+  await contractor.goto(secondUrl + path);
+  const draft = contractor.getByLabel("Card text", { exact: true });
+  await draft.pressSequentially("Half a");
+  await submitForm(manager, "Card text", "<b>Second</b> card", "Post card");
+  await contractor.getByText("<b>Second</b> card").waitFor();
+  await contractor.keyboard.type(" thought");
+  assert.deepEqual(await contractor.locator("article p").allTextContents(), ["<b>Second</b> card", "Welcome, Carl"]);
+
+  await (await prepareRemovalAndPost(manager, path))();
+  await contractor.getByText("carl was removed from this board").waitFor();
+  await saveScreenshot(contractor, "removed-while-open");
+  assert.equal(await contractor.locator("article").count(), 0);
+  assert.equal(await draft.inputValue(), "Half a thought");
+  await manager.getByText(confidentialText).waitFor();
+});
+
+test("an open board keeps an open confirmation, and stops after a sign-out in another tab", async () => {
+  const { manager, contractor, path } = await createBoard("Live");
+  await contractor.goto(secondUrl + path);
+  await manager.getByText("Delete", { exact: true }).click();
+  await submitForm(contractor, "Card text", "Second", "Post card");
+  await manager.getByText("Second").waitFor();
+  await clickAndLoad(manager, "Delete this card");
+  await contractor.getByText("Welcome, Carl").waitFor({ state: "detached" });
+  assert.deepEqual(await contractor.locator("article p").allTextContents(), ["Second"]);
+
+  const otherTab = await contractor.context().newPage();
+  await otherTab.goto(firstUrl);
+  await clickAndLoad(otherTab, "Sign out");
+  await submitForm(manager, "Card text", confidentialText, "Post card");
+  await contractor.getByText("carl has signed out").waitFor();
+  assert.equal(await contractor.locator("article").count(), 0);
+});
 
 test("a removed contractor sees the later card on neither server", async () => {
   const { manager, contractor, path } = await createBoard("Launch plan");
@@ -129,7 +164,7 @@ test("users' text stays text", async () => {
   const { manager } = await createBoard(markup);
   await submitForm(manager, "Card text", markup, "Post card");
   assert.deepEqual(await manager.locator("h1, article p").allTextContents(), [markup, markup, "Welcome, Carl"]);
-  assert.equal(await manager.locator("script, img").count(), 0);
+  assert.equal(await manager.locator("script:not([src='/assets/live.js']), img").count(), 0);
   await manager.setViewportSize({ width: 390, height: 700 });
   await saveScreenshot(manager, "narrow");
   await manager.getByText("Delete", { exact: true }).first().click();
@@ -141,6 +176,8 @@ test("users' text stays text", async () => {
 
 test("scripts cannot read the cookies, and another origin cannot post with them", async () => {
   const { manager, path } = await createBoard("Launch plan");
+  await manager.goto(firstUrl); // A live update can overlap this request, and leave a second token until the next one.
+  await manager.reload();
   const cookies = await manager.context().cookies();
   assert.equal(cookies.filter((cookie) => cookie.name.startsWith("board_token_") && cookie.value.length === 100).length, 1);
   assert.ok(cookies.every((cookie) => cookie.httpOnly && cookie.secure && cookie.sameSite === "Lax"));
@@ -270,11 +307,13 @@ test("after an outage, one Send again or one post completes a removal", async ()
   const [resent, posted] = [await createBoard("Send again"), await createBoard("Post")];
   const secondTab = await posted.manager.context().newPage();
   await secondTab.goto(secondUrl + posted.path);
+  await resent.contractor.goto(secondUrl + resent.path);
   await stopCluster();
   try {
     await Promise.all([resent, posted].map(({ manager }) => removeMember(manager, "carl")));
     await clickAndLoad(resent.manager, "Send again as ana");
     await saveScreenshot(resent.manager, "outage");
+    await resent.contractor.getByText("Live updates are interrupted").waitFor();
   } finally {
     await startCluster();
   }
@@ -282,6 +321,7 @@ test("after an outage, one Send again or one post completes a removal", async ()
   await clickAndLoad(resent.manager, "Send again as ana");
   assert.deepEqual(await getMemberNames(resent.manager), ["ana"]);
   assert.match(outageMessage, /service is unavailable/);
+  await resent.contractor.getByText("carl was removed from this board").waitFor();
   assert.equal((await posted.contractor.goto(firstUrl + posted.path))?.status(), 200);
   await submitForm(secondTab, "Card text", confidentialText, "Post card");
   assert.equal(await secondTab.locator("article p").first().textContent(), confidentialText);
@@ -317,8 +357,13 @@ test("cards and members beyond 200 are on further pages, which a change keeps an
   assert.deepEqual([await getCards(), await getMembers()], [names.slice(2).reverse(), ["ana", "carl", ...names.slice(0, 198)]]);
 
   await contractor.goto(secondUrl + path);
+  const olderCardsLink = manager.getByRole("link", { name: "Older cards" });
+  const olderCardsPath = await olderCardsLink.getAttribute("href");
   await submitForm(contractor, "Card text", "Posted between two pages", "Post card");
+  await manager.getByText("Posted between two pages").waitFor();
   await clickAndLoad(manager, "Older cards", "link");
+  assert.deepEqual(await getCards(), ["user002", "user001", "user000", "Welcome, Carl"]);
+  await manager.goto(firstUrl + olderCardsPath);
   await clickAndLoad(manager, "Next members", "link");
   assert.deepEqual([await getCards(), await getMembers()], [["user001", "user000", "Welcome, Carl"], names.slice(198)]);
   assert.deepEqual(await manager.locator("nav a").allTextContents(), ["Newest cards", "First members"]);
