@@ -28,11 +28,19 @@ func (b board) newAuthorizedRead() request {
 
 func (c *client) manageBoard(ctx context.Context, index int) {
 	b := newBoard(index, c.boardGuests[index].Add(1))
+	if c.addGuest(ctx, b) {
+		c.removeGuestAndPost(ctx, b)
+	}
+}
+
+// addGuest reports whether the addition is known to be committed.
+func (c *client) addGuest(ctx context.Context, b board) bool {
 	addition, role := c.newSubmission(ctx, b.accessListKey), &field{Field: b.guest, Value: formatValue("guest")}
 	addition.body.Writes = []write{{Key: b.accessListKey, SetField: role}, {Key: b.linksKey, SetField: role}}
-	if c.submitCommit(ctx, addition) != resultCommitted {
-		return
-	}
+	return c.submitCommit(ctx, addition) == resultCommitted
+}
+
+func (c *client) removeGuestAndPost(ctx context.Context, b board) {
 	removal, name := c.newSubmission(ctx, b.accessListKey), &field{Field: b.guest}
 	removal.body.Writes = []write{{Key: b.accessListKey, DeleteField: name}, {Key: b.linksKey, DeleteField: name}}
 	_, output := c.recordCommit(ctx, c.selectEndpoint(), c.selectTimeout(), removal)
@@ -40,7 +48,7 @@ func (c *client) manageBoard(ctx context.Context, index int) {
 	// The poster learns of the removal in exactly one of six ways.
 	c.session = session{}
 	post := c.newSubmission(ctx, b.cardKey)
-	post.body.Writes = []write{{Key: b.cardKey, Put: &put{formatValue(b.guest), map[string][]byte{b.guest: role.Value}}}}
+	post.body.Writes = []write{{Key: b.cardKey, Put: &put{formatValue(b.guest), map[string][]byte{b.guest: formatValue("guest")}}}}
 	var isRemoved bool
 	switch c.random.IntN(6) {
 	case 0:
@@ -82,9 +90,14 @@ func (c *client) readBoard(ctx context.Context) {
 	if output.result != resultRead {
 		return
 	}
-	links, card := output.Items[len(output.Items)-2], output.Items[len(output.Items)-1]
-	recorded.Board = &boardRead{
-		IsMember: !isClosure || len(output.Items[0].Fields) > 0, HasBoardLink: len(links.Fields) > 0,
+	recorded.Board = b.observeItems(!isClosure || len(output.Items[0].Fields) > 0, output.Items)
+}
+
+// observeItems interprets items, which end with those of newAuthorizedRead.
+func (b board) observeItems(isMember bool, items []item) *boardRead {
+	links, card := items[len(items)-2], items[len(items)-1]
+	return &boardRead{
+		IsMember: isMember, HasBoardLink: len(links.Fields) > 0,
 		SeesConfidentialCard: string(card.Value) == string(formatValue(b.guest)),
 	}
 }

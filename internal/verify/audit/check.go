@@ -80,6 +80,9 @@ func (k *checker) checkCall(c *call, idRetention time.Duration) {
 	if c.Result == resultInvalid {
 		k.addViolation("invalid-reply", "%s", formatJSON(c))
 	}
+	if c.Result == resultStale {
+		k.addViolation("stale-watch", "%s", formatJSON(c))
+	}
 	if containsStoredValue(c.Message) {
 		k.addViolation("disclosure", "the error of call %d contains a stored value", c.Number)
 	}

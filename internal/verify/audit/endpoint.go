@@ -13,6 +13,7 @@ import (
 
 const (
 	methodRead       = "Read"
+	methodWatch      = "Watch"
 	methodCommit     = "Commit"
 	methodSettle     = "Settle"
 	methodGetOutcome = "GetOutcome"
@@ -32,6 +33,9 @@ const (
 	resultExpired         result = "expired"
 	resultUndecided       result = "undecided"
 	resultUnknown         result = "unknown"
+	// resultInterrupted is a notice of a watch that continues, and resultStale the verdict on one that stays behind.
+	resultInterrupted result = "interrupted"
+	resultStale       result = "stale"
 	// resultDiscarded is a backup that succeeded, but whose content was not checked.
 	resultDiscarded result = "discarded"
 	// resultInvalid is a refusal of a valid request, or a reply that contradicts the API.
@@ -155,24 +159,34 @@ var resultsByCode = map[string]result{
 	"already_exists": resultReused, "out_of_range": resultExpired, "invalid_argument": resultInvalid, "unauthenticated": resultInvalid,
 }
 
-func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body request) reply {
+// postRequest returns a response, or else the reply that describes the failure.
+func (e *httpEndpoint) postRequest(ctx context.Context, method string, body request) (*http.Response, reply) {
 	content, _ := json.Marshal(body) // The type has nothing that can fail to encode.
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url+"/jubilee.v1.TransactionService/"+method, bytes.NewReader(content))
 	if err != nil {
-		return reply{result: resultInvalid, Message: err.Error()}
+		return nil, reply{result: resultInvalid, Message: err.Error()}
 	}
 	apiToken, err := e.cluster.readCredential("api-token") // A rotation replaces it.
 	if err != nil {
-		return reply{result: resultInvalid, Message: err.Error()}
+		return nil, reply{result: resultInvalid, Message: err.Error()}
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(apiToken)))
 	httpRequest.Header.Set("Content-Type", "application/json")
 	response, err := e.client.Do(httpRequest)
 	if err != nil {
-		return reply{result: resultUnknown, Message: err.Error()}
+		return nil, reply{result: resultUnknown, Message: err.Error()}
+	}
+	return response, reply{}
+}
+
+func (e *httpEndpoint) sendRequest(ctx context.Context, method string, body request) reply {
+	response, failure := e.postRequest(ctx, method, body)
+	if response == nil {
+		return failure
 	}
 	defer response.Body.Close()
-	if content, err = io.ReadAll(response.Body); err != nil {
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
 		return reply{result: resultUnknown, Message: err.Error()}
 	}
 	decoded := reply{result: resultUnknown}

@@ -28,7 +28,7 @@ const maxPrintedViolations = 20
 type options struct {
 	Seed            uint64        `default:"1" help:"Seed of the traffic and of the fault schedule. Timing is not reproduced."`
 	Duration        time.Duration `default:"2m" help:"Duration of the traffic, which continues until the last fault has ended and each workload has read."`
-	Clients         int           `default:"32" help:"Number of concurrent clients, at least 8."`
+	Clients         int           `default:"32" help:"Number of concurrent clients, at least 8. Half as many more run watches."`
 	StorageNodes    int           `default:"3" help:"Number of storage nodes."`
 	Shards          int           `default:"15" help:"Number of shards."`
 	IDRetention     time.Duration `name:"id-retention" default:"5s" help:"ID retention of the cluster."`

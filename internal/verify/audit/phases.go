@@ -72,6 +72,12 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 	for index := range r.flags.Clients {
 		clients.Go(func() { r.load.runClient(clientContext, index) })
 	}
+	// The last trial of a watch needs a cluster that has recovered.
+	watchContext, abandonWatches := context.WithCancel(ctx)
+	defer abandonWatches()
+	for index := range r.flags.Clients / 2 {
+		clients.Go(func() { r.load.runWatchClient(watchContext, clientContext, r.flags.Clients+1+index) })
+	}
 	if r.flags.Snapshots {
 		workers.Go(func() { r.runSnapshots(ctx, trafficContext) })
 	}
@@ -99,7 +105,11 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 	if err == nil {
 		err = r.load.waitForProgress(ctx)
 	}
+	if err != nil {
+		abandonWatches()
+	}
 	stopClients()
+	defer time.AfterFunc(recoveryTimeout, abandonWatches).Stop()
 	clients.Wait()
 	return err
 }

@@ -85,6 +85,8 @@ func (f *setFamily) getKeys(generation int32) []string {
 
 func hasRegister(key string) bool { return strings.HasSuffix(key, "/0") }
 
+func isRegister(key string) bool { return strings.HasSuffix(key, registerSuffix) }
+
 func formatMember(number sequence) string { return fmt.Sprintf("m%010d", number) }
 
 func formatValue(member string) []byte { return []byte(valuePrefix + strings.Repeat(member, 3)) }
@@ -192,7 +194,7 @@ func observeSets(recorded *call, items []item) {
 			isValid = isValid && bytes.Equal(value, formatValue(name))
 		}
 		slices.Sort(members)
-		if !strings.HasSuffix(read.Key, registerSuffix) {
+		if !isRegister(read.Key) {
 			recorded.Sets = append(recorded.Sets, setRead{Key: read.Key, Members: members, Count: parseInteger(read.Counters[counterName]), Version: read.Version})
 		} else {
 			register := &registerRead{Version: read.Version}

@@ -124,20 +124,27 @@ func (t *traffic) newClient(index int) *client {
 func (t *traffic) runClient(ctx context.Context, index int) {
 	c := t.newClient(index)
 	for ctx.Err() == nil {
-		t.pauseMutex.RLock()
-		switch {
-		case index < boardCount:
-			c.manageBoard(ctx, index)
-		case index%8 == 2:
-			c.readBoard(ctx)
-		case index%8 == 3 || index%16 == 9:
-			c.runBankStep(ctx)
-		default:
-			c.runSetStep(ctx)
-		}
-		t.pauseMutex.RUnlock()
+		t.runStep(func() {
+			switch {
+			case index < boardCount:
+				c.manageBoard(ctx, index)
+			case index%8 == 2:
+				c.readBoard(ctx)
+			case index%8 == 3 || index%16 == 9:
+				c.runBankStep(ctx)
+			default:
+				c.runSetStep(ctx)
+			}
+		})
 		time.Sleep(time.Duration(c.random.IntN(4)) * time.Millisecond)
 	}
+}
+
+// runStep runs step while the traffic is not paused.
+func (t *traffic) runStep(step func()) {
+	t.pauseMutex.RLock()
+	defer t.pauseMutex.RUnlock()
+	step()
 }
 
 func (c *client) drawPercent(percent int) bool { return c.random.IntN(100) < percent }
@@ -185,7 +192,10 @@ func (t *traffic) recordCall(ctx context.Context, target endpoint, timeout time.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := t.history.getNextSequence()
-	output := target.sendRequest(ctx, method, body)
+	return t.recordReply(start, target, method, body, parents, target.sendRequest(ctx, method, body))
+}
+
+func (t *traffic) recordReply(start sequence, target endpoint, method string, body request, parents []sequence, output reply) (*call, reply) {
 	if output.result == resultRead && !slices.EqualFunc(body.Keys, output.Items, func(s keySelector, i item) bool { return s.Key == i.Key }) {
 		output = reply{result: resultInvalid, Message: "the items differ from the requested keys"}
 	}
@@ -303,7 +313,7 @@ func (t *traffic) readFinalState(ctx context.Context) error {
 	return t.checkProgress()
 }
 
-// waitForProgress waits until checkProgress passes. Only runClient may add calls to the history meanwhile.
+// waitForProgress waits until checkProgress passes. Only runStep may add calls to the history meanwhile.
 func (t *traffic) waitForProgress(ctx context.Context) error {
 	return waitUntil(ctx, func(context.Context) error {
 		t.pauseMutex.Lock()
@@ -314,18 +324,20 @@ func (t *traffic) waitForProgress(ctx context.Context) error {
 
 // checkProgress refuses a history in which a workload observed nothing, since it could not fail.
 func (t *traffic) checkProgress() error {
-	var hasSet, hasAccount, hasBoard bool
+	var hasSet, hasAccount, hasBoard, hasWatch bool
 	hasCommit := map[string]bool{}
 	for _, c := range t.history.calls {
 		if c.Method == methodCommit {
 			hasCommit[c.Endpoint] = hasCommit[c.Endpoint] || c.Result == resultCommitted
 		}
-		hasSet = hasSet || len(c.Sets) > 0 && len(c.Sets[0].Members) > 0
+		hasSet = hasSet || c.Method != methodWatch && len(c.Sets) > 0 && len(c.Sets[0].Members) > 0
 		hasAccount = hasAccount || len(c.Accounts) > 0
-		hasBoard = hasBoard || c.Board != nil
+		hasBoard = hasBoard || c.Board != nil && c.Method != methodWatch
+		hasWatch = hasWatch || c.Method == methodWatch && c.Result == resultRead
 	}
-	if !hasSet || !hasAccount || !hasBoard {
-		return fmt.Errorf("a workload completed no read: sets %t, accounts %t, boards %t", hasSet, hasAccount, hasBoard)
+	if !hasSet || !hasAccount || !hasBoard || !hasWatch {
+		return fmt.Errorf("a workload completed no read: sets %t, accounts %t, boards %t, watches %t",
+			hasSet, hasAccount, hasBoard, hasWatch)
 	}
 	for name, hasSucceeded := range hasCommit {
 		if !hasSucceeded {
