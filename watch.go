@@ -31,50 +31,90 @@ var ErrWatchInterrupted = errors.New("watch is interrupted")
 // yielded even if it is unchanged. Nothing is buffered while the loop's body runs. request must not be modified.
 func (s *Session) WatchItems(ctx context.Context, request ReadRequest) iter.Seq2[ReadResult, error] {
 	return func(yield func(ReadResult, error) bool) {
-		w := itemWatch{session: s, request: request, seed: maphash.MakeSeed()}
-		defer w.removeRegistrations()
+		changes := make(chan struct{}, 1)
+		w := s.OpenWatch(request, func() {
+			select {
+			case changes <- struct{}{}:
+			default:
+			}
+		})
+		defer w.Close()
 		for {
-			result, err := w.waitForSnapshot(ctx)
-			if !yield(result, s.wrapError("watch", err)) || err != nil && !errors.Is(err, ErrWatchInterrupted) {
-				return
+			switch result, err := w.PollSnapshot(ctx); {
+			case err != nil:
+				if !yield(ReadResult{}, err) || !errors.Is(err, ErrWatchInterrupted) {
+					return
+				}
+			case result != nil:
+				if !yield(*result, nil) {
+					return
+				}
+			default:
+				select {
+				case <-changes:
+				case <-ctx.Done():
+				}
 			}
 		}
 	}
 }
 
-// itemWatch is one iteration of WatchItems.
-type itemWatch struct {
+// Watch is [Session.WatchItems] without a goroutine that waits, for servers with many idle watches.
+// It is not safe for concurrent use.
+type Watch struct {
 	session *Session
 	request ReadRequest
+	notify  func()
 	// registrations belongs to host. Both are nil until the first read.
 	host          *writerhost.Host
 	registrations *writerhost.Watch
 	// digest is that of the latest result, if that was a snapshot. The caller owns the snapshot itself.
-	seed      maphash.Seed
-	digest    uint64
-	hasDigest bool
+	seed                maphash.Seed
+	digest              uint64
+	hasDigest, isClosed bool
 }
 
-func (w *itemWatch) waitForSnapshot(ctx context.Context) (ReadResult, error) {
+// OpenWatch returns a Watch that starts with its first [Watch.PollSnapshot], and must be closed. After a poll has
+// returned nil, the next is due once notify has been called since that poll began. notify runs under a lock of the
+// client, so it must neither block nor call the library. request must not be modified.
+func (s *Session) OpenWatch(request ReadRequest, notify func()) *Watch {
+	return &Watch{session: s, request: request, notify: notify, seed: maphash.MakeSeed()}
+}
+
+// PollSnapshot returns what WatchItems would yield next, or nil and no error if the latest snapshot is current.
+// It waits for reads and unavailable shards, but not for a change.
+func (w *Watch) PollSnapshot(ctx context.Context) (*ReadResult, error) {
+	if w.isClosed {
+		return nil, fmt.Errorf("%w: the watch is closed", ErrInvalidArgument)
+	}
 	for {
 		result, err := w.readWithRetries(ctx)
 		if err != nil {
 			w.hasDigest = false
-			return ReadResult{}, err
+			return nil, w.session.wrapError("watch", err)
+		}
+		if result == nil {
+			return nil, nil
 		}
 		if digest := w.computeDigest(result.States); !w.hasDigest || digest != w.digest {
 			w.digest, w.hasDigest = digest, true
-			return ReadResult{Items: convertStates(w.request.Keys, result.States), RoundCount: result.RoundCount}, nil
+			return &ReadResult{Items: convertStates(w.request.Keys, result.States), RoundCount: result.RoundCount}, nil
 		}
 	}
 }
 
+// Close ends the watch. It may be repeated.
+func (w *Watch) Close() {
+	w.isClosed = true
+	w.removeRegistrations()
+}
+
 // readWithRetries repeats a read that was refused, or whose Host was replaced. Other failures have taken their timeout.
-func (w *itemWatch) readWithRetries(ctx context.Context) (writer.ReadResult, error) {
+func (w *Watch) readWithRetries(ctx context.Context) (*writer.ReadResult, error) {
 	remainingTime := w.session.client.getHost().GetDefaultTimeout()
 	for backoff := minWatchBackoff; ; backoff = min(2*backoff, maxWatchBackoff) {
 		host := w.session.client.getHost()
-		result, err := w.readAfterInvalidation(ctx, host)
+		result, err := w.readIfInvalid(ctx, host)
 		switch {
 		case ctx.Err() != nil:
 			return result, ctx.Err()
@@ -96,27 +136,29 @@ func (w *itemWatch) readWithRetries(ctx context.Context) (writer.ReadResult, err
 	}
 }
 
-func (w *itemWatch) readAfterInvalidation(ctx context.Context, host *writerhost.Host) (result writer.ReadResult, err error) {
+// readIfInvalid returns nil if no read is due.
+func (w *Watch) readIfInvalid(ctx context.Context, host *writerhost.Host) (result *writer.ReadResult, err error) {
 	if w.host != host {
 		if err := w.addRegistrations(ctx, host); err != nil {
 			return result, err
 		}
 	}
-	err = w.registrations.RunNextRead(ctx, func() (err error) {
-		result, err = w.readStates(ctx, host)
+	err = w.registrations.RunDueRead(ctx, func() error {
+		read, err := w.readStates(ctx, host)
+		result = &read
 		return err
 	})
 	return result, err
 }
 
 // readStates applies the default timeout, since the deadline of ctx is that of the whole watch.
-func (w *itemWatch) readStates(ctx context.Context, host *writerhost.Host) (writer.ReadResult, error) {
+func (w *Watch) readStates(ctx context.Context, host *writerhost.Host) (writer.ReadResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, host.GetDefaultTimeout())
 	defer cancel()
 	return w.session.readStates(ctx, w.request, false)
 }
 
-func (w *itemWatch) addRegistrations(ctx context.Context, host *writerhost.Host) error {
+func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host) error {
 	if id := w.request.ReserveFor; id != (TransactionID{}) {
 		return fmt.Errorf("%w: ReserveFor is %s, but must be zero in a watch", ErrInvalidArgument, id)
 	}
@@ -128,7 +170,7 @@ func (w *itemWatch) addRegistrations(ctx context.Context, host *writerhost.Host)
 	if err := w.waitForClusterVersion(ctx, host); err != nil {
 		return err
 	}
-	registrations, err := host.StartWatch(read.ListSelections())
+	registrations, err := host.StartWatch(read.ListSelections(), w.notify)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
@@ -139,7 +181,7 @@ func (w *itemWatch) addRegistrations(ctx context.Context, host *writerhost.Host)
 
 // waitForClusterVersion lets host learn whether watches are permitted. That takes a connection, and a node announces
 // a finalization on an open one only within 250 ms.
-func (w *itemWatch) waitForClusterVersion(ctx context.Context, host *writerhost.Host) error {
+func (w *Watch) waitForClusterVersion(ctx context.Context, host *writerhost.Host) error {
 	const pollInterval, maxPollCount = 50 * time.Millisecond, 40
 	gate := host.GetVersionGate()
 	if gate.PermitsFeature(watch.Feature) {
@@ -152,13 +194,14 @@ func (w *itemWatch) waitForClusterVersion(ctx context.Context, host *writerhost.
 	return err
 }
 
-func (w *itemWatch) removeRegistrations() {
+func (w *Watch) removeRegistrations() {
 	if w.registrations != nil {
 		w.registrations.Close()
+		w.registrations = nil
 	}
 }
 
-func (w *itemWatch) computeDigest(states []*message.KeyState) uint64 {
+func (w *Watch) computeDigest(states []*message.KeyState) uint64 {
 	var hash maphash.Hash
 	hash.SetSeed(w.seed)
 	for index, state := range states {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -210,5 +211,33 @@ func TestWatchRequiresAFinalizedCluster(t *testing.T) {
 		time.Sleep(250 * time.Millisecond)
 		handle.GetHost().GetVersionGate().RaiseVersion(version.Current)
 		receiveItem(t, results)
+	})
+}
+
+func TestOpenWatchNotifiesInsteadOfWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session := startCluster(t).Client.NewSession()
+		var isNotified atomic.Bool
+		watch := session.OpenWatch(jubilee.ReadRequest{Keys: jubilee.SelectKeys("card")}, func() { isNotified.Store(true) })
+		pollSnapshot := func() *jubilee.ReadResult {
+			isNotified.Store(false)
+			result, err := watch.PollSnapshot(t.Context())
+			require.NoError(t, err)
+			return result
+		}
+		require.False(t, pollSnapshot().Items[0].Exists)
+		require.Nil(t, pollSnapshot())
+		time.Sleep(time.Minute)
+		require.False(t, isNotified.Load())
+
+		commitWrites(t, session, jubilee.PutValue("card", []byte("new")))
+		time.Sleep(time.Second)
+		require.True(t, isNotified.Load())
+		require.Equal(t, "new", string(pollSnapshot().Items[0].Value))
+
+		watch.Close()
+		watch.Close()
+		_, err := watch.PollSnapshot(t.Context())
+		require.ErrorIs(t, err, jubilee.ErrInvalidArgument)
 	})
 }

@@ -26,7 +26,8 @@ type Watch struct {
 }
 
 // StartWatch registers selections. It fails if the cluster version does not permit that.
-func (h *Host) StartWatch(selections []*message.KeyRead) (*Watch, error) {
+// notify is as for watch.NewWatcher.
+func (h *Host) StartWatch(selections []*message.KeyRead, notify func()) (*Watch, error) {
 	//mutation:W1.versionGate false
 	if err := h.GetVersionGate().CheckFeature(watch.Feature); err != nil {
 		return nil, err
@@ -37,6 +38,7 @@ func (h *Host) StartWatch(selections []*message.KeyRead) (*Watch, error) {
 		case w.changes <- struct{}{}:
 		default:
 		}
+		notify()
 	})
 	w.updateRegistrations((*writer.Writer).AddRegistration)
 	return w, nil
@@ -58,10 +60,10 @@ func (w *Watch) updateRegistrations(update func(*writer.Writer, *watch.Registrat
 	}
 }
 
-// RunNextRead waits until the watch needs a read (W5), and returns the result of read. It fails with a writer.ShardError
-// if a registration stays unconfirmed for the default timeout.
-func (w *Watch) RunNextRead(ctx context.Context, read func() error) error {
-	if err := w.waitForInvalidation(ctx); err != nil {
+// RunDueRead returns the result of read if the watch needs one (W5), and otherwise nil. It fails with a
+// writer.ShardError if a registration stays unconfirmed for the default timeout.
+func (w *Watch) RunDueRead(ctx context.Context, read func() error) error {
+	if mustRead, err := w.waitForConfirmation(ctx); !mustRead {
 		return err
 	}
 	select {
@@ -80,17 +82,15 @@ func (w *Watch) RunNextRead(ctx context.Context, read func() error) error {
 	return err
 }
 
-func (w *Watch) waitForInvalidation(ctx context.Context) error {
+func (w *Watch) waitForConfirmation(ctx context.Context) (mustRead bool, err error) {
 	var timeout <-chan time.Time
 	for hasTimedOut := false; !w.host.isClosed.Load(); {
-		if mustRead, err := w.BeginRead(); mustRead || err != nil {
-			return err
-		}
-		switch shard, isUnconfirmed := w.FindUnconfirmedShard(); {
-		case !isUnconfirmed:
-			timeout, hasTimedOut = nil, false
+		shard, isUnconfirmed := w.FindUnconfirmedShard()
+		switch mustRead, err = w.BeginRead(); {
+		case mustRead || err != nil || !isUnconfirmed:
+			return mustRead, err
 		case hasTimedOut:
-			return fmt.Errorf("%w: %w", &writer.ShardError{Shard: shard}, context.DeadlineExceeded)
+			return false, fmt.Errorf("%w: %w", &writer.ShardError{Shard: shard}, context.DeadlineExceeded)
 		case timeout == nil:
 			timeout = time.After(w.host.GetDefaultTimeout())
 		}
@@ -99,8 +99,8 @@ func (w *Watch) waitForInvalidation(ctx context.Context) error {
 		case <-timeout:
 			hasTimedOut = true
 		case <-ctx.Done():
-			return ctx.Err()
+			return false, ctx.Err()
 		}
 	}
-	return ErrClosed
+	return false, ErrClosed
 }

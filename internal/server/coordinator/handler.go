@@ -17,10 +17,14 @@ import (
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
-var handlerOptions = connect.WithHandlerOptions(
+var codecOptions = connect.WithHandlerOptions(
 	connect.WithCodec(deferringCodec{apiwire.Binary, "proto"}),
 	connect.WithCodec(deferringCodec{apiwire.JSON, "json"}),
 	connect.WithCodec(deferringCodec{apiwire.JSON, "json; charset=utf-8"}),
+)
+
+var handlerOptions = connect.WithHandlerOptions(
+	codecOptions,
 	connect.WithCompression("gzip",
 		func() connect.Decompressor { return &deferringDecompressor{} }, func() connect.Compressor { return gzip.NewWriter(io.Discard) }),
 	// Most HTTP clients accept gzip without being asked to. Replies are never compressed.
@@ -47,7 +51,7 @@ func (s *service) newHandlers() map[string]http.Handler {
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceNewTransactionIdProcedure, s.newTransactionID)
 	const executeProcedure = jubileev1connect.TransactionServiceExecuteProcedure
 	handlers[executeProcedure] = connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions)
-	handlers[jubileev1connect.TransactionServiceWatchProcedure] = s.newWatchHandler()
+	handlers[jubileev1connect.TransactionServiceWatchProcedure] = http.HandlerFunc(s.serveWatch)
 	return handlers
 }
 

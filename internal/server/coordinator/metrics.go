@@ -17,8 +17,8 @@ type metrics struct {
 	unauthenticated, callLimit, byteLimit, cpuLimit prometheus.Counter
 	alternateTokenCalls                             prometheus.Counter
 
-	watchLimit prometheus.Counter
-	watches    prometheus.Gauge
+	watchLimit, watchSnapshots prometheus.Counter
+	watches                    prometheus.Gauge
 }
 
 type methodMetrics struct {
@@ -58,11 +58,14 @@ func newMetrics() *metrics {
 		cpuLimit:        refusals.WithLabelValues("cpu"),
 		watchLimit:      refusals.WithLabelValues("max_watches"),
 		watches:         prometheus.NewGauge(prometheus.GaugeOpts{Name: "jubilee_coordinator_watches", Help: "Open calls of Watch."}),
+		watchSnapshots: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "jubilee_coordinator_watch_snapshots_total", Help: "Snapshots sent to calls of Watch.",
+		}),
 		alternateTokenCalls: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "jubilee_coordinator_alternate_token_requests_total", Help: "Requests with an accepted API token other than the one in api-token.",
 		}),
 	}
-	m.collectors = []prometheus.Collector{calls, durations, refusals, m.watches, m.alternateTokenCalls}
+	m.collectors = []prometheus.Collector{calls, durations, refusals, m.watches, m.watchSnapshots, m.alternateTokenCalls}
 	return m
 }
 

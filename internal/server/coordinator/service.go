@@ -46,15 +46,23 @@ func needsFormat1Tokens(header http.Header) bool {
 	return strings.HasPrefix(header.Get("User-Agent"), "connect-es/") && header.Get("Jubilee-Token-Format") == ""
 }
 
+func (s *service) resumeSession(requestToken, headerToken string) (*jubilee.Session, error) {
+	session, err := s.client.ResumeSession(jubilee.Token(requestToken))
+	if err != nil {
+		return nil, convertError(fmt.Errorf("sessionToken: %w", err))
+	}
+	if err := session.MergeToken(jubilee.Token(headerToken)); err != nil {
+		return nil, convertError(fmt.Errorf("header %s: %w", apiwire.SessionTokenHeader, err))
+	}
+	return session, nil
+}
+
 // runInSession runs operation in a session that starts from the request's tokens. It returns the
 // session's new token, and puts it in header also when operation fails.
 func (s *service) runInSession(header *tokenHeader, requestToken string, operation func(*jubilee.Session) error) (string, error) {
-	session, err := s.client.ResumeSession(jubilee.Token(requestToken))
+	session, err := s.resumeSession(requestToken, header.request)
 	if err != nil {
-		return "", convertError(fmt.Errorf("sessionToken: %w", err))
-	}
-	if err := session.MergeToken(jubilee.Token(header.request)); err != nil {
-		return "", convertError(fmt.Errorf("header %s: %w", apiwire.SessionTokenHeader, err))
+		return "", err
 	}
 	err = operation(session)
 	if header.reply = string(session.GetToken()); header.needsFormat1 {

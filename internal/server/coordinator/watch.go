@@ -4,19 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"mime"
 	"net/http"
 	"strings"
-	"time"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
-	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
+	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
 
 // requestBytesPerWatch is the size of a request for which a watch counts once more toward Options.MaxWatches.
@@ -24,124 +22,139 @@ const requestBytesPerWatch = 4 << 10
 
 var errShuttingDown = errors.New("coordinator is shutting down")
 
-// watchStream is one call of Watch. It uses the budget of calls only while it receives its request or sends a snapshot.
+// watchStream is one call of Watch. It uses a goroutine and the budget of calls only while it receives its request,
+// reads or sends.
 type watchStream struct {
 	service       *service
-	body          *admittedBody
-	requestHeader http.Header
-	write         func(*jubileev1.WatchResponse) error
+	encoder       watchEncoder
+	reservation   reservation
+	authorization string
+	session       *jubilee.Session
+	watch         *jubilee.Watch
+	weight        int64
+	// call ends when the caller leaves, and at its deadline.
+	call               context.Context
+	cancelDeadline     context.CancelFunc
+	stopShutdownWakeUp func() bool
+	finishReply        func()
+	// wakeCount counts the events that no poll has covered. Whoever raises it from 0 starts runPolls.
+	wakeCount atomic.Int64
 }
 
-// newWatchHandler serves plain JSON as lines, since a stream of Connect needs envelopes.
-func (s *service) newWatchHandler() http.HandlerFunc {
-	enveloped := connect.NewServerStreamHandler(jubileev1connect.TransactionServiceWatchProcedure,
-		func(ctx context.Context, call *connect.Request[encodedRequest], stream *connect.ServerStream[jubileev1.WatchResponse]) error {
-			return (&watchStream{s, getAdmittedBody(ctx), call.Header(), stream.Send}).serveWatch(ctx, call.Msg)
-		}, handlerOptions)
-	return func(writer http.ResponseWriter, request *http.Request) {
-		mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
-		if mediaType == "application/json" && request.Method == http.MethodPost {
-			s.serveWatchAsLines(writer, request)
-		} else {
-			enveloped.ServeHTTP(writer, request)
-		}
-	}
-}
-
-// serveWatchAsLines reports an error that precedes the first line as Read does.
-func (s *service) serveWatchAsLines(writer http.ResponseWriter, request *http.Request) {
-	body, hasLine := getAdmittedBody(request.Context()), false
-	writeLine := func(response *jubileev1.WatchResponse) error {
-		if failure := response.GetError(); failure != nil && !hasLine {
-			writer.Header().Set(apiwire.SessionTokenHeader, failure.GetSessionToken())
-			return nil
-		}
-		hasLine = true
-		line, err := apiwire.JSON.Marshal(response)
-		if err == nil {
-			writer.Header().Set("Content-Type", "application/x-ndjson")
-			_, err = writer.Write(append(line, '\n'))
-		}
-		return errors.Join(err, body.controller.Flush())
-	}
-	body.callContext = request.Context()
-	<-body.released
-	data, err := io.ReadAll(request.Body)
+func (s *service) serveWatch(writer http.ResponseWriter, request *http.Request) {
+	w := &watchStream{service: s, encoder: newWatchEncoder(writer, request)}
+	encoded, deadline, err := w.encoder.receiveRequest(request)
 	if err == nil {
-		stream := &watchStream{s, body, request.Header, writeLine}
-		err = stream.serveWatch(request.Context(), &encodedRequest{data: data, format: apiwire.JSON})
+		err = w.openWatch(request, encoded)
 	}
-	if !hasLine {
-		_ = errorWriter.Write(writer, request, err)
+	if err != nil {
+		if !errors.Is(err, errAnswered) {
+			w.encoder.endStream(nil, err)
+		}
+		return
 	}
+	if w.call, w.cancelDeadline = request.Context(), func() {}; !deadline.IsZero() {
+		w.call, w.cancelDeadline = context.WithDeadline(w.call, deadline)
+	}
+	var waitForReply func()
+	w.finishReply, waitForReply = httpserver.ExtendReply(writer)
+	w.wakeCount.Store(1)
+	context.AfterFunc(w.call, w.wakeUp)
+	w.stopShutdownWakeUp = context.AfterFunc(s.watchLifetime, w.wakeUp)
+	s.workers.StartTask(w.runPolls)
+	waitForReply()
 }
 
-// serveWatch returns the error that has ended the watch, after it has sent that as the last response.
-func (w *watchStream) serveWatch(ctx context.Context, encoded *encodedRequest) error {
-	message := &jubileev1.ReadRequest{}
-	if err := encoded.decodeInto(message, &w.body.reservation); err != nil {
+// openWatch moves the call from the budget of calls to that of watches.
+func (w *watchStream) openWatch(call *http.Request, encoded *encodedRequest) error {
+	s, body, message := w.service, getAdmittedBody(call.Context()), &jubileev1.ReadRequest{}
+	if err := encoded.decodeInto(message, &body.reservation); err != nil {
 		return err
 	}
 	request, err := convertReadRequest(message)
 	if err != nil {
 		return convertError(err)
 	}
-	s, weight := w.service, 1+w.body.reservedBytes/requestBytesPerWatch
-	if !s.watchCapacity.TryAcquire(weight) {
+	headerToken := strings.Join(call.Header.Values(apiwire.SessionTokenHeader), ",")
+	if w.session, err = s.resumeSession(message.GetSessionToken(), headerToken); err != nil {
+		return err
+	}
+	w.weight = 1 + body.reservedBytes/requestBytesPerWatch
+	if !s.watchCapacity.TryAcquire(w.weight) {
 		s.metrics.watchLimit.Inc()
 		return newAPIError(connect.CodeResourceExhausted,
-			fmt.Errorf("coordinator is at its limit of %d watches", w.body.handler.options.MaxWatches))
+			fmt.Errorf("coordinator is at its limit of %d watches", body.handler.options.MaxWatches))
 	}
-	defer s.watchCapacity.Release(weight)
 	s.metrics.watches.Inc()
-	defer s.metrics.watches.Dec()
-	w.body.releaseCapacity()
-
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(s.watchLifetime, func() { cancel(errShuttingDown) })()
-	header := tokenHeader{request: strings.Join(w.requestHeader.Values(apiwire.SessionTokenHeader), ",")}
-	_, err = s.runInSession(&header, message.GetSessionToken(), func(session *jubilee.Session) error {
-		return w.sendResults(ctx, session, request)
-	})
-	_ = w.sendResponse(&jubileev1.WatchResponse{Error: newErrorResult(err, header.reply).GetError()})
-	return err
+	body.releaseCapacity()
+	body.callContext = nil // It would retain the header and the state of Connect.
+	w.reservation.handler, w.authorization = body.handler, call.Header.Get("Authorization")
+	w.watch = w.session.OpenWatch(request, w.wakeUp)
+	return nil
 }
 
-func (w *watchStream) sendResults(ctx context.Context, session *jubilee.Session, request jubilee.ReadRequest) (err error) {
-	var result jubilee.ReadResult
-	for result, err = range session.WatchItems(ctx, request) {
-		switch {
-		case ctx.Err() != nil:
-			err = context.Cause(ctx)
-		case errors.Is(err, jubilee.ErrWatchInterrupted):
-			err = w.sendResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
-		case err == nil:
-			err = w.sendSnapshot(session, result)
-		}
-		if err != nil {
-			break
+func (w *watchStream) wakeUp() {
+	if w.wakeCount.Add(1) == 1 {
+		w.service.workers.StartTask(w.runPolls)
+	}
+}
+
+// runPolls returns when the watch is idle or has ended. In the latter case wakeCount never returns to 0.
+func (w *watchStream) runPolls() {
+	for count := w.wakeCount.Load(); count > 0; count = w.wakeCount.Add(-count) {
+		if err := w.sendDueResults(); err != nil {
+			w.endWatch(err)
+			return
 		}
 	}
-	return err
+}
+
+// sendDueResults returns the error that ends the watch, or nil if that is idle.
+func (w *watchStream) sendDueResults() error {
+	ctx, cancel := context.WithCancel(w.call)
+	defer cancel()
+	defer context.AfterFunc(w.service.watchLifetime, cancel)()
+	for {
+		result, err := w.watch.PollSnapshot(ctx)
+		switch {
+		case w.service.watchLifetime.Err() != nil:
+			return errShuttingDown
+		case errors.Is(err, jubilee.ErrWatchInterrupted):
+			err = w.encoder.writeResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
+		case result != nil:
+			err = w.sendSnapshot(result)
+		case err == nil:
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // sendSnapshot fails with the code unavailable. If the cause lasts, the caller's next Watch gets its own code.
-func (w *watchStream) sendSnapshot(session *jubilee.Session, result jubilee.ReadResult) error {
-	if err := w.body.handler.authenticateCaller(w.requestHeader); err != nil {
+func (w *watchStream) sendSnapshot(result *jubilee.ReadResult) error {
+	if err := w.reservation.handler.authenticateCaller(http.Header{"Authorization": {w.authorization}}); err != nil {
 		return err
 	}
 	snapshot := &jubileev1.ReadResponse{
-		SessionToken: string(session.GetToken()), Items: convertItems(result.Items), RoundCount: int32(result.RoundCount),
+		SessionToken: string(w.session.GetToken()), Items: convertItems(result.Items), RoundCount: int32(result.RoundCount),
 	}
-	if err := w.body.setReservedBytes(int64(proto.Size(snapshot))); err != nil {
+	if err := w.reservation.setReservedBytes(int64(proto.Size(snapshot))); err != nil {
 		return err
 	}
-	defer w.body.releaseCapacity()
-	return w.sendResponse(&jubileev1.WatchResponse{Snapshot: snapshot})
+	defer w.reservation.releaseCapacity()
+	w.service.metrics.watchSnapshots.Inc()
+	return w.encoder.writeResponse(&jubileev1.WatchResponse{Snapshot: snapshot})
 }
 
-func (w *watchStream) sendResponse(response *jubileev1.WatchResponse) error {
-	_ = w.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // HTTP/2 has that timeout for each write.
-	return w.write(response)
+func (w *watchStream) endWatch(cause error) {
+	w.watch.Close()
+	w.stopShutdownWakeUp()
+	w.cancelDeadline()
+	err := convertError(cause)
+	w.encoder.endStream(&jubileev1.WatchResponse{Error: newErrorResult(err, string(w.session.GetToken())).GetError()}, err)
+	w.service.watchCapacity.Release(w.weight)
+	w.service.metrics.watches.Dec()
+	w.finishReply()
 }

@@ -2,17 +2,23 @@ package coordinator
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
 const (
@@ -96,4 +102,97 @@ func TestWatchServesPlainJSONAsLines(t *testing.T) {
 		_, err := lines.ReadByte()
 		require.Equal(s, io.EOF, err)
 	})
+}
+
+// readMetric returns the value of a gauge or counter without labels.
+func (s *testServer) readMetric(collector prometheus.Collector) float64 {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector)
+	families, err := registry.Gather()
+	require.NoError(s, err)
+	metric := families[0].GetMetric()[0]
+	return metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
+}
+
+func countWatchGoroutines() int {
+	stacks := make([]byte, 16<<20)
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("/coordinator/watch.go:"))
+}
+
+// It is not parallel, since it examines all goroutines.
+func TestIdleWatchesHoldNoGoroutineAndEndWithTheirCallers(t *testing.T) {
+	const watchCount = 50
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{MaxWatches: watchCount})
+	s.mustCommit(addedMember)
+	for range 2 { // The second round needs the capacity of the first.
+		ctx, cancel := context.WithCancel(s.Context())
+		for range watchCount {
+			stream := s.startWatch(ctx)
+			require.True(s, stream.Receive(), stream.Err())
+			require.NotNil(s, stream.Msg().GetSnapshot())
+		}
+		require.Eventually(s, func() bool { return countWatchGoroutines() == 0 }, time.Minute, 10*time.Millisecond)
+		cancel()
+		require.Eventually(s, func() bool { return s.readMetric(s.server.service.metrics.watches) == 0 },
+			time.Minute, 10*time.Millisecond)
+	}
+	require.EqualValues(s, 2*watchCount, s.readMetric(s.server.service.metrics.watchSnapshots))
+}
+
+func TestWatchServesEveryProtocolOfConnect(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
+	for name, options := range map[string][]connect.ClientOption{
+		"connect": nil, "connect with JSON": {connect.WithProtoJSON()}, "gRPC-Web": {connect.WithGRPCWeb()},
+		"gRPC with JSON": {connect.WithGRPC(), connect.WithProtoJSON()}, "gRPC with gzip": {connect.WithGRPC(), connect.WithSendGzip()},
+	} {
+		for _, usesHTTP2 := range []bool{false, true} {
+			transport := &http.Transport{Protocols: &http.Protocols{}}
+			transport.Protocols.SetHTTP1(!usesHTTP2)
+			transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
+			client := jubileev1connect.NewTransactionServiceClient(&http.Client{Transport: transport}, s.clientOptions.URL, options...)
+			startWatch := func(token string) *connect.ServerStreamForClient[jubileev1.WatchResponse] {
+				request := connect.NewRequest(parseMessage[jubileev1.ReadRequest](s, watchedCard))
+				request.Header().Set("Authorization", "Bearer "+testAPIToken)
+				request.Msg.SessionToken = token
+				stream, err := client.Watch(s.Context(), request)
+				require.NoError(s, err, name)
+				return stream
+			}
+			refused := startWatch("malformed")
+			require.False(s, refused.Receive(), name)
+			require.Equal(s, connect.CodeInvalidArgument, connect.CodeOf(refused.Err()), name)
+
+			s.mustCommit(addedMember)
+			stream := startWatch("")
+			require.True(s, stream.Receive(), "%s: %v", name, stream.Err())
+			require.Len(s, stream.Msg().GetSnapshot().GetItems(), 1, name)
+			s.mustCommit(removedMember)
+			require.True(s, stream.Receive(), "%s: %v", name, stream.Err())
+			require.Equal(s, "failed_precondition", stream.Msg().GetError().GetCode(), name)
+			require.False(s, stream.Receive(), name)
+			require.Equal(s, connect.CodeFailedPrecondition, connect.CodeOf(stream.Err()), name)
+			require.NoError(s, errors.Join(refused.Close(), stream.Close()))
+			transport.CloseIdleConnections()
+		}
+	}
+}
+
+func TestIdleWatchEndsAtTheDeadlineInItsHeader(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
+	message := `{"keys": [{"key": "card"}]}`
+	body := append([]byte{0, 0, 0, 0, byte(len(message))}, message...)
+	url := s.clientOptions.URL + jubileev1connect.TransactionServiceWatchProcedure
+	request, err := http.NewRequestWithContext(s.Context(), http.MethodPost, url, bytes.NewReader(body))
+	require.NoError(s, err)
+	request.Header = http.Header{
+		"Authorization": {"Bearer " + testAPIToken}, "Content-Type": {"application/connect+json"}, "Connect-Timeout-Ms": {"300"},
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(s, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(s, err)
+	require.Contains(s, string(content), "deadline exceeded")
 }

@@ -64,10 +64,7 @@ func (c *http2Connection) openStream(id uint32) error {
 	s.changed.L, c.streams[id], request.Body = &c.mutex, s, s
 	boundRequest := request.WithContext(ctx)
 	c.handlers.Add(1)
-	c.server.Workers.StartTask(func() {
-		defer c.handlers.Done()
-		s.closeStream(s.runHandler(handler, boundRequest))
-	})
+	c.server.Workers.StartTask(func() { s.runHandler(handler, boundRequest) })
 	if !isValid || c.header.fieldBytes > maxHeaderBytes { // The handler can then neither read nor reply.
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -20,20 +21,44 @@ const maxBufferedReplyBytes = 32 << 10
 
 var replyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// runHandler sends the reply of handler, and reports whether it is complete.
-func (s *http2Stream) runHandler(handler http.Handler, request *http.Request) (isComplete bool) {
+// runHandler closes the stream after handler, unless that has extended its reply.
+func (s *http2Stream) runHandler(handler http.Handler, request *http.Request) {
+	w := &replyWriter{stream: s, header: http.Header{}, status: http.StatusOK, omitsBody: request.Method == http.MethodHead}
+	w.producerCount.Store(1)
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.connection.server.Logger.Error("handler panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			w.hasPanicked = true
 		}
+		w.removeProducer()
 	}()
-	w := &replyWriter{stream: s, header: http.Header{}, status: http.StatusOK, omitsBody: request.Method == http.MethodHead}
 	handler.ServeHTTP(w, request)
-	if w.sendBuffer(w.buffer == nil || w.buffer.Len() == 0); w.err == nil {
-		var fields [8]hpack.HeaderField
-		s.sendFields(appendFields(fields[:0], w.header, true), true)
+}
+
+// ExtendReply lets a handler of a Server use writer and its request's context until it calls finish, which it must do
+// once. The handler must end with wait. Over HTTP/2 that returns at once, so an idle reply needs no goroutine.
+func ExtendReply(writer http.ResponseWriter) (finish, wait func()) {
+	if w, isHTTP2 := writer.(*replyWriter); isHTTP2 {
+		w.producerCount.Add(1)
+		return w.removeProducer, func() {}
 	}
-	return w.err == nil
+	finished := make(chan struct{})
+	return func() { close(finished) }, func() { <-finished }
+}
+
+// removeProducer completes the reply and closes the stream after the last producer.
+func (w *replyWriter) removeProducer() {
+	if w.producerCount.Add(-1) > 0 {
+		return
+	}
+	if !w.hasPanicked {
+		if w.sendBuffer(w.buffer == nil || w.buffer.Len() == 0); w.err == nil {
+			var fields [8]hpack.HeaderField
+			w.stream.sendFields(appendFields(fields[:0], w.header, true), true)
+		}
+	}
+	w.stream.closeStream(!w.hasPanicked && w.err == nil)
+	w.stream.connection.handlers.Done()
 }
 
 // replyWriter is the http.ResponseWriter of HTTP/2. Unlike in net/http, the header includes the fields that are set after
@@ -45,6 +70,9 @@ type replyWriter struct {
 	buffer                  *bytes.Buffer // nil if it would be empty.
 	omitsBody, isHeaderSent bool
 	err                     error
+	// producerCount counts the handler and its calls of ExtendReply, until they end.
+	producerCount atomic.Int32
+	hasPanicked   bool
 }
 
 func (w *replyWriter) Header() http.Header    { return w.header }
