@@ -47,6 +47,11 @@ export class SingleSessionManager {
     return this.#session.closed || this.#session.destroyed;
   }
 
+  /** True after GOAWAY, while open streams continue. */
+  get isDraining(): boolean {
+    return this.#session.closed && !this.#session.destroyed;
+  }
+
   async request(method: string, path: string, headers: http2.OutgoingHttpHeaders): Promise<http2.ClientHttp2Stream> {
     await this.#connected;
     return this.#session.request({ ...headers, ":method": method, ":path": path }).on("error", ignoreError);

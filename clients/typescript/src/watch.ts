@@ -21,7 +21,8 @@ export interface WatchOptions {
 interface WatchListener extends WatchOptions {
   readonly signal: AbortSignal;
   readonly onToken: ((token: string) => void) | undefined;
-  readonly onSnapshot: (items: api.Item[]) => void;
+  /** Gets undefined at an interruption, which an earlier snapshot must not appear to end. */
+  readonly onSnapshot: (items: api.Item[] | undefined) => void;
 }
 
 /** An HTTP/2 session that carries only watches, so that no large request delays its PINGs. Its timer keeps the process alive. */
@@ -31,6 +32,8 @@ class WatchConnection {
   readonly #pingTimer = setInterval(() => this.#checkLiveness(), pingIntervalMs);
   #silentIntervalCount = 0;
   #watchCount = 0;
+  /** Set if the connection was closed because of GOAWAY, after which Node.js sends no PING. */
+  isRetired = false;
 
   constructor(url: string, readonly credentials: Credentials) {
     this.session = new SingleSessionManager(url, credentials.caCertificate);
@@ -54,7 +57,8 @@ class WatchConnection {
 
   #checkLiveness(): void {
     this.#silentIntervalCount++;
-    if (this.#silentIntervalCount > maxSilentIntervals) this.session.close();
+    this.isRetired ||= this.session.isDraining;
+    if (this.isRetired || this.#silentIntervalCount > maxSilentIntervals) this.session.close();
     else this.session.sendPing(() => (this.#silentIntervalCount = 0));
   }
 }
@@ -72,8 +76,8 @@ export class WatchPool {
     for (const controller of this.#controllers) controller.abort();
   }
 
-  /** Yields the latest value that `produce` has emitted, until that fails. A slow consumer skips values. */
-  async *iterateLatest<T>(signal: AbortSignal | undefined, produce: (emit: (value: T) => void, signal: AbortSignal) => Promise<never>): AsyncGenerator<T, never> {
+  /** Yields the latest value that `produce` has emitted, until that fails. A slow consumer skips values, and undefined withdraws one. */
+  async *iterateLatest<T>(signal: AbortSignal | undefined, produce: (emit: (value: T | undefined) => void, signal: AbortSignal) => Promise<never>): AsyncGenerator<T, never> {
     const controller = new AbortController();
     const cancelWatch = (): void => controller.abort(signal?.reason);
     if (this.#isClosed || signal?.aborted) cancelWatch();
@@ -86,7 +90,7 @@ export class WatchPool {
       wakeConsumer?.();
     };
     try {
-      produce((value) => setLatest({ value }), controller.signal).catch((error: unknown) => setLatest({ error }));
+      produce((value) => setLatest(value === undefined ? undefined : { value }), controller.signal).catch((error: unknown) => setLatest({ error }));
       for (;;) {
         const current = latest;
         latest = undefined;
@@ -109,15 +113,20 @@ export class WatchPool {
       sessionToken = token;
       listener.onToken?.(token);
     };
-    const onSnapshot = (items: api.Item[]): void => {
+    const onSnapshot = (items: api.Item[] | undefined): void => {
       failureCount = 0;
       listener.onSnapshot(items);
     };
-    for (let index = Math.floor(Math.random() * this.urls.length); !listener.signal.aborted; index++) {
-      const error = await this.#receiveStream(this.urls[index % this.urls.length]!, { ...request, sessionToken }, { ...listener, onToken, onSnapshot });
-      if (listener.signal.aborted) break;
-      if (!retryableCodes.includes(error.code)) throw error;
+    const onInterruption = (error: JubileeError): void => {
+      listener.onSnapshot(undefined);
       listener.onInterruption?.(error);
+    };
+    for (let index = Math.floor(Math.random() * this.urls.length); !listener.signal.aborted; index++) {
+      const error = await this.#receiveStream(this.urls[index % this.urls.length]!, { ...request, sessionToken }, { ...listener, onToken, onSnapshot, onInterruption });
+      if (listener.signal.aborted) break;
+      if (error === undefined) continue;
+      if (!retryableCodes.includes(error.code)) throw error;
+      onInterruption(error);
       failureCount++;
       const backoffMs = Math.random() * Math.min(50 * 2 ** failureCount, maxBackoffMs);
       await sleep(backoffMs, undefined, { signal: listener.signal }).catch(() => undefined); // The loop reports the abort.
@@ -125,8 +134,8 @@ export class WatchPool {
     throw new JubileeError("canceled", `watch: the ${this.#isClosed ? "client is closed" : "signal is aborted"}`, { cause: listener.signal.reason });
   }
 
-  /** Returns the error that has ended the stream. */
-  async #receiveStream(url: string, request: api.ReadRequest, listener: WatchListener): Promise<JubileeError> {
+  /** Returns the error that has ended the stream, or undefined if its connection was retired. */
+  async #receiveStream(url: string, request: api.ReadRequest, listener: WatchListener): Promise<JubileeError | undefined> {
     const credentials = this.credentialSource.getCredentials();
     const previous = this.#connections.get(url);
     const connection = previous?.isUsable && previous.credentials === credentials ? previous : new WatchConnection(url, credentials);
@@ -148,6 +157,7 @@ export class WatchPool {
       connection.removeWatch();
     }
     if (failure) return convertCallError(failure);
+    if (connection.isRetired) return undefined;
     const error = ConnectError.from(cause);
     const code = error.findDetails(api.RejectionSchema)[0]?.code;
     return new JubileeError(code === "unauthenticated" || code === "invalid_argument" ? code : "unavailable", `coordinator ${url}: ${error.rawMessage}`, { cause });

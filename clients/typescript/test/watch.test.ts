@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, deleteField, type Item, type JubileeError, putValue, requireFieldExists, setField } from "../src/index.js";
-import { FaultProxy, startCluster } from "./cluster.js";
+import { FaultProxy, startCluster, startCoordinator } from "./cluster.js";
 
 const cluster = await startCluster("--shards=4");
 after(() => cluster.stop());
@@ -43,6 +44,35 @@ for (const fault of ["heal", "freezeConnections"] as const) {
     assert.equal(codes[0], "unavailable");
   });
 }
+
+test("a watch leaves an expired connection without an interruption", { timeout: 120_000 }, async (t) => {
+  const client = newClient(t, [`http://${await startCoordinator(t, cluster, "--max-connection-age=1s")}`]);
+  const codes: string[] = [];
+  const watch = client.newSession().watchItems({ keys: ["expiry"] }, { onInterruption: ({ code }) => codes.push(code) });
+  await watch.next();
+  await sleep(1100);
+  await client.newSession().watchItems({ keys: ["other"] }).next(); // Its request gets the GOAWAY.
+  await watch.next(); // The next stream repeats the state.
+  assert.deepEqual(codes, []);
+});
+
+test("a slow loop gets no snapshot from before an interruption", { timeout: 120_000 }, async (t) => {
+  const proxy = await new FaultProxy(cluster.urls[0]).start();
+  t.after(() => proxy.close());
+  const client = newClient(t, [proxy.url]);
+  const session = client.newSession();
+  let isInterrupted = false;
+  const watch = session.watchItems({ keys: ["slow"] }, { onInterruption: () => (isInterrupted = true) });
+  await watch.next();
+  const firstToken = session.getToken();
+  await newClient(t).newSession().commit({ writes: [putValue("slow", "unread")] });
+  while (session.getToken() === firstToken) await sleep(10);
+  proxy.close();
+  while (!isInterrupted) await sleep(10);
+  const next = watch.next();
+  setTimeout(() => client.close(), 100);
+  await assert.rejects(next, { code: "canceled" });
+});
 
 test("a watch ends with its cause", { timeout: 120_000 }, async (t) => {
   const [client, controller] = [newClient(t), new AbortController()];
