@@ -62,6 +62,10 @@ func startCluster(ctx context.Context, flags options, directory string) (*cluste
 		BinaryPath: flags.Binary, Directory: directory, KillWithParent: true, EnableFaultHooks: true,
 		StorageNodeCount: flags.StorageNodes, CoordinatorCount: coordinatorCount, ShardCount: flags.Shards, IDRetention: flags.IDRetention,
 	}
+	var err error
+	if localOptions.Tuning, err = topology.ParseTuning(flags.Tuning); err != nil {
+		return nil, fmt.Errorf("--tuning: %w", err)
+	}
 	if flags.Store != "" {
 		definition, err := externalstore.ParseDefinition([]string{flags.Store}, storePrefix)
 		if err != nil {

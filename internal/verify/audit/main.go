@@ -40,6 +40,7 @@ type options struct {
 	Snapshots       bool          `help:"Also take exports and backups, restore the newest backups, and check each as a read of every key."`
 	Rotate          bool          `help:"Also rotate the credentials. The nodes must share the audit's credentials directory."`
 	Store           string        `xor:"faults" help:"URL of an empty outside store, as for 'jubilee up'. Select --faults that need no data directory."`
+	Tuning          string        `help:"Tuning of the cluster as YAML fields, such as 'relay_min_nodes: 1, relay_start_rate: 1'."`
 	Config          string        `xor:"faults" help:"cluster.yaml of a running, empty cluster, beside its credentials directory. The audit then injects no faults. Set --shards and --id-retention to the cluster's."`
 	CoordinatorURLs []string      `name:"coordinator-url" help:"Coordinators of the cluster of --config."`
 }
