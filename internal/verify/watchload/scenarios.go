@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/base/wait"
 )
 
 const (
@@ -59,19 +60,19 @@ func selectKey(key string, fields ...string) []*jubileev1.KeySelector {
 	return []*jubileev1.KeySelector{{Key: key, Fields: fields}}
 }
 
-// printCoordinatorUse prints the use of CPU during wait, and the memory at its end.
-func (e *environment) printCoordinatorUse(label string, wait func() error) error {
+// printCoordinatorUse prints the use of CPU during run, and the memory at its end.
+func (e *environment) printCoordinatorUse(label string, run func() error) error {
 	process, err := procfs.NewProc(e.cluster.Coordinators[0].GetPID())
 	if err != nil {
 		return err
 	}
 	before, beforeErr := process.Stat()
-	start, waitErr := time.Now(), wait()
+	start, runErr := time.Now(), run()
 	after, afterErr := process.Stat()
 	status, statusErr := process.NewStatus()
 	fmt.Printf("  %s: coordinator at %.1f%% of a core, %d MiB resident, peak %d MiB\n",
 		label, 100*(after.CPUTime()-before.CPUTime())/time.Since(start).Seconds(), status.VmRSS>>20, status.VmHWM>>20)
-	return errors.Join(beforeErr, waitErr, afterErr, statusErr)
+	return errors.Join(beforeErr, runErr, afterErr, statusErr)
 }
 
 // measureIdleWatches also changes every watched board once, which shows that the watches work and what they retain.
@@ -82,7 +83,7 @@ func (e *environment) measureIdleWatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sleep := func() error { time.Sleep(e.Duration); return nil }
+	sleep := func() error { return wait.ForDuration(ctx, e.Duration) }
 	changeBoards := func() error {
 		var group errgroup.Group
 		group.SetLimit(64)
