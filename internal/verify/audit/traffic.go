@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -178,9 +179,16 @@ func (c *client) changeSession() {
 func (c *client) newSubmission(ctx context.Context, homeKey string) submission {
 	id, err := selectElement(c.random, c.libraries).client.NewTransactionID(ctx, homeKey)
 	if err != nil || c.drawPercent(70) {
-		id = uuid.Must(uuid.NewV7())
+		id = newTransactionID()
 	}
 	return c.newSubmissionWithID(id.String())
+}
+
+// newTransactionID returns a UUIDv7 of the current time. uuid.NewV7 never goes back, not even to the time of a synctest.
+func newTransactionID() uuid.UUID {
+	id := uuid.New()
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|7<<12|rand.Uint64N(1<<12))
+	return id
 }
 
 func (c *client) newSubmissionWithID(id string) submission {
