@@ -154,7 +154,7 @@ func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected fun
 func (c *cluster) waitForRecovery(ctx context.Context) error {
 	for _, n := range c.getNodes() {
 		if !n.IsRunning() {
-			return fmt.Errorf("a node exited by itself; see %s: %v", n.LogPath, n.GetExitError())
+			return fmt.Errorf("a node exited by itself; see %s: %w", n.LogPath, n.GetExitError())
 		}
 	}
 	return c.waitForEveryShard(ctx, func(shard shardStatus) bool { return shard.IsServing && shard.VotingReplicaCount == 3 })
