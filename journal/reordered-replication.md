@@ -28,9 +28,15 @@ The hedge timer moved into the package, with `TestEarlyCopiesFollowTheLatency`. 
 
 **Frame gaps.** The old rule accepts frames whose `Number` rises and whose `ReceivedNumber` does not fall. The new one also accepts a late frame if its `Number` is unused, and its
 `ReceivedNumber` lies between those of the nearest accepted frames on both sides. So the accepted frames, sorted by number, are a sequence that the old rule accepts whole,
-and that the network could have delivered by delaying the early ones. No set of appends reaches Raft that could not before.
+although the network could not always have delivered them in that order: the sender may have received the answer to the later frame. This entry first claimed
+that it could, and that the rule needs no clock. A review by a model found the error.
 
-That argument needs no clock. The limit of 250 ms keeps the likelihood too: without it, a leader that resumes from a snapshot could fill the gap of a frame that was merely lost, at any later time.
+- **Within the fault model, nothing depends on the rule or its limit.** There no process resumes from a snapshot of memory, so each frame holds appends that its leader really made, and Raft
+  accepts those in any order. The rule only removes appends, which equals a loss. With no late frame filtered at all, 150 seeds of `TestSimulation` passed.
+- **Outside it, the limit of 250 ms is part of the detection,** like the 0.5 s and 6.5 s of the [other detectors](bug-memory-snapshot-skips-recovery.md). A resumed leader can fill the gap of a frame
+  that its original lost, with other entries. The original must have lost that frame after the snapshot, and the copy's frame must arrive within 250 ms of the original's next.
+  The follower's log then differs, as it does if all the original's frames are lost, and the checksums expose that. They miss it only if over 12 appends of the original follow
+  the other entries. Under the old rule too, a network that delays those appends could cause that. The manual now lists the case.
 
 **The buffer** delays, drops and splits appends, after the checksum comparison. It holds only appends within the leader's own term, which have no checksums. A restart of either node discards it.
 
