@@ -5,6 +5,7 @@ Most entries name the tests that their change replaced. This one has the others.
 | Test | Change |
 |---|---|
 | `TestReadmeListsExactlyTheOpenBugsWithTheirTests` | Now `TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests`, since the table moved. It also fails if its pattern matches no row. |
+| `TestLeaderWithoutAStableLinkRefusesNoSuccessor` | Its [rule](link-quality.md) was replaced. The last phase of `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` requires the same of whole nodes. |
 
 ## Independent review
 

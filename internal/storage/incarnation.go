@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/storage/engine"
+	"jubilee.example/jubilee/internal/storage/linkquality"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/space"
@@ -69,8 +70,7 @@ type incarnation struct {
 	sessions  map[NodeID]*peerSession
 	tickCount uint64
 	ticks     tickSchedule
-	// tickTimestamps holds the timestamps of the latest ticks, as in roundTripMeter.
-	tickTimestamps [stallRoundTripTicks]uint64
+	links     linkquality.Monitor
 	// catchUpTick is the last tick at which any replica was far behind its leader.
 	catchUpTick uint64
 	meter       rateMeter
@@ -112,6 +112,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events:  newMailbox[func()](),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
+		links: linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},
 		memoryMonitor: rollback.MemoryMonitor{
 			Logger: node.config.Logger, MaxPause: node.config.DemotionTimeout,
 			ClockVerificationTimeout: clockVerificationTicks * node.config.TickInterval,
@@ -215,6 +216,7 @@ func (inc *incarnation) runUntilStopped() error {
 
 func (inc *incarnation) handleTick() {
 	inc.tickCount++
+	inc.links.HandleTick(inc.balancer.getTimestamp())
 	for _, p := range inc.partitions {
 		inc.meter.operationCount += p.operationCount
 		inc.checkpointCreditBytes += int64(p.appendedBytes)
@@ -231,7 +233,6 @@ func (inc *incarnation) handleTick() {
 		s.advanceFragments()
 		s.updateHealth()
 	}
-	inc.monitorLinks()
 	inc.balancer.handleTick()
 	inc.advanceCheckpoint()
 	inc.truncateLog()

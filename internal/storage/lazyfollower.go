@@ -21,7 +21,7 @@ const (
 
 // updateHealth runs on each tick.
 func (s *peerSession) updateHealth() {
-	s.isHealthy = s.peerLoad.acceptsLeaders && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
+	s.isHealthy = s.peerLoad.acceptsLeaders && !s.link.IsUnstable() && s.incarnation.tickCount <= s.receiveTick+maxSilentTicks
 }
 
 // isLazyFollower reports whether leader should form its quorums with other peers than follower. Among healthy ones

@@ -218,7 +218,7 @@ func (r *replica) balanceLeadership() {
 		r.campaignIfPreferred()
 		r.campaignAfterLoss()
 	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 && r.getRole() == RoleFollower &&
-		tick >= max(r.stableSinceTick, r.incarnation.catchUpTick)+stableTicks:
+		!r.incarnation.links.IsDegraded() && tick >= max(r.stableSinceTick, r.incarnation.catchUpTick)+stableTicks:
 		r.raft.TransferLeader(r.incarnation.config.NodeID)
 	}
 }

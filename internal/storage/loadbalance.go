@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/storage/linkquality"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -15,19 +18,23 @@ const (
 	minRateSamples    = 8
 )
 
+var unstableLinkFeature = version.Feature{Name: "the report of an unstable link in frames", Version: 5}
+
 // loadBalancer measures the load of a node, and performs the handovers that its loadPolicy or the table selects.
 type loadBalancer struct {
 	loadPolicy
 	incarnation           *incarnation
 	startTime, sampleTime time.Time
-	// hasSlowPoint is safe for concurrent use.
-	hasSlowPoint atomic.Bool
+	// isDegraded is linkquality.Monitor.IsDegraded at the last sample.
+	isDegraded bool
+	// isSlow is safe for concurrent use.
+	isSlow atomic.Bool
 }
 
-// IsSlow reports whether the node has recently answered much more slowly than its peers, under load.
+// IsSlow reports whether the node has recently answered much more slowly than its peers, under load or over unstable links.
 func (n *Node) IsSlow() bool {
 	current := n.current.Load()
-	return current != nil && current.balancer.hasSlowPoint.Load()
+	return current != nil && current.balancer.isSlow.Load()
 }
 
 func (b *loadBalancer) getTimestamp() uint64 { return uint64(time.Since(b.startTime).Microseconds()) }
@@ -40,7 +47,9 @@ func (s *peerSession) reportLoad(frame *storagepb.Frame) {
 	if s.incarnation.config.VersionGate.PermitsFeature(syncTimeFeature) {
 		frame.SyncTimeUs = uint32(s.incarnation.syncTimer.getServiceTime(b.delay).Microseconds())
 	}
-	s.roundTrips.stampFrame(frame, b.getTimestamp())
+	header := s.link.NewHeader(b.getTimestamp())
+	frame.SendTimeUs, frame.EchoTimeUs = header.SendTimeUs, header.EchoTimeUs
+	frame.IsLinkUnstable = header.IsUnstable && s.incarnation.config.VersionGate.PermitsFeature(unstableLinkFeature)
 }
 
 func (s *peerSession) observeLoad(frame *storagepb.Frame) {
@@ -53,8 +62,8 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 	if !frame.IsEligible {
 		s.refusalTick = s.incarnation.tickCount
 	}
-	s.roundTrips.observeFrame(frame, s.incarnation.balancer.getTimestamp())
-	s.detectLateEcho(frame.EchoTimeUs)
+	header := linkquality.Header{SendTimeUs: frame.SendTimeUs, EchoTimeUs: frame.EchoTimeUs, IsUnstable: frame.IsLinkUnstable}
+	s.link.ObserveHeader(header, s.incarnation.balancer.getTimestamp())
 }
 
 // acceptsMovedLeaders waits until a peer that has just returned has taken back its own shards and measured
@@ -67,7 +76,7 @@ func (s *peerSession) acceptsMovedLeaders() bool {
 func (b *loadBalancer) returnLeader(r *replica, peer *replicaPeer) {
 	self := b.incarnation.config.NodeID
 	isPermitted := !slices.Contains(r.getAssignedNodes(), self)
-	if !isPermitted && !r.hasUnstableLink(peer) {
+	if !isPermitted && !peer.session.link.IsUnstable() {
 		isPermitted = r.preference.isAvoided(self) || b.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
 	}
 	if isPermitted {
@@ -81,24 +90,40 @@ func (b *loadBalancer) handleTick() {
 		return
 	}
 	b.minRate, b.jitter = inc.config.MinBalancedRate, inc.id
-	b.isEligible = inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks
+	b.followLinkQuality()
+	b.isEligible = !b.isDegraded && inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks
 	for _, r := range inc.replicas {
 		b.isEligible = b.isEligible && r.stableSinceTick <= inc.tickCount // Otherwise its disk has stalled.
 	}
 	delay, peers := b.sampleDelay()
 	b.addSample(loadPoint{b.sampleRequestRate(time.Now()), delay}, peers)
-	b.hasSlowPoint.Store(b.slowPoint.delay != 0)
+	b.isSlow.Store(b.slowPoint.delay != 0 || b.isDegraded)
 	//mutation:leaders.evacuation skip
 	b.evacuateAvoidedLeaders()
 	for b.requestRate > 0 && b.moveLeader() { //nolint:revive // The condition does the work.
 	}
 }
 
+func (b *loadBalancer) followLinkQuality() {
+	if countSegments := b.incarnation.config.CountSegments; countSegments != nil {
+		for _, s := range b.incarnation.sessions {
+			s.link.ObserveSegments(countSegments(s.peer))
+		}
+	}
+	switch isDegraded, logger := b.incarnation.links.IsDegraded(), b.incarnation.config.Logger; {
+	case isDegraded && !b.isDegraded:
+		logger.Warn("the links of this node stall repeatedly, as under packet loss; its leaders move to other nodes")
+	case !isDegraded && b.isDegraded:
+		logger.Info("the links of this node are stable again")
+	}
+	b.isDegraded = b.incarnation.links.IsDegraded()
+}
+
 // sampleDelay returns the least delay of the node's links, or zero, and the loads of the peers whose link has one.
 // A slow node raises the delay of all its links, and a healthy one has a link to another healthy one.
 func (b *loadBalancer) sampleDelay() (minDelay time.Duration, peers []*nodeLoad) {
 	for _, s := range b.incarnation.sessions {
-		delay := s.roundTrips.takeDelay()
+		delay := s.link.TakeDelay()
 		if delay == 0 {
 			s.peerLoad.delay = 0 // The peer may be down.
 			continue
@@ -126,20 +151,32 @@ func (b *loadBalancer) sampleRequestRate(now time.Time) (requestRate float64) {
 	return requestRate
 }
 
-// evacuateAvoidedLeaders plans a handover of each shard that avoids this node, whatever the load.
+// evacuateAvoidedLeaders plans a handover of each shard that avoids this node, or of all if it is degraded, whatever the load.
 func (b *loadBalancer) evacuateAvoidedLeaders() {
 	for _, r := range b.incarnation.checkpointOrder {
-		if !r.preference.isAvoided(b.incarnation.config.NodeID) {
+		//mutation:leaders.degradedNode true 2 of 2
+		if !r.preference.isAvoided(b.incarnation.config.NodeID) && !b.isDegraded {
 			continue
 		}
 		// A node that is leaving may have given up the leadership to unblock its move.
 		isLeaving := func(s *peerSession) bool { return !slices.Contains(r.getAssignedNodes(), s.peer) }
 		recipients := slices.DeleteFunc(listLeaderRecipients(r), isLeaving)
 		if len(recipients) > 0 {
-			index := slices.IndexFunc(recipients, func(s *peerSession) bool { return s.peer == r.preference.preferred })
-			r.planHandover(recipients[max(index, 0)].peer)
+			recipient := chooseRecipient(recipients, r.preference.preferred)
+			recipient.peerLoad.addedRate += r.leadership.requestRate + 1 // Idle shards are spread too.
+			r.planHandover(recipient.peer)
 		}
 	}
+}
+
+// chooseRecipient returns the session of preferred, or else that of the least busy peer.
+func chooseRecipient(recipients []*peerSession, preferred NodeID) *peerSession {
+	if index := slices.IndexFunc(recipients, func(s *peerSession) bool { return s.peer == preferred }); index >= 0 {
+		return recipients[index]
+	}
+	return slices.MinFunc(recipients, func(a, b *peerSession) int {
+		return cmp.Compare(a.peerLoad.requestRate+a.peerLoad.addedRate, b.peerLoad.requestRate+b.peerLoad.addedRate)
+	})
 }
 
 // moveLeader starts the handover that the policy selects, and reports whether there is one.
@@ -184,7 +221,7 @@ func listLeaderRecipients(r *replica) (recipients []*peerSession) {
 		if r.preference.isAvoided(s.peer) {
 			continue
 		}
-		if s.acceptsMovedLeaders() && !r.hasUnstableLink(peer) && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
+		if s.acceptsMovedLeaders() && !s.link.IsUnstable() && r.getSuccessorMatch(peer) > 0 && slices.Contains(r.configuration.Voters, s.peer) {
 			recipients = append(recipients, s)
 		}
 	}

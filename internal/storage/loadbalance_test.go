@@ -123,6 +123,7 @@ func checkLeadersLeaveANodeThatStalls(t *testing.T) {
 func TestReturningPeerReceivesNoMovedLeaderUntilItHasMeasuredItsOwn(t *testing.T) {
 	inc := &incarnation{tickCount: 1000}
 	s := &peerSession{incarnation: inc}
+	inc.links.AddLink(&s.link)
 	s.observeLoad(&storagepb.Frame{})
 	for elapsedTicks := 1; elapsedTicks <= moveIntervalSamples*loadSampleTicks; elapsedTicks++ {
 		inc.tickCount++

@@ -61,7 +61,7 @@ type nodeLoad struct {
 	// slowPoint is zero, or the last point at which the node was slow. A node that has given up its leaders
 	// has a low delay, so only this tells what it can serve.
 	slowPoint loadPoint
-	// isEligible is false while the node closes or catches up, and after its disk has stalled.
+	// isEligible is false while the node closes, catches up or has unstable links, and after its disk has stalled.
 	isEligible bool
 	// acceptsLeaders is isEligible, unless the node has a slowPoint or a much higher rate than its peers.
 	acceptsLeaders bool

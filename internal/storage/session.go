@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/storage/linkquality"
 	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
@@ -40,7 +41,7 @@ type peerSession struct {
 	isEstablished bool
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
 	refusedIncarnation uint64
-	// isHealthy means that the peer answers, and is neither slow, hot nor catching up.
+	// isHealthy means that the peer answers over a stable link, and is neither slow, hot nor catching up.
 	isHealthy bool
 	fragmentState
 
@@ -50,8 +51,7 @@ type peerSession struct {
 	peerEpoch    uint64
 	peerLoad     nodeLoad
 	peerSyncTime time.Duration
-	roundTrips   roundTripMeter
-	stalls       stallHistory
+	link         linkquality.Link
 	// receiveTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
 	receiveTick, refusalTick uint64
 	// frame collects the output of the current loop iteration. It is nil if there is none.
@@ -67,6 +67,7 @@ type peerSession struct {
 func (inc *incarnation) getSession(peer NodeID) *peerSession {
 	if inc.sessions[peer] == nil {
 		inc.sessions[peer] = &peerSession{incarnation: inc, peer: peer}
+		inc.links.AddLink(&inc.sessions[peer].link)
 	}
 	return inc.sessions[peer]
 }
@@ -144,7 +145,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		}
 		s.flushFrame()
 		s.resetFragments()
-		s.stalls = stallHistory{}
+		s.link.ForgetStalls()
 		s.epoch++
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
 		s.counter = inc.memoryMonitor.ReplaceCounter(s.peer, s.peerIncarnation)

@@ -117,6 +117,7 @@ func (n *simulatedNode) crashProcess() {
 }
 
 func (n *simulatedNode) scheduleTick(delay time.Duration) {
+	n.incarnation.links.ExpectTick(n.incarnation.balancer.getTimestamp() + uint64(delay.Microseconds()))
 	n.scheduleStep(delay, func() {
 		n.incarnation.handleTick()
 		n.scheduleTick(simulatedTick)

@@ -28,7 +28,9 @@ func (inc *incarnation) handleDueTicks() {
 
 func (inc *incarnation) scheduleTicks(tickCount int) {
 	now := time.Now()
-	inc.ticks = tickSchedule{dueTime: now.Add(inc.getTickDelay(now, tickCount)), tickCount: tickCount}
+	delay := inc.getTickDelay(now, tickCount)
+	inc.ticks = tickSchedule{dueTime: now.Add(delay), tickCount: tickCount}
+	inc.links.ExpectTick(inc.balancer.getTimestamp() + uint64(delay.Microseconds()))
 }
 
 // getTickDelay returns between 0.5 and 1.5 times the duration of tickCount ticks. Grouped ticks fall

@@ -249,9 +249,14 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		CompleteRetainedCopy:  newCacheWriter(placement), // A later table may be of the history that has abandoned the copy.
 		OnHandoverPlanned:     n.agents.ExpectHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
+		CountSegments:         n.countRaftSegments,
 		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),
 		Logger:                n.config.Logger,
 	}
+}
+
+func (n *Node) countRaftSegments(peer storage.NodeID) (sentCount, lostCount uint32) {
+	return n.transport.CountRaftSegments(topology.NodeID(peer))
 }
 
 func convertNodeIDs[To, From topology.NodeID | storage.NodeID](nodes []From) (converted []To) {

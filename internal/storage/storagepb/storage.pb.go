@@ -441,7 +441,7 @@ type Frame struct {
 	// The requests per second of the shards that the sender leads, and whether it is fit to lead more.
 	RequestRate    uint32 `protobuf:"varint,8,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	AcceptsLeaders bool   `protobuf:"varint,9,opt,name=accepts_leaders,json=acceptsLeaders,proto3" json:"accepts_leaders,omitempty"`
-	// The sender's queueing delay, which it estimates from the two timestamps. See roundtrip.go.
+	// The sender's queueing delay, which it estimates from the two timestamps..
 	DelayUs      uint32         `protobuf:"varint,10,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	SendTimeUs   uint64         `protobuf:"varint,11,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	EchoTimeUs   uint64         `protobuf:"varint,12,opt,name=echo_time_us,json=echoTimeUs,proto3" json:"echo_time_us,omitempty"`
@@ -461,9 +461,11 @@ type Frame struct {
 	ReceivedClockUs int64 `protobuf:"varint,24,opt,name=received_clock_us,json=receivedClockUs,proto3" json:"received_clock_us,omitempty"`
 	ArrivalClockUs  int64 `protobuf:"varint,25,opt,name=arrival_clock_us,json=arrivalClockUs,proto3" json:"arrival_clock_us,omitempty"`
 	// The service time of the sender's log syncs, from cluster version 5.
-	SyncTimeUs    uint32 `protobuf:"varint,26,opt,name=sync_time_us,json=syncTimeUs,proto3" json:"sync_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncTimeUs uint32 `protobuf:"varint,26,opt,name=sync_time_us,json=syncTimeUs,proto3" json:"sync_time_us,omitempty"`
+	// The sender finds that this link stalls much more often than another of its links, from cluster version 5.
+	IsLinkUnstable bool `protobuf:"varint,27,opt,name=is_link_unstable,json=isLinkUnstable,proto3" json:"is_link_unstable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -662,6 +664,13 @@ func (x *Frame) GetSyncTimeUs() uint32 {
 		return x.SyncTimeUs
 	}
 	return 0
+}
+
+func (x *Frame) GetIsLinkUnstable() bool {
+	if x != nil {
+		return x.IsLinkUnstable
+	}
+	return false
 }
 
 // Fragment is one part of an encoded Frame that holds a large entry or snapshot chunk. See fragment.go.
@@ -1807,7 +1816,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
 	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
 	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\x12.\n" +
-	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\xec\b\n" +
+	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\x96\t\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1837,7 +1846,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x11received_clock_us\x18\x18 \x01(\x03R\x0freceivedClockUs\x12(\n" +
 	"\x10arrival_clock_us\x18\x19 \x01(\x03R\x0earrivalClockUs\x12 \n" +
 	"\fsync_time_us\x18\x1a \x01(\rR\n" +
-	"syncTimeUs\"x\n" +
+	"syncTimeUs\x12(\n" +
+	"\x10is_link_unstable\x18\x1b \x01(\bR\x0eisLinkUnstable\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

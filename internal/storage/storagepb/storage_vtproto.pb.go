@@ -450,6 +450,18 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLinkUnstable {
+		i--
+		if m.IsLinkUnstable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.SyncTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncTimeUs))
 		i--
@@ -1891,6 +1903,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.SyncTimeUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncTimeUs))
+	}
+	if m.IsLinkUnstable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4009,6 +4024,26 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLinkUnstable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLinkUnstable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

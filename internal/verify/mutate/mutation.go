@@ -56,6 +56,7 @@ func listMutations() []mutation {
 		dataLossMutations,
 		leaseMutations,
 		placementMutations,
+		linkMutations,
 		refusalMutations,
 	)
 }

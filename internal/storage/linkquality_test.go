@@ -1,0 +1,97 @@
+package storage
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// stallNode delays all frames of node for longer than an election timeout, and then lets it run for
+// healthyDuration. It reports whether the node leads afterwards.
+func (s *simulation) stallNode(node *simulatedNode, healthyDuration time.Duration) (isLeader bool) {
+	const stallDuration = 2 * electionTicks * simulatedTick
+	node.resumeTime = time.Now().Add(stallDuration)
+	s.runForDuration(stallDuration + healthyDuration)
+	return node.getStatus().IsReadyLeader
+}
+
+func TestLeadershipReturnsOnlyAfterRepeatedStallsEnd(t *testing.T) {
+	for seed := range uint64(2) {
+		runSimulation(t, seed, func(s *simulation) {
+			preferred := s.nodes[0]
+			s.waitUntilConverged()
+			s.runForDuration(3 * time.Second)
+			require.True(s.t, s.stallNode(preferred, 3*time.Second), "the preferred replica leads after a single stall")
+			for stallIndex := range 5 {
+				require.False(s.t, s.stallNode(preferred, 3*time.Second), "the preferred replica leads after repeated stall %d", stallIndex)
+			}
+			s.runUntil("the preferred replica leads", 10*time.Second, func() bool { return preferred.getStatus().IsReadyLeader })
+		})
+	}
+}
+
+// stallLinks delays the frames to and from the selected nodes for the first 4 ticks of every 30, as a retransmission by TCP does.
+func (c *cluster) stallLinks(isSelected func(NodeID) bool) {
+	const stallDuration, period = 4 * testTick, 30 * testTick
+	var mutex sync.Mutex
+	queues, startTime := map[link][]sentMessage{}, time.Now()
+	c.network.setFilter(func(sent sentMessage) bool {
+		remaining := stallDuration - time.Since(startTime)%period
+		if remaining <= 0 || !isSelected(sent.from) && !isSelected(sent.to) {
+			return true
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if queues[sent.link] = append(queues[sent.link], sent); len(queues[sent.link]) == 1 {
+			time.AfterFunc(remaining, func() {
+				mutex.Lock()
+				queue := queues[sent.link]
+				delete(queues, sent.link)
+				mutex.Unlock()
+				for _, queued := range queue {
+					c.deliverMessage(queued)
+				}
+			})
+		}
+		return false
+	})
+}
+
+func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		const shardCount, lossyNode, observationTicks = 6, 3, 800
+		c := startCluster(t, shardCount, func(config *Config) {
+			config.MinBalancedRate = 4000
+			config.TakeRequestCount = func(int) uint64 { return 0 }
+		})
+		listTerms := func() (terms []uint64) {
+			for _, status := range c.getStatus(1).Shards {
+				terms = append(terms, status.Term)
+			}
+			return terms
+		}
+		countLeaders := func(id NodeID) int {
+			return len(slices.DeleteFunc(c.getStatus(id).Shards, func(s ShardStatus) bool { return !s.IsReadyLeader }))
+		}
+		c.waitUntilBalanced()
+		advanceClock(t, observationTicks*testTick)
+		var isUniform atomic.Bool
+		c.stallLinks(func(id NodeID) bool { return id == lossyNode || isUniform.Load() })
+		advanceClock(t, 100*testTick)
+		require.Equal(t, []int{3, 3, 0}, []int{countLeaders(1), countLeaders(2), countLeaders(lossyNode)})
+		require.True(t, c.getNode(lossyNode).IsSlow())
+		terms := listTerms()
+		advanceClock(t, observationTicks*testTick)
+		require.Equal(t, terms, listTerms(), "terms during the loss of one node")
+
+		isUniform.Store(true)
+		c.waitUntilBalanced()
+		terms = listTerms()
+		advanceClock(t, observationTicks*testTick)
+		require.Equal(t, terms, listTerms(), "terms during the loss of all nodes")
+	})
+}

@@ -1,0 +1,13 @@
+package main
+
+const linkQualityPackage = storagePackage + "/linkquality"
+
+// linkMutations break the rules by which a node avoids a lossy or slow link.
+var linkMutations = []mutation{
+	{name: "linkQuality.ownPause", detector: "TestPausesDegradeNoNode", testPackage: linkQualityPackage},
+	{name: "linkQuality.ownStalls", detector: "TestPausesDegradeNoNode", testPackage: linkQualityPackage},
+	{name: "linkQuality.peerReport", detector: "TestUniformLossRarelyDegradesANode", testPackage: linkQualityPackage},
+	{name: "linkQuality.majority", detector: "TestOneLossyLinkIsUnstableButDegradesNoNode", testPackage: linkQualityPackage},
+	{name: "linkQuality.loss", detector: "TestSegmentLossFromOnePercentMakesALinkUnstable", testPackage: linkQualityPackage},
+	{name: "leaders.degradedNode", detector: "TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter", testPackage: storagePackage},
+}
