@@ -10,3 +10,32 @@ One 32-core machine cannot answer these, because its packets cost almost nothing
 2. Do 1,000 small clients still cost much more than 80 large ones, and where does a node's time go then?
 3. Does one key take the 5,000 commits/s that it has at full scale?
 4. What does the power loss of a whole zone cost under that load?
+
+## Method
+
+42 two-core VMs in three zones, 210 shards, a million keys, and 8 four-core load VMs. `relay_min_nodes: 1, relay_start_rate: 1570, relay_cell_size: 10` give a node the links that it has among 400.
+The VMs' processors differ by up to a factor of 2, and their network is a tunnel on their own cores. A node's process used 0.4 to 0.7 cores and its VM 0.7 to 1.4, and the hosts took another 0.03 to 1.08 cores.
+These machines were slower than [the earlier 42](small-clients.md), so compare only within a table. Each cell is one run of 8 to 18 s. The builds ran one after the other, so a change of the hosts' load is not excluded.
+
+## a498e680 against 0.4.0
+
+| Load | 0.4.0: commit; read; failed | a498e680 |
+|---|---|---|
+| `boards`, 10,000/s, 80 clients | 65/192; 48/623; 0 | 51/148; 29/149; 0 |
+| `boards`, 31,500/s | 207/1,121; 125/1,547; 0.001% | 129/353; 72/383; 0. Later 143/416; 75/398; 0 |
+| The same with `max_cycle_interval: 3ms` | | 160/472; 87/583; 0 |
+| `commits`, 31,500/s | 220/1,117; 0.67% | 184/630; 0 |
+| `hot-list`, 5,000 commits/s | 305/793; 245/765; 32% | 100/196; 110/232; 0 |
+| `boards`, 63,000/s | 504/2,986; 327/3,435; 29% | 416/3,576; 307/2,806; **13%** |
+| `boards`, 31,500/s, 1,000 new clients, first 10 s | 864/4,727; 699/4,747; 19% | 804/4,538; 561/4,604; **11%** |
+| The next 18 s | 846/4,485; 686/4,715; 13% | 279/1,163; 171/978; 0.006% |
+| `commits`, 31,500/s, 1,000 clients | 785/4,579; 16% | 805/4,751; **21%** |
+
+The nodes' CPU per transaction at 31,500/s was the same: 767 against 748 to 766 µs. So the gain of 1.6 times on one large machine does not reach these nodes, and a longer interval did not help either.
+The history of a498e680, 9,231,021 transactions with the zone loss below, had no violation. That of 0.4.0 was not checked.
+
+**Zone c was cut off and lost power** at 31,500/s, and returned after 30 s. 2.5% of the calls of 95 s failed, where the target is 0.1%:
+
+- For 13 s after the loss, the commit p99 of every second but the first was 2.4 to 4.9 s. 17,000 calls were blocked by keys whose status shards had lost their leaders, and many more were refused.
+- With two zones, it then held the load at about 200/500.
+- The return was as bad: 18,000 refusals in 4 s, and then a p99 of 1.4 to 4.4 s with timeouts for 14 s, and again for 5 s later on. The nodes installed 205 snapshots.
