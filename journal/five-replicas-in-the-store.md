@@ -3,7 +3,7 @@
 ## Problem
 
 Three replicas tolerate one fault. The store assumed three in its moves, demotions, lazy followers and stored commits, which silently dropped a fourth voter.
-`storage.Config.Replicas` now accepts five nodes. No command selects that count, since the work below remains.
+`storage.Config.Replicas` now accepts five nodes. [five-replicas.md](five-replicas.md) completes the work below, and replaces the first three rules.
 
 ## Rules
 

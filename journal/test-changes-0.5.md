@@ -47,3 +47,8 @@ The model of [the history check](audit-of-0.5.md) reviewed these. Each released 
 `TestWideRequestBeyondLoadBudgetIsRefused` no longer expects a refusal for fields in chunks, unless they are read whole: `TestWideRequestOmitsUnusedChunks` expects success within the same budget.
 The helper of both counts resident bytes instead of loaded keys. `TestSplitReadEndsBesideWritesOfSmallItems` keeps its lists in their data records, so that its read is still split.
 `TestQuickSeeds` leaves the two paths of L4 to `TestQuickSeedsWithPartialItems`.
+
+## With five replicas
+
+`TestInvalidTablesAreRefused` expects "3 or 5 distinct nodes". The planner's model checks that each shard is divided evenly among the zones, which for three replicas is its former check.
+The audit's faults of one node or disk apply to a minority, which for three replicas is still one.

@@ -51,7 +51,7 @@ func newStoreClient(cluster *topology.Config) (*storeClient, error) {
 	}
 	s := &storeClient{placement: topology.NewPlacement(cluster), leaders: make([]atomic.Uint32, cluster.ShardCount)}
 	for shard := range s.leaders {
-		s.leaders[shard].Store(s.placement.GetReplicas(shard)[0])
+		s.leaders[shard].Store(s.placement.GetPreferredLeader(shard))
 	}
 	s.transport = transport.New(transport.Config{Cluster: cluster, Credentials: clientCredentials, Handler: s.handleFrames})
 	return s, nil

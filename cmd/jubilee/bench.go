@@ -47,6 +47,7 @@ type benchCommand struct {
 	// Config ignores JUBILEE_CONFIG, which usually names a production cluster, because a run leaves its keys there.
 	Config       string        `group:"Cluster" env:"-" placeholder:"FILE" help:"cluster.yaml of a running cluster, in which the keys of the run remain (default: start a temporary cluster)."`
 	StorageNodes int           `group:"Cluster" default:"6" help:"Storage nodes of the temporary cluster."`
+	ReplicaCount int           `group:"Cluster" default:"3" enum:"3,5" help:"Replicas of each shard of the temporary cluster."`
 	Coordinators int           `group:"Cluster" default:"2" help:"Coordinators of the temporary cluster."`
 	Shards       int           `group:"Cluster" placeholder:"N" help:"Shards of the temporary cluster (default: 5 per storage node)."`
 	IDRetention  time.Duration `group:"Cluster" default:"10m" help:"ID retention of the temporary cluster."`
@@ -160,7 +161,7 @@ func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, fault
 		ConfigPath: c.Config, Distribution: distribution,
 		Cluster: localcluster.Options{
 			Directory: c.DataDir, StorageNodeCount: c.StorageNodes, CoordinatorCount: c.Coordinators,
-			ShardCount: c.Shards, IDRetention: c.IDRetention, Tuning: c.Tuning.values,
+			ReplicaCount: c.ReplicaCount, ShardCount: c.Shards, IDRetention: c.IDRetention, Tuning: c.Tuning.values,
 			StorageArguments: c.StorageFlag, Initialize: c.Store.createCluster,
 		},
 		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients,

@@ -30,14 +30,15 @@ type initCommand struct {
 	CoordinatorHosts []string      `placeholder:"HOST[:PORT]" help:"Coordinators, numbered from 1. The default port is 7400."`
 	ListenHost       string        `placeholder:"HOST" help:"Host that every node binds, such as 0.0.0.0. By default a node binds its own host."`
 	Shards           *int          `placeholder:"N" help:"Number of shards, which cannot change later. The default is 5 per storage node."`
+	ReplicaCount     int           `default:"3" enum:"3,5" help:"Replicas of each shard. 5 tolerate two failures instead of one, and need 5 storage nodes."`
 	IDRetention      time.Duration `name:"id-retention" default:"10m" help:"How long the outcome of a transaction ID stays available, at least 5s."`
-	ClusterID        string        `name:"cluster-id" placeholder:"UUID" help:"Recreate the lost files of this existing cluster, with new credentials. Repeat its --shards, zones and number of nodes."`
+	ClusterID        string        `name:"cluster-id" placeholder:"UUID" help:"Recreate the lost files of this existing cluster, with new credentials. Repeat its --shards, initial --replica-count, zones and number of nodes."`
 	storeFlags
 }
 
 func (c *initCommand) Run(ctx context.Context, env *environment) error {
 	config := topology.NewConfig(getFlagValue(c.Shards, 5*len(c.StorageHosts)), c.IDRetention, c.StorageHosts, c.CoordinatorHosts)
-	config.ClusterID = cmp.Or(c.ClusterID, config.ClusterID)
+	config.ClusterID, config.ReplicaCount = cmp.Or(c.ClusterID, config.ClusterID), topology.EncodeReplicaCount(c.ReplicaCount)
 	expandHosts(config.StorageNodes, defaultStoragePort, c.ListenHost)
 	expandHosts(config.Coordinators, defaultCoordinatorPort, c.ListenHost)
 	if err := config.Validate(); err != nil {

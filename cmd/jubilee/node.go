@@ -198,8 +198,9 @@ type nodeConfigureCommand struct {
 	changeFlags
 	DeadNodeTimeout *time.Duration `placeholder:"5m" help:"How long a node is out of service before its replicas are rebuilt elsewhere. 0s disables that."`
 	MaxMoves        *uint32        `placeholder:"16" help:"Replicas that move at a time in the cluster. 0 pauses all moves, rebuilds included."`
+	ReplicaCount    *int           `placeholder:"3" enum:"3,5" env:"-" help:"Replicas of each shard: 3 or 5. The shards change in the background, until wait-balanced returns."`
 
-	AssumeNoDiskRollback *bool `help:"Let any two intact replicas of a shard serve. A restored disk image can then lose saved writes. Disable it with =false."`
+	AssumeNoDiskRollback *bool `help:"Let any intact majority of a shard serve. A restored disk image can then lose saved writes. Disable it with =false."`
 }
 
 func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error {
@@ -211,6 +212,11 @@ func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error 
 		request.DeadNodeTimeoutMs = new(uint64(timeout.Milliseconds()))
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		if c.ReplicaCount != nil {
+			if err := client.SetReplicaCount(ctx, *c.ReplicaCount); err != nil {
+				return err
+			}
+		}
 		if err := client.Configure(ctx, request); err != nil {
 			return err
 		}
@@ -219,12 +225,13 @@ func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error 
 				return fmt.Errorf("--assume-no-disk-rollback=%t is not in effect yet, so restore no disk: %w", *expected, err)
 			}
 		}
-		settings := client.GetPlacement().GetTable().Settings
+		table := client.GetPlacement().GetTable()
+		settings, replicaCount := table.Settings, topology.GetReplicaCount(table)
 		timeout := time.Duration(settings.GetDeadNodeTimeoutMs()) * time.Millisecond
 		return env.printResult(map[string]any{
 			"dead_node_timeout_seconds": timeout.Seconds(), "max_moves": settings.GetMaxMoves(),
-			"assume_no_disk_rollback": settings.GetAssumesNoDiskRollback(),
-		}, admin.FormatSettings(timeout, settings.GetMaxMoves(), settings.GetAssumesNoDiskRollback()))
+			"assume_no_disk_rollback": settings.GetAssumesNoDiskRollback(), "replica_count": replicaCount,
+		}, admin.FormatSettings(timeout, settings.GetMaxMoves(), replicaCount, settings.GetAssumesNoDiskRollback()))
 	})
 }
 
@@ -345,7 +352,8 @@ func (c *nodePrintConfigCommand) Run(ctx context.Context, env *environment) erro
 		if err := client.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
 			return err
 		}
-		config.StorageNodes, config.PlacementVersion, config.Seeds = nil, 0, chooseSeeds(client.GetPlacement().GetTable())
+		config.StorageNodes, config.PlacementVersion, config.ReplicaCount = nil, 0, 0
+		config.Seeds = chooseSeeds(client.GetPlacement().GetTable())
 		// The result is meant for the directory of the original file.
 		if relative, err := filepath.Rel(filepath.Dir(c.Config), config.CredentialsDirectory); err == nil && filepath.IsLocal(relative) {
 			config.CredentialsDirectory = relative

@@ -22,7 +22,8 @@ func init() {
 // upCommand has pointer flags, so that reopening a cluster can tell an explicit value from a default.
 type upCommand struct {
 	DataDir          string         `required:"" placeholder:"DIR" help:"Directory of the configuration, credentials, logs and data. An existing cluster in it is reopened."`
-	StorageNodes     *int           `placeholder:"3" help:"Number of storage nodes, at least 3."`
+	StorageNodes     *int           `placeholder:"3" help:"Number of storage nodes, at least the replica count, which is also the default."`
+	ReplicaCount     *int           `placeholder:"3" enum:"3,5" help:"Replicas of each shard: 3 or 5."`
 	Coordinators     *int           `placeholder:"2" help:"Number of coordinators."`
 	Shards           *int           `placeholder:"15" help:"Number of shards."`
 	BasePort         *int           `placeholder:"7400" help:"First of consecutive ports: coordinators, then storage nodes. 0 selects free ports."`
@@ -57,7 +58,8 @@ func (c *upCommand) Run(ctx context.Context, env *environment) error {
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		Directory:        c.DataDir,
-		StorageNodeCount: getFlagValue(c.StorageNodes, 3),
+		StorageNodeCount: getFlagValue(c.StorageNodes, 0),
+		ReplicaCount:     getFlagValue(c.ReplicaCount, 0),
 		CoordinatorCount: getFlagValue(c.Coordinators, 2),
 		ShardCount:       getFlagValue(c.Shards, 15),
 		BasePort:         getFlagValue(c.BasePort, 7400),
@@ -97,7 +99,7 @@ func (c *upCommand) checkFlags() error {
 	config, err := localcluster.LoadConfig(c.DataDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(
-			checkFlagMinimum("storage-nodes", c.StorageNodes, topology.ReplicaCount),
+			checkFlagMinimum("storage-nodes", c.StorageNodes, getFlagValue(c.ReplicaCount, topology.DefaultReplicaCount)),
 			checkFlagMinimum("coordinators", c.Coordinators, 0),
 			checkFlagMinimum("shards", c.Shards, 1),
 			checkFlagMinimum("id-retention", c.IDRetention, topology.MinIDRetention))
@@ -107,6 +109,7 @@ func (c *upCommand) checkFlags() error {
 	err = errors.Join(
 		c.checkStoreUnchanged(config),
 		checkFlagUnchanged("storage-nodes", c.StorageNodes, len(config.StorageNodes)),
+		checkFlagUnchanged("replica-count", c.ReplicaCount, config.GetInitialReplicaCount()),
 		checkFlagUnchanged("coordinators", c.Coordinators, len(config.Coordinators)),
 		checkFlagUnchanged("shards", c.Shards, config.ShardCount),
 		checkFlagUnchanged("id-retention", c.IDRetention, config.IDRetention))

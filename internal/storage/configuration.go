@@ -15,9 +15,11 @@ import (
 const (
 	// configurationTag is the first byte of an entry, and of a Configuration.Encoded, that holds a configuration.
 	configurationTag = 0xC0
-	// defaultReplicaCount is also the least number of replicas of a shard that can move.
+	// defaultReplicaCount is also the least number of replicas of a shard that can move, and a quorum of maxReplicaCount.
 	defaultReplicaCount = 3
 	maxReplicaCount     = commitgossip.MaxVoterCount
+	// absentVoterID is a fourth voter that only Raft knows, and that never answers. Three voters then need each other.
+	absentVoterID NodeID = 1 << 62
 	// maxExtraMemberCount bounds the members of a shard beyond its replica count.
 	maxExtraMemberCount = 3
 )
@@ -71,17 +73,26 @@ func subtractNodes(nodes, excluded []NodeID) []NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id NodeID) bool { return slices.Contains(excluded, id) })
 }
 
+func listRaftVoters(nodes []NodeID, isUnanimous bool) []NodeID {
+	//mutation:five.absentVoter false
+	if isUnanimous {
+		return append(slices.Clip(nodes), absentVoterID)
+	}
+	return nodes
+}
+
 func newConfState(c *configuration) *raftpb.ConfState {
 	_, learners := splitMembers(c)
 	return &raftpb.ConfState{
-		Voters: c.Voters, VotersOutgoing: c.OutgoingVoters, Learners: learners, LearnersNext: subtractNodes(c.OutgoingVoters, c.Voters),
+		Voters: listRaftVoters(c.Voters, c.IsUnanimous), VotersOutgoing: listRaftVoters(c.OutgoingVoters, c.IsOutgoingUnanimous),
+		Learners: learners, LearnersNext: subtractNodes(c.OutgoingVoters, c.Voters),
 	}
 }
 
-func describeConfiguration(c *configuration, replicaCount int) Configuration {
-	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId}
+func describeConfiguration(c *configuration) Configuration {
+	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId, QuorumSize: c.GetMinQuorumSize()}
 	described.Voters, described.Learners = splitMembers(c)
-	described.IsStable = c.Generation == 0 || (!c.IsJoint() && len(c.Voters) == replicaCount && len(described.Learners) == 0)
+	described.IsStable = !c.IsJoint() && c.GetVoterSet().IsComplete() && len(described.Learners) == 0
 	if c.Generation > 0 {
 		described.Encoded = encodeConfiguration(c)
 	}
@@ -116,7 +127,9 @@ func validateConfiguration(c *configuration) error {
 	for _, member := range c.Members {
 		nodes = append(nodes, member.Node)
 	}
-	isValid := len(nodes) <= maxReplicaCount+maxExtraMemberCount && len(c.Voters) > 0
+	isValid := len(nodes) <= maxReplicaCount+maxExtraMemberCount && len(c.Voters) > 0 &&
+		(!c.IsUnanimous || len(c.Voters) == defaultReplicaCount) &&
+		(!c.IsOutgoingUnanimous || len(c.OutgoingVoters) == defaultReplicaCount)
 	for _, list := range [][]NodeID{nodes, c.Voters, c.OutgoingVoters} {
 		isValid = isValid && slices.IsSorted(list) && hasDistinctIDs(list) && len(subtractNodes(list, nodes)) == 0
 	}
@@ -130,7 +143,7 @@ func validateConfiguration(c *configuration) error {
 func newSuccessor(c *configuration) *configuration {
 	return &configuration{
 		Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion,
-		Members: c.Members, Voters: c.Voters, TrustedPosition: c.TrustedPosition,
+		Members: c.Members, Voters: c.Voters, IsUnanimous: c.IsUnanimous, TrustedPosition: c.TrustedPosition,
 	}
 }
 
@@ -147,9 +160,12 @@ func removeLearner(c *configuration, id NodeID) *configuration {
 	return next
 }
 
-// enterJoint returns the joint configuration that leads from c's voters to voters.
+// enterJoint returns the joint configuration that leads from c's voters to voters, and keeps the size of a quorum.
 func enterJoint(c *configuration, voters []NodeID) *configuration {
 	next := newSuccessor(c)
 	next.Voters, next.OutgoingVoters = slices.Sorted(slices.Values(voters)), c.Voters
+	//mutation:five.quorumSize replace len(voters) == defaultReplicaCount => false
+	next.IsUnanimous = len(voters) == defaultReplicaCount && c.GetVoterSet().GetReplicaCount() == maxReplicaCount
+	next.IsOutgoingUnanimous = c.IsUnanimous
 	return next
 }

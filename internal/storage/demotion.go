@@ -43,7 +43,7 @@ func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
 			liveCount++
 		}
 	}
-	return liveCount > r.replicaCount/2
+	return liveCount >= r.configuration.GetVoterSet().GetQuorumSize()
 }
 
 // reportLiveCandidate tells the leader that a voter which does not hear it is running. If only their link is

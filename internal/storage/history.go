@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
@@ -24,14 +26,15 @@ type ForcedConfiguration struct {
 	Shard int
 	// ExpectedGeneration is the latest generation in the ShardStatus on which the caller has based its decision.
 	ExpectedGeneration uint64
-	// SecondVoter is a running node. It keeps its replica if that is of the same history.
-	SecondVoter NodeID
+	// SecondVoter is a running node. It keeps its replica if that is of the same history. So does ThirdVoter, which is
+	// zero unless Configuration.QuorumSize is 3.
+	SecondVoter, ThirdVoter NodeID
 	// RequestTime orders two forced configurations of which neither is based on the other. The later one wins.
 	RequestTime time.Time
 }
 
-// ForceConfiguration makes this node and SecondVoter the only members of a shard, without a quorum. Writes that
-// neither of them holds are lost. Every other node deletes its replica when it learns of the change, and the new
+// ForceConfiguration makes this node and the given voters the only members of a shard, without a quorum. Writes that
+// none of them holds are lost. Every other node deletes its replica when it learns of the change, and the new
 // leader adds the assigned nodes again. The caller selects the reachable replica with the most recent log.
 func (n *Node) ForceConfiguration(ctx context.Context, request ForcedConfiguration) error {
 	if err := n.runInControlTask(ctx, func(inc *incarnation) error { return inc.forceConfiguration(request) }); err != nil {
@@ -74,14 +77,25 @@ func (n *Node) runInControlTask(ctx context.Context, action func(*incarnation) e
 
 func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
 	r, voters := inc.replicas[uint32(request.Shard)], []NodeID{inc.config.NodeID, request.SecondVoter}
+	if request.ThirdVoter != 0 {
+		voters = append(voters, request.ThirdVoter)
+	}
 	switch {
 	case !hasDistinctIDs(voters):
-		return fmt.Errorf("parameter SecondVoter is %d, expected the ID of another node", request.SecondVoter)
+		return fmt.Errorf("parameter SecondVoter is %d and ThirdVoter is %d, expected the IDs of different other nodes",
+			request.SecondVoter, request.ThirdVoter)
 	case r == nil || r.log.last.Index == 0:
 		return errors.New("the node has no data of the shard")
+	//mutation:five.forcedVoterCount false
+	case len(voters) < r.hosted.configuration.GetMinQuorumSize():
+		return errors.New("parameter ThirdVoter is 0, but a quorum of the shard has 3 replicas")
 	}
 	slices.Sort(voters)
-	next := &configuration{Position: storagepb.EncodePosition(r.log.last), ParentHistoryId: r.describeLog().GetHistoryID(), Voters: voters}
+	next := &configuration{
+		Position: storagepb.EncodePosition(r.log.last), ParentHistoryId: r.describeLog().GetHistoryID(), Voters: voters,
+	}
+	//mutation:five.forcedQuorum skip
+	next.IsUnanimous = request.ThirdVoter != 0
 	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
 }
 
@@ -90,7 +104,9 @@ func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
 	if r == nil || !r.recovery.isAwaitingBootstrap {
 		return errors.New("the node has no replica that awaits a bootstrap")
 	}
-	next := &configuration{Voters: r.configuration.Voters, BootstrapIncarnations: r.recovery.listIncarnations()}
+	next := &configuration{
+		Voters: r.configuration.Voters, IsUnanimous: r.configuration.IsUnanimous, BootstrapIncarnations: r.recovery.listIncarnations(),
+	}
 	if request.IsNewCluster && r.configuration.Generation == 0 {
 		next.Generation, next.Members = 1, r.configuration.Members
 		r.spreadConfiguration(next)
@@ -130,6 +146,19 @@ func (r *replica) spreadConfiguration(next *configuration) {
 		if member.Node != inc.config.NodeID {
 			inc.getSession(member.Node).sendNotice(r.hosted)
 		}
+	}
+}
+
+// discardInheritedVotes ends a candidacy after the restart of a peer. One of three voters could otherwise win with the vote
+// of that peer's previous disk, after the present one has verified its log.
+func (d *recoveryDriver) discardInheritedVotes() {
+	r := d.replica
+	if r.raft == nil || !r.describeLog().IsInherited() {
+		return
+	}
+	//mutation:five.inheritedVotes false
+	if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
+		r.raiseTerm(status.GetTerm() + 1)
 	}
 }
 

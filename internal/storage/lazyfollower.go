@@ -42,7 +42,7 @@ func isLazyFollower(leader, follower NodeID, isFollowerHealthy bool, peers []*re
 // a wrong decision costs only time.
 func (r *replica) canDelay(peer *replicaPeer, message *storagepb.RaftMessage) bool {
 	inc := r.incarnation
-	if !r.partition.isBusy || len(r.peers)+1 != max(len(r.configuration.Voters), defaultReplicaCount) {
+	if !r.partition.isBusy || len(r.peers)+1 != r.configuration.GetVoterSet().GetReplicaCount() {
 		return false
 	}
 	self := inc.config.NodeID

@@ -55,7 +55,6 @@ func newForeignShardError(shard uint64, self NodeID) error {
 // one if the node is a member of latest, the later of known and the stored configuration. It is safe for concurrent use.
 func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, cacheBytes int) (r *replica, latest *configuration, err error) {
 	r = &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, cacheBytes: cacheBytes}
-	r.replicaCount = len(inc.config.Replicas[r.shard])
 	r.recovery.replica, r.conflicts.replica, r.knownCommits.replica, r.moves.replica = r, r, r, r
 	group, metadata := uint64(r.shard), &storagepb.ReplicaMetadata{}
 	logState, isStored := inc.log.GetState(group)

@@ -180,7 +180,7 @@ func (r *replica) setConfiguration(next *configuration) {
 			peer.cancelTransfer()
 		}
 	}
-	r.configuration, r.description, r.log.configuration = next, describeConfiguration(next, r.replicaCount), next
+	r.configuration, r.description, r.log.configuration = next, describeConfiguration(next), next
 	r.peers, r.isVoter = peers, next.IsVoter(inc.config.NodeID)
 }
 
@@ -190,12 +190,13 @@ func (r *replica) reconfigureRaft(previous, next *configuration) {
 	if previous.IsJoint() {
 		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
 	}
-	baseVoters := next.Voters
-	if next.IsJoint() {
-		baseVoters = next.OutgoingVoters
-	}
-	for _, id := range subtractNodes(baseVoters, previous.Voters) {
+	base := next.GetOutgoingVoterSet()
+	baseVoters := listRaftVoters(base.Nodes, base.IsUnanimous)
+	for _, id := range subtractNodes(baseVoters, listRaftVoters(previous.Voters, previous.IsUnanimous)) {
 		r.changeRaftMember(raftpb.ConfChangeAddNode, id)
+	}
+	if previous.IsUnanimous && !base.IsUnanimous {
+		r.changeRaftMember(raftpb.ConfChangeRemoveNode, absentVoterID)
 	}
 	for _, member := range next.Members {
 		if !slices.Contains(baseVoters, member.Node) {
@@ -211,10 +212,13 @@ func (r *replica) reconfigureRaft(previous, next *configuration) {
 		return
 	}
 	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
-	for _, id := range next.Voters {
+	for _, id := range listRaftVoters(next.Voters, next.IsUnanimous) {
 		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
 	}
-	for _, id := range subtractNodes(baseVoters, next.Voters) {
+	if base.IsUnanimous && !next.IsUnanimous {
+		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(absentVoterID)})
+	}
+	for _, id := range subtractNodes(base.Nodes, next.Voters) {
 		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &id})
 	}
 	r.raft.ApplyConfChange(joint)
@@ -241,10 +245,11 @@ func (r *replica) raiseTerm(term uint64) {
 
 // resetProgress makes a leader forget what peer has acknowledged, which Raft never does by itself.
 // Removing the peer and adding it again, on this leader only, has that effect. In between, a quorum
-// keeps its size if the number of voters was odd. Otherwise it would be smaller.
+// keeps its size if no voter was demoted. Otherwise it would be smaller.
 func (r *replica) resetProgress(peer *replicaPeer) {
 	c, id := r.configuration, peer.session.peer
-	if c.IsJoint() || (peer.isVoter && len(c.Voters)%2 == 0) {
+	//mutation:five.resetProgress replace !c.GetVoterSet().IsComplete() => len(c.Voters)%2 == 0
+	if c.IsJoint() || (peer.isVoter && !c.GetVoterSet().IsComplete()) {
 		r.stepDown()
 		return
 	}

@@ -48,10 +48,11 @@ func (m *movePlanner) planConfiguration() *configuration {
 		return next
 	}
 	assigned := r.getAssignedNodes()
-	if r.description.IsStable && !slices.ContainsFunc(assigned, func(id NodeID) bool { return !c.IsVoter(id) || m.canDemote(id, false) }) {
+	needsChange := func(id NodeID) bool { return !c.IsVoter(id) || m.canDemote(id, false) }
+	if r.description.IsStable && len(assigned) == len(c.Voters) && !slices.ContainsFunc(assigned, needsChange) {
 		return nil
 	}
-	next := cmp.Or(m.planVoterChange(assigned), m.planLearnerChange(assigned))
+	next := cmp.Or(m.planReplicaCount(assigned), m.planVoterChange(assigned), m.planLearnerChange(assigned))
 	if next != nil {
 		next.PlacementVersion = version
 	} else if m.isReplacementSilent() && r.isHandoverAllowed() {
@@ -60,15 +61,25 @@ func (m *movePlanner) planConfiguration() *configuration {
 	return next
 }
 
-// planVoterChange promotes a learner, demotes a voter, or both. At most one voter is missing, so that
-// every quorum remains a majority of replicaCount.
+// planReplicaCount changes between three and five voters in one step. With four, the loss of a zone could stop the shard.
+func (m *movePlanner) planReplicaCount(assigned []NodeID) *configuration {
+	c := m.replica.configuration
+	isMissing := func(id NodeID) bool { return findMember(c, id) == nil }
+	if len(assigned) == c.GetVoterSet().GetReplicaCount() || slices.ContainsFunc(assigned, isMissing) || !m.canBecomeVoters(assigned) {
+		return nil
+	}
+	next := enterJoint(c, assigned)
+	next.IsUnanimous = false
+	return next
+}
+
+// planVoterChange promotes a learner, demotes a voter, or both. A quorum keeps its size.
 func (m *movePlanner) planVoterChange(assigned []NodeID) *configuration {
 	r := m.replica
 	c := r.configuration
 	var candidates [][]NodeID
 	learners, unassigned := r.description.Learners, subtractNodes(c.Voters, assigned)
-	//mutation:five.oneDemotion replace r.replicaCount => defaultReplicaCount
-	if len(c.Voters) < r.replicaCount {
+	if !c.GetVoterSet().IsComplete() {
 		// Any further voter is better than none.
 		for _, id := range slices.Concat(assigned, learners) {
 			if slices.Contains(learners, id) && !m.isBlockingMove(r.findPeer(id)) {
@@ -84,10 +95,10 @@ func (m *movePlanner) planVoterChange(assigned []NodeID) *configuration {
 				}
 			}
 		}
-		for _, id := range c.Voters {
-			if m.canDemote(id, slices.Contains(unassigned, id)) {
-				candidates = append(candidates, subtractNodes(c.Voters, []NodeID{id}))
-			}
+	}
+	for _, id := range c.Voters {
+		if len(c.Voters) > c.GetVoterSet().GetQuorumSize() && m.canDemote(id, slices.Contains(unassigned, id)) {
+			candidates = append(candidates, subtractNodes(c.Voters, []NodeID{id}))
 		}
 	}
 	if index := slices.IndexFunc(candidates, m.canBecomeVoters); index >= 0 {
@@ -101,10 +112,10 @@ func (m *movePlanner) planLearnerChange(assigned []NodeID) *configuration {
 	r := m.replica
 	c := r.configuration
 	missing, unassigned := r.listAssignedNonMembers(), subtractNodes(r.description.Learners, assigned)
-	if len(missing) > 0 && len(c.Members) < r.replicaCount+maxExtraMemberCount {
+	if len(missing) > 0 && len(c.Members) < max(len(assigned), len(c.Voters))+maxExtraMemberCount {
 		return addLearner(c, missing[0])
 	}
-	hasFullRedundancy := len(c.Voters) == r.replicaCount && m.areCurrent(c.Voters)
+	hasFullRedundancy := c.GetVoterSet().IsComplete() && m.areCurrent(c.Voters)
 	if len(unassigned) == 0 || (!hasFullRedundancy && len(missing) == 0) {
 		return nil
 	}

@@ -199,18 +199,21 @@ func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica,
 }
 
 // intersectsEveryQuorum reports whether every quorum of c includes the node of an intact replica.
-// A quorum of a joint configuration includes a majority of c.Voters too.
+// A quorum of a joint configuration includes one of c.Voters too.
 func intersectsEveryQuorum(replicas []*OfflineReplica, c *configuration) bool {
-	intactVoters := map[NodeID]bool{}
-	for _, r := range replicas { // Generation 0 is not stored. Its three replicas are all voters.
+	intactNodes := map[NodeID]bool{}
+	for _, r := range replicas {
 		//mutation:offline.lostData false
 		hasLostData := r.stored.recovery.HasLostData(r.stored.describeLog())
-		//mutation:offline.formerVoter replace slices.Contains(c.Voters, r.nodeID) => true
-		if (c.Generation == 0 || slices.Contains(c.Voters, r.nodeID)) && !hasLostData {
-			intactVoters[r.nodeID] = true
+		if !hasLostData {
+			intactNodes[r.nodeID] = true
 		}
 	}
-	return 2*len(intactVoters) >= cmp.Or(len(c.Voters), defaultReplicaCount)
+	if c.Generation == 0 { // It is not stored. Only clusters of three replicas have written entries before a bootstrap.
+		return len(intactNodes) > defaultReplicaCount/2
+	}
+	//mutation:offline.formerVoter replace !intactNodes[id] => len(intactNodes) < 2
+	return !c.GetVoterSet().HasQuorum(func(id NodeID) bool { return !intactNodes[id] })
 }
 
 // ReplayLog applies the whole log, as the replica would after its election, and returns a scan of the resulting keys.

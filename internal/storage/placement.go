@@ -20,7 +20,7 @@ type Placement struct {
 
 // Assignment is the entry of one shard in a Placement.
 type Assignment struct {
-	// Replicas lists the desired voters, with the preferred leader first.
+	// Replicas lists the three or five desired voters, with the preferred leader first.
 	Replicas []NodeID
 	// Configuration is the latest Configuration.Encoded that any node has reported, or nil. It lets a node
 	// with an old or empty disk find the shard although its former peers are gone.
@@ -39,7 +39,9 @@ type Configuration struct {
 	HistoryID uint64
 	// Voters and Learners are in ascending order.
 	Voters, Learners []NodeID
-	// IsStable means that no move is in progress: there are no learners, and as many voters as initially.
+	// QuorumSize is the least number of replicas that have each commit.
+	QuorumSize int
+	// IsStable means that no move is in progress: there are no learners, and no voter is missing.
 	IsStable bool
 	// Encoded is the value for Assignment.Configuration. It is nil in generation 0.
 	Encoded []byte
@@ -130,8 +132,12 @@ func (c *Config) newPlacementTable(placement Placement) (*placementTable, error)
 	}
 	for shard, assignment := range placement.Shards {
 		nodes, initial := assignment.Replicas, c.Replicas[shard]
-		if len(nodes) != len(initial) || !hasDistinctIDs(nodes) {
-			return nil, fmt.Errorf("parameter Shards[%d].Replicas is %v, expected %d distinct positive node IDs", shard, nodes, len(initial))
+		expectedCounts := []int{defaultReplicaCount, maxReplicaCount}
+		if len(initial) == 1 {
+			expectedCounts = []int{1}
+		}
+		if !slices.Contains(expectedCounts, len(nodes)) || !hasDistinctIDs(nodes) {
+			return nil, fmt.Errorf("parameter Shards[%d].Replicas is %v, expected %v distinct positive node IDs", shard, nodes, expectedCounts)
 		}
 		if len(initial) == 1 && nodes[0] != initial[0] {
 			return nil, fmt.Errorf("parameter Shards[%d].Replicas is %v, but a shard with the single replica %d cannot move", shard, nodes, initial[0])

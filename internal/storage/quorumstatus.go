@@ -18,17 +18,13 @@ type quorumMonitor struct {
 // updateQuorumMonitor requires a current leadership.progress.
 func (r *replica) updateQuorumMonitor() {
 	l, tick, config := r.leadership, r.incarnation.tickCount, r.incarnation.config
-	hasMajority := func(voters []NodeID) bool {
-		missingCount := 0
-		for _, progress := range l.progress {
-			if slices.Contains(voters, progress.Node) && (!progress.IsLive || progress.MatchIndex < r.commitIndex) {
-				missingCount++
-			}
-		}
-		return missingCount == 0 || 2*missingCount < len(voters)
+	hasCommittedEntries := func(id NodeID) bool {
+		return !slices.ContainsFunc(l.progress, func(progress ReplicaProgress) bool {
+			return progress.Node == id && (!progress.IsLive || progress.MatchIndex < r.commitIndex)
+		})
 	}
 	m := &l.quorumMonitor
-	if hasMajority(r.configuration.Voters) && hasMajority(r.configuration.OutgoingVoters) {
+	if r.configuration.HasQuorum(hasCommittedEntries) {
 		m.quorumTick = tick
 	}
 	if r.commitIndex > m.commitIndex || r.commitIndex == r.log.last.Index {

@@ -95,8 +95,10 @@ func (d *recoveryDriver) collectInput() *recovery.Input {
 		if peer.isVoter && inc.tickCount <= peer.startTick+contactTicks {
 			input.HasLearnerTimeoutExpired = false
 		}
-		// A move must not end with two voters that cannot reach each other.
-		if !r.isVoter && peer.isVoter && d.getReport(peer) == nil && slices.Contains(r.getAssignedNodes(), peer.session.peer) {
+		// A move must not end with two of three voters that cannot reach each other. Five must replace either of two dead ones.
+		isAssignedVoter := peer.isVoter && slices.Contains(r.getAssignedNodes(), peer.session.peer)
+		//mutation:five.learner true 4 of 4
+		if !r.isVoter && isAssignedVoter && d.getReport(peer) == nil && len(r.configuration.Voters) <= defaultReplicaCount {
 			input.HasReportTimeoutExpired = false
 		}
 	}
@@ -326,6 +328,7 @@ func (r *replica) handlePeerRestart(id NodeID) {
 	} else if r.leader == id {
 		_ = r.raft.ForgetLeader()
 	}
+	r.recovery.discardInheritedVotes()
 	if !r.recovery.IsCaughtUp {
 		r.recovery.advanceRecovery()
 	}

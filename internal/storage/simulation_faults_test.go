@@ -157,11 +157,11 @@ func (s *simulation) reassignShard(nodes []*simulatedNode) {
 	assignment := Assignment{Replicas: slices.Clone(s.placement.Shards[0].Replicas)}
 	for _, node := range nodes[:2] {
 		if !slices.Contains(assignment.Replicas, node.id) {
-			assignment.Replicas[s.random.IntN(len(s.initialVoters))] = node.id
+			assignment.Replicas[s.random.IntN(len(assignment.Replicas))] = node.id
 		}
 	}
 	if slices.Reverse(assignment.Replicas); s.random.IntN(2) == 0 {
-		assignment.Configuration = describeConfiguration(s.history.latest, defaultReplicaCount).Encoded
+		assignment.Configuration = describeConfiguration(s.history.latest).Encoded
 	}
 	s.logEvent("assign nodes %v", assignment.Replicas)
 	s.placement.Version, s.placement.Shards = s.placement.Version+1, []Assignment{assignment}
@@ -177,7 +177,7 @@ func (s *simulation) deliverPlacement(nodes []*simulatedNode) {
 	}
 }
 
-// selectConvergedVoters ends all faults and pauses, and returns the three voters in the order of nodes.
+// selectConvergedVoters ends all faults and pauses, and returns the voters in the order of nodes.
 func (s *simulation) selectConvergedVoters(nodes []*simulatedNode) []*simulatedNode {
 	s.removeFaults()
 	for _, node := range nodes {
@@ -284,7 +284,7 @@ func (s *simulation) acceptLoss(mayLoseWrites bool) {
 	if mayLoseWrites {
 		s.forgetWrites()
 	}
-	s.forceConfiguration(survivors[0], survivors[1])
+	s.forceConfiguration(survivors[0], survivors[1:s.history.latest.GetMinQuorumSize()]...)
 }
 
 // forgetWrites lets the oracles accept that acknowledged writes are lost.
@@ -321,13 +321,18 @@ func (s *simulation) fenceRunningNode(nodes []*simulatedNode) {
 	s.waitUntilConverged()
 }
 
-func (s *simulation) forceConfiguration(source, secondVoter *simulatedNode) {
-	s.logEvent("force voters %d and %d", source.id, secondVoter.id)
+func (s *simulation) forceConfiguration(source *simulatedNode, others ...*simulatedNode) {
+	var otherIDs [2]NodeID
+	for index, node := range others {
+		otherIDs[index] = node.id
+	}
+	s.logEvent("force voters %d and %v", source.id, otherIDs[:len(others)])
 	clear(s.history.leaders)
 	clear(s.history.minTerms)
 	source.runStep(func() {
 		require.NoError(s.t, source.incarnation.forceConfiguration(ForcedConfiguration{
-			ExpectedGeneration: source.getReplica().configuration.Generation, SecondVoter: secondVoter.id, RequestTime: time.Now(),
+			ExpectedGeneration: source.getReplica().configuration.Generation, RequestTime: time.Now(),
+			SecondVoter: otherIDs[0], ThirdVoter: otherIDs[1],
 		}))
 	})
 }

@@ -184,10 +184,7 @@ func (s *simulation) checkDurability(id NodeID, r *replica) {
 			copyCount++
 		}
 	}
-	expectedCount := len(s.initialVoters)/2 + 1
-	if s.history.latest.HistoryId > 0 {
-		expectedCount = 2 // A forced configuration has two voters.
-	}
+	expectedCount := s.minReplicaCount/2 + 1
 	if copyCount < expectedCount && r.log.applied.Index > 0 {
 		s.failRun("node %d applied entry %+v, which %d nodes have synced, expected %d", id, r.log.applied, copyCount, expectedCount)
 	}

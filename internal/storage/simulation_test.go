@@ -83,6 +83,8 @@ type simulation struct {
 	frameDigest *xxhash.Digest
 	register    registerOracle
 	history     replicaHistory
+	// minReplicaCount is the least number of assigned nodes since the replicas last converged.
+	minReplicaCount int
 	// dataLossNode is nil, or the last node that lost data.
 	dataLossNode *simulatedNode
 }
@@ -109,7 +111,7 @@ func runSimulationWithVoters(t *testing.T, seed uint64, voters []NodeID, adjustC
 		s := &simulation{
 			t: t, random: rand.New(rand.NewPCG(seed, 0)), frameDigest: xxhash.New(), history: newReplicaHistory(voters), adjustConfig: adjustConfig,
 			logRetentionBytes: []int64{8 << 10, 1 << 20}[seed/4%2], placement: Placement{Shards: []Assignment{{Replicas: voters}}},
-			initialVoters: voters,
+			initialVoters: voters, minReplicaCount: len(voters),
 		}
 		for index := range uint64(len(voters)) + []uint64{0, 0, 1, 2}[seed%4] {
 			s.nodes = append(s.nodes, &simulatedNode{simulation: s, id: index + 1, disk: faultfs.NewDisk(seed)})
@@ -226,7 +228,7 @@ func (s *simulation) waitUntilConverged() {
 				return !s.hasRecovered(node) || (r != nil && (r.log.last != first.log.last || r.log.applied != r.log.last || len(r.unsynced) > 0))
 			})
 	})
-	s.register.isClientPaused = false
+	s.register.isClientPaused, s.minReplicaCount = false, len(assigned)
 	hashes := map[uint64]bool{}
 	for _, id := range assigned {
 		_, hash, err := s.nodes[id-1].incarnation.node.HashReplica(0)

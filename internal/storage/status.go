@@ -31,7 +31,7 @@ func (r *replica) getRole() Role {
 	switch {
 	case r.leadership != nil:
 		return RoleLeader
-	case !hasFullVote && len(r.configuration.Voters) == r.replicaCount && (!r.configuration.IsJoint() || len(r.configuration.OutgoingVoters) == r.replicaCount):
+	case !hasFullVote && r.configuration.GetVoterSet().IsComplete() && r.configuration.GetOutgoingVoterSet().IsComplete():
 		return RoleLearner
 	case !hasFullVote || !r.recovery.IsCaughtUp:
 		return RoleRecovering

@@ -49,7 +49,7 @@ func (r *replica) searchForLaterHistory() {
 func (r *replica) newSupersededStatus() ShardStatus {
 	return ShardStatus{
 		Shard: int(r.shard), Role: RoleRecovering, Term: r.log.term, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: true, IsQuorumIncomplete: true,
-		Configuration: r.description, SupersedingConfiguration: new(describeConfiguration(r.hosted.configuration, r.replicaCount)),
+		Configuration: r.description, SupersedingConfiguration: new(describeConfiguration(r.hosted.configuration)),
 		LacksKnownCommit: r.knownCommits.lacksKnownCommit(),
 	}
 }

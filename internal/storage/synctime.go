@@ -51,7 +51,7 @@ func computeQuorumSyncTime(leader *replica) time.Duration {
 		}
 	}
 	slices.Sort(times)
-	return times[min(len(leader.configuration.Voters)/2, len(times)-1)]
+	return times[min(leader.configuration.GetVoterSet().GetQuorumSize(), len(times))-1]
 }
 
 // GetSyncTime returns the service time of the sync that a write to shard waits for, if the node leads that shard.

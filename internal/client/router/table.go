@@ -81,8 +81,8 @@ func (t *Table) SetPlacement(placement *topology.Placement) (reroutedShards []in
 	t.view.Store(next)
 	for shard := range t.shards {
 		if current := t.shards[shard].route.Load(); current == nil || !slices.Contains(placement.GetHolders(shard), current.target) {
-			t.shards[shard].route.Store(&route{target: placement.GetReplicas(shard)[0]})
-			t.shards[shard].leader.Store(next.getActivity(placement.GetReplicas(shard)[0]))
+			t.shards[shard].route.Store(&route{target: placement.GetPreferredLeader(shard)})
+			t.shards[shard].leader.Store(next.getActivity(placement.GetPreferredLeader(shard)))
 			reroutedShards = append(reroutedShards, shard)
 		}
 	}

@@ -33,7 +33,7 @@ func newTableFixture(t *testing.T) *tableFixture {
 	f := &tableFixture{t: t, elapsed: time.Hour, failures: map[topology.NodeID]error{}}
 	f.Table = NewTable(topology.NewPlacement(cluster), fakeNetwork{f})
 	f.getElapsed = func() time.Duration { return f.elapsed }
-	require.Equal(t, [3]topology.NodeID{1, 2, 3}, f.GetPlacement().GetReplicas(0))
+	require.Equal(t, []topology.NodeID{1, 2, 3}, f.GetPlacement().GetReplicas(0))
 	return f
 }
 

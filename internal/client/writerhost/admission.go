@@ -20,8 +20,9 @@ const (
 	minSheddingWait = time.Second
 	// maxBriefCongestion is the time in which a node that has become slow gives up its leaders.
 	maxBriefCongestion = 2 * time.Second
-	// replicaCount nodes can be slow together because of one disk or machine.
-	replicaCount = 3
+	// maxAffectedNodeCount nodes can be slow together because of one disk or machine: its own, and the leaders whose
+	// quorums prefer it, of which there are two with five replicas.
+	maxAffectedNodeCount = 3
 	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
 	// timeoutClassCount is the number of shedding states. See getTimeoutClass.
@@ -103,7 +104,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
 		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(timeout, now), now) &&
-			found.hasManyClients() && h.isOverloaded(&found.gate, replicaCount+1, now) {
+			found.hasManyClients() && h.isOverloaded(&found.gate, maxAffectedNodeCount+1, now) {
 			h.shedder.extendShedding(timeout, now)
 			return reserved[:0], found.wrapError(shard, errShed)
 		}

@@ -17,7 +17,7 @@ const reportTimeout = 5 * time.Second
 
 var errOutsideStore = fmt.Errorf("%w: the nodes of a cluster with an outside store hold no data", ErrRefused)
 
-// AcceptLoss resumes each shard whose outage is due to lostNodes alone, from its two most recent running replicas.
+// AcceptLoss resumes each shard whose outage is due to lostNodes alone, from a quorum of its most recent running replicas.
 // It returns those shards once they serve. It refuses a shard that also waits for another node.
 // With KeepWrites, it resumes no shard while any of them may lose a saved write.
 func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, policy LossPolicy) (shards []int, err error) {
@@ -48,7 +48,7 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, po
 			shard, outage := report.Shard, report.Outage
 			isAffected := slices.Contains(affectedShards, shard) || slices.Contains(shards, shard) || outage.countNamedNodes(lostNodes) > 0
 			switch {
-			case isAffected && report.IsServing && report.VotingReplicaCount < 2 && time.Since(startTime) < reportTimeout:
+			case isAffected && report.IsServing && report.VotingReplicaCount <= len(report.Replicas)/2 && time.Since(startTime) < reportTimeout:
 				pendingErr = fmt.Errorf("the leader of shard %d may have lost its quorum", shard)
 			case report.IsServing || !isAffected:
 			case outage == nil && time.Since(startTime) > reportTimeout && status.isWaitingForAny(shard, lostNodes) && !slices.Contains(shards, shard):
@@ -114,9 +114,13 @@ func (o *ShardOutage) countNamedNodes(namedNodes []topology.NodeID) int {
 func (c *Client) forceConfiguration(ctx context.Context, shard int, outage *ShardOutage) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	_, err := c.sendRequest(ctx, outage.survivors[0], &adminpb.Request{Body: &adminpb.Request_ForceConfiguration{ForceConfiguration: &adminpb.ForcedConfiguration{
+	request := &adminpb.ForcedConfiguration{
 		Shard: uint32(shard), ExpectedGeneration: outage.generation, SecondVoter: outage.survivors[1], UnixTimeUs: time.Now().UnixMicro(),
 		IsLossChecked: true,
-	}}})
+	}
+	if outage.quorumSize > minQuorumSize {
+		request.ThirdVoter = outage.survivors[2]
+	}
+	_, err := c.sendRequest(ctx, outage.survivors[0], &adminpb.Request{Body: &adminpb.Request_ForceConfiguration{ForceConfiguration: request}})
 	return err
 }

@@ -87,8 +87,8 @@ type NodeReport struct {
 
 // ShardReport summarizes the replicas of one shard.
 type ShardReport struct {
-	Shard    int                                    `json:"shard"`
-	Replicas [topology.ReplicaCount]topology.NodeID `json:"replicas"`
+	Shard    int               `json:"shard"`
+	Replicas []topology.NodeID `json:"replicas"`
 	// Leader is the reachable node that leads in the highest term, or 0.
 	Leader    topology.NodeID `json:"leader"`
 	IsServing bool            `json:"is_serving"`
@@ -232,7 +232,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 		}
 	}
 	for shard, leader := range leaders {
-		status.Shards[shard].Shard, status.Shards[shard].Replicas = shard, placement.GetReplicas(shard)
+		status.Shards[shard].Shard, status.Shards[shard].Replicas = shard, append([]topology.NodeID{}, placement.GetReplicas(shard)...)
 		if leader.GetIsServing() {
 			status.ServingShardCount++
 		}

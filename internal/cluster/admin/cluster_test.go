@@ -39,8 +39,8 @@ func TestSummaryCountsEachShardOnce(t *testing.T) {
 	require.Equal(t, 2, status.ReachableNodeCount)
 	require.Equal(t, &UndecidedTransaction{TransactionID: "older", Shard: 1, AgeSeconds: 10}, status.OldestUndecided)
 	require.Equal(t, []ShardReport{
-		{Shard: 0, Replicas: [3]uint32{1, 2, 3}, Leader: 2, IsServing: true, VotingReplicaCount: 2},
-		{Shard: 1, Replicas: [3]uint32{2, 3, 1}, Leader: 2, IsServing: true, VotingReplicaCount: 1},
+		{Shard: 0, Replicas: []uint32{1, 2, 3}, Leader: 2, IsServing: true, VotingReplicaCount: 2},
+		{Shard: 1, Replicas: []uint32{2, 3, 1}, Leader: 2, IsServing: true, VotingReplicaCount: 1},
 	}, status.Shards)
 	require.Equal(t, "key of older", status.HotKeys[0].Key)
 	require.Nil(t, summarizeExample(nil).StatusRecords)

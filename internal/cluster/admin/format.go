@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
-	"jubilee.example/jubilee/internal/config/topology"
 )
 
 const (
@@ -36,11 +35,8 @@ func (s *ClusterStatus) Format(includesAllShards bool) string {
 	s.Membership.writeMoves(table)
 	header := "\nSHARD\tLEADER\tREPLICAS\tVOTING\tSERVING\n"
 	for _, shard := range s.Shards {
-		if includesAllShards || !shard.IsServing || shard.VotingReplicaCount < topology.ReplicaCount {
-			leader := "none"
-			if shard.Leader != 0 {
-				leader = fmt.Sprint(shard.Leader)
-			}
+		if includesAllShards || !shard.IsServing || !shard.HasAllVoters() {
+			leader := formatNodeID(shard.Leader)
 			fmt.Fprintf(table, "%s%d\t%s\t%v\t%d\t%t\n", header, shard.Shard, leader, shard.Replicas, shard.VotingReplicaCount, shard.IsServing)
 			header = ""
 		}

@@ -104,10 +104,10 @@ func checkResumptionIsLossless(shards []ShardReport) error {
 		ErrRefused, formatShards(lossyShards), nodes, discardRemedy)
 }
 
-// isLossless reports whether the survivors have every commit: each is on two replicas, and at most one of those is lost.
+// isLossless reports whether the survivors have every commit: each is on quorumSize replicas, and fewer are lost.
 func (o *ShardOutage) isLossless() bool {
 	//mutation:discard.lostCount true 1 of 3
 	//mutation:discard.reportedLoss true 3 of 3
 	//mutation:discard.intactCount true 2 of 3
-	return len(o.listLostNodes()) <= 1 && o.intactCount >= 2 && !o.isLossReported
+	return len(o.listLostNodes()) < o.quorumSize && o.intactCount >= o.quorumSize && !o.isLossReported
 }

@@ -261,13 +261,16 @@ func checkSurvivorsConnected(replicas map[topology.NodeID]*adminpb.ReplicaStatus
 }
 
 func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*adminpb.ReplicaStatus, stoppedNodes []topology.NodeID) error {
-	if move := current.GetTable().Shards[shard].Move; move != nil {
-		return fmt.Errorf("shard %d is moving from node %d to node %d", shard, move.Source, move.Target)
+	if entry := current.GetTable().Shards[shard]; topology.IsResizing(entry) {
+		return fmt.Errorf("shard %d is changing to %d replicas", shard, len(entry.Replicas))
+	} else if entry.Move != nil {
+		return fmt.Errorf("shard %d is moving from node %d to node %d", shard, entry.Move.Source, entry.Move.Target)
 	}
 	holders := current.GetHolders(shard)
 	survivors := slices.DeleteFunc(slices.Clone(holders), func(node topology.NodeID) bool { return slices.Contains(stoppedNodes, node) })
-	if len(survivors) < topology.ReplicaCount-1 {
-		return fmt.Errorf("%w: shard %d has replicas %v, of which only one may stop at a time", ErrRefused, shard, holders)
+	if len(survivors) <= len(holders)/2 {
+		limit := map[int]string{topology.DefaultReplicaCount: "one", topology.MaxReplicaCount: "two"}[len(holders)]
+		return fmt.Errorf("%w: shard %d has replicas %v, of which only %s may stop at a time", ErrRefused, shard, holders, limit)
 	}
 	var leader *adminpb.ReplicaStatus
 	for _, replica := range replicas {

@@ -22,10 +22,12 @@ type Membership struct {
 	DeadNodeTimeoutSeconds float64 `json:"dead_node_timeout_seconds"`
 	MaxMoves               uint32  `json:"max_moves"`
 	AssumesNoDiskRollback  bool    `json:"assume_no_disk_rollback"`
+	ReplicaCount           int     `json:"replica_count"`
 	Moves                  []Move  `json:"moves"`
 }
 
 // Move is the replacement of one replica of Shard. Target equals Source if the move is being undone.
+// Source is 0 if the move changes the replica count, and so is Target if it only removes replicas.
 type Move struct {
 	Shard  int             `json:"shard"`
 	Source topology.NodeID `json:"source"`
@@ -39,7 +41,7 @@ func (s *ClusterStatus) addMembership(table *topologypb.Table, leaders []*adminp
 	s.Membership = Membership{
 		Version: table.Version, Moves: []Move{},
 		DeadNodeTimeoutSeconds: float64(table.Settings.GetDeadNodeTimeoutMs()) / 1000, MaxMoves: table.Settings.GetMaxMoves(),
-		AssumesNoDiskRollback: table.Settings.GetAssumesNoDiskRollback(),
+		AssumesNoDiskRollback: table.Settings.GetAssumesNoDiskRollback(), ReplicaCount: topology.GetReplicaCount(table),
 	}
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
@@ -51,8 +53,15 @@ func (s *ClusterStatus) addMembership(table *topologypb.Table, leaders []*adminp
 		}
 	}
 	for index, shard := range table.Shards {
-		if move := shard.GetMove(); move != nil {
-			s.Membership.Moves = append(s.Membership.Moves, Move{index, move.Source, move.Target, leaders[index].GetSnapshotBytes()})
+		if shard.GetMove() == nil {
+			continue
+		}
+		targets := topology.ListMoveTargets(shard)
+		if len(targets) == 0 {
+			targets = []topology.NodeID{0}
+		}
+		for _, target := range targets {
+			s.Membership.Moves = append(s.Membership.Moves, Move{index, shard.Move.Source, target, leaders[index].GetSnapshotBytes()})
 		}
 	}
 }
@@ -64,7 +73,7 @@ func (m *Membership) writeSummary(table io.Writer) {
 	}
 	fmt.Fprintf(table, "placement\tversion %d, controller on node %d: %s\n", m.Version, m.Controller, cmp.Or(m.PendingWork, "balanced"))
 	fmt.Fprintf(table, "placement settings\t%s\n",
-		FormatSettings(time.Duration(m.DeadNodeTimeoutSeconds*float64(time.Second)), m.MaxMoves, m.AssumesNoDiskRollback))
+		FormatSettings(time.Duration(m.DeadNodeTimeoutSeconds*float64(time.Second)), m.MaxMoves, m.ReplicaCount, m.AssumesNoDiskRollback))
 }
 
 func (m *Membership) writeMoves(table io.Writer) {
@@ -72,8 +81,15 @@ func (m *Membership) writeMoves(table io.Writer) {
 		fmt.Fprint(table, "\nMOVING SHARD\tFROM\tTO\tCOPIED\n")
 	}
 	for _, move := range m.Moves {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%d MiB\n", move.Shard, move.Source, move.Target, move.SnapshotBytes/mebibyte)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d MiB\n", move.Shard, formatNodeID(move.Source), formatNodeID(move.Target), move.SnapshotBytes/mebibyte)
 	}
+}
+
+func formatNodeID(id topology.NodeID) string {
+	if id == 0 {
+		return "none"
+	}
+	return fmt.Sprint(id)
 }
 
 func formatMembership(node NodeReport) string {

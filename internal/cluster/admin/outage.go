@@ -11,6 +11,9 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
+// minQuorumSize is that of three replicas.
+const minQuorumSize = topology.DefaultReplicaCount/2 + 1
+
 // ShardOutage names the nodes for which a shard without a leader waits.
 type ShardOutage struct {
 	// DownNodes have a replica, and do not answer or have a failed disk.
@@ -36,12 +39,16 @@ type ShardOutage struct {
 	// generation is the highest among the survivors. isConverged means that all their replicas have it.
 	generation  uint64
 	isConverged bool
+	// quorumSize is that of generation, and the number of voters that AcceptLoss forces.
+	quorumSize int
 }
 
 type nodeReplica struct {
 	node topology.NodeID
 	*adminpb.ReplicaStatus
 }
+
+func (r nodeReplica) getQuorumSize() int { return max(int(r.QuorumSize), minQuorumSize) }
 
 // listRunningReplicas returns the nodes that are in service, and their replicas by shard.
 func (s *ClusterStatus) listRunningReplicas() (isRunning map[topology.NodeID]bool, replicas [][]nodeReplica) {
@@ -87,7 +94,7 @@ func (s *ClusterStatus) addOutages(placement *topology.Placement) {
 	}
 }
 
-// sortSurvivors puts the most recent logs first. But two complete voters precede all other replicas: they hold
+// sortSurvivors puts the most recent logs first. But a quorum of complete voters precedes all other replicas: it holds
 // every commit, and a voter that is left out could still form a quorum with a lost node.
 func sortSurvivors(replicas []nodeReplica) {
 	slices.SortStableFunc(replicas, func(a, b nodeReplica) int {
@@ -101,7 +108,7 @@ func sortSurvivors(replicas []nodeReplica) {
 			others = append(others, replica)
 		}
 	}
-	if len(completeVoters) >= 2 {
+	if len(completeVoters) >= replicas[0].getQuorumSize() {
 		copy(replicas, append(completeVoters, others...))
 	}
 }
@@ -111,7 +118,7 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 	sortSurvivors(replicas)
 	latest, isDown := replicas[0], func(node topology.NodeID) bool { return !isRunning[node] }
 	outage := &ShardOutage{
-		DownNodes: []topology.NodeID{}, IncompleteNodes: []topology.NodeID{},
+		DownNodes: []topology.NodeID{}, IncompleteNodes: []topology.NodeID{}, quorumSize: latest.getQuorumSize(),
 		hasData: latest.LastIndex > 0, generation: latest.Generation, isConverged: replicas[len(replicas)-1].Generation == latest.Generation,
 	}
 	isBlocked := slices.ContainsFunc(latest.Voters, isDown)
@@ -133,8 +140,8 @@ func findOutage(replicas []nodeReplica, holders []topology.NodeID, isRunning map
 		return nil
 	}
 	outage.IncompleteNodes = append(outage.IncompleteNodes, outage.copiedNodes...)
-	// A majority had the commit. If the voters that are down or incomplete are fewer, any other voter may have had it.
-	if isCommitLost && len(latest.Voters)-len(runningVoters)+len(outage.IncompleteNodes) <= len(latest.Voters)/2 {
+	// A quorum had the commit. If the voters that are down or incomplete are fewer, any other voter may have had it.
+	if isCommitLost && len(latest.Voters)-len(runningVoters)+len(outage.IncompleteNodes) < max(len(latest.Voters)/2+1, outage.quorumSize) {
 		outage.IncompleteNodes = runningVoters
 	}
 	slices.Sort(outage.IncompleteNodes)
@@ -175,7 +182,7 @@ func (o *ShardOutage) listLostNodes() []topology.NodeID {
 }
 
 // isResumable reports whether the survivors can continue without the lost nodes.
-func (o *ShardOutage) isResumable() bool { return o.hasData && len(o.survivors) >= 2 }
+func (o *ShardOutage) isResumable() bool { return o.hasData && len(o.survivors) >= o.quorumSize }
 
 // describeOutage states the cause and the remedies.
 func (o *ShardOutage) describeOutage() string {
@@ -209,6 +216,9 @@ func (o *ShardOutage) describeOutage() string {
 	precondition := ""
 	if !o.isResumable() {
 		precondition = "start one with an empty data directory and "
+	}
+	if missingCount := o.quorumSize - len(o.survivors); missingCount > 1 {
+		precondition = fmt.Sprintf("start %d with empty data directories and ", missingCount)
 	}
 	return fmt.Sprintf("%s. %s. If that is impossible, %s%s", strings.Join(causes, ", and "), remedy, precondition, o.describeLossCommand())
 }

@@ -11,8 +11,11 @@ import (
 )
 
 // FormatSettings describes the settings of `jubilee node configure`.
-func FormatSettings(deadNodeTimeout time.Duration, maxMoves uint32, assumesNoDiskRollback bool) string {
+func FormatSettings(deadNodeTimeout time.Duration, maxMoves uint32, replicaCount int, assumesNoDiskRollback bool) string {
 	text := fmt.Sprintf("dead node timeout %s, max moves %d", deadNodeTimeout, maxMoves)
+	if replicaCount > topology.DefaultReplicaCount {
+		text += fmt.Sprintf(", %d replicas", replicaCount)
+	}
 	if assumesNoDiskRollback {
 		text += ", assuming no disk rollback"
 	}

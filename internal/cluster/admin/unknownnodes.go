@@ -58,7 +58,7 @@ func (s *ClusterStatus) checkUnknownNodes() error {
 
 // checkUnnamedNodes refuses the loss of a majority while a node outside lostNodes may know that the shard has moved.
 func (s *ClusterStatus) checkUnnamedNodes(outage *ShardOutage, lostNodes []topology.NodeID) error {
-	if s.hasController() || (len(outage.listLostNodes()) < 2 && len(s.unknownNodes) == 0) {
+	if s.hasController() || (len(outage.listLostNodes()) < outage.quorumSize && len(s.unknownNodes) == 0) {
 		return nil
 	}
 	if err := s.checkUnknownNodes(); err != nil {

@@ -28,12 +28,7 @@ func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topol
 			setAddress(topology.FindNode(table, body.SetAddress.GetId()), body.SetAddress)
 		}
 	case *topologypb.Change_SetSettings_:
-		table.Settings = &topologypb.Settings{
-			DeadNodeTimeoutMs: *cmp.Or(body.SetSettings.DeadNodeTimeoutMs, new(table.Settings.GetDeadNodeTimeoutMs())),
-			MaxMoves:          *cmp.Or(body.SetSettings.MaxMoves, new(table.Settings.GetMaxMoves())),
-			AssumesNoDiskRollback: *cmp.Or(
-				body.SetSettings.AssumesNoDiskRollback, new(table.Settings.GetAssumesNoDiskRollback())),
-		}
+		err = setSettings(table, body.SetSettings)
 	case *topologypb.Change_SetLeaderPolicy_:
 		err = setLeaderPolicy(table, body.SetLeaderPolicy.GetPolicy())
 	default:
@@ -47,6 +42,33 @@ func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topol
 	}
 	table.Version++
 	return topology.NewPlacementFromTable(table)
+}
+
+func setSettings(table *topologypb.Table, request *topologypb.Change_SetSettings) error {
+	previous := table.Settings
+	replicaCount := int(*cmp.Or(request.ReplicaCount, new(uint32(topology.GetReplicaCount(table)))))
+	table.Settings = &topologypb.Settings{
+		DeadNodeTimeoutMs:     *cmp.Or(request.DeadNodeTimeoutMs, new(previous.GetDeadNodeTimeoutMs())),
+		MaxMoves:              *cmp.Or(request.MaxMoves, new(previous.GetMaxMoves())),
+		AssumesNoDiskRollback: *cmp.Or(request.AssumesNoDiskRollback, new(previous.GetAssumesNoDiskRollback())),
+		ReplicaCount:          uint32(topology.EncodeReplicaCount(replicaCount)),
+	}
+	if err := topology.CheckReplicaCount("replica count", replicaCount); err != nil {
+		return err
+	}
+	if activeCount := countActiveNodes(table); activeCount < replicaCount {
+		return fmt.Errorf("the cluster has %d active nodes, below the replica count %d: add nodes first", activeCount, replicaCount)
+	}
+	return nil
+}
+
+func countActiveNodes(table *topologypb.Table) (activeCount int) {
+	for _, node := range table.Nodes {
+		if node.State == topologypb.Node_ACTIVE {
+			activeCount++
+		}
+	}
+	return activeCount
 }
 
 func addNode(table *topologypb.Table, request *topologypb.Change_AddNode) error {
@@ -107,14 +129,8 @@ func setState(table *topologypb.Table, id topology.NodeID, state topologypb.Node
 		return fmt.Errorf("node %d was removed from the cluster", id)
 	}
 	node.State, node.Successor = state, 0
-	activeCount := 0
-	for _, other := range table.Nodes {
-		if other.State == topologypb.Node_ACTIVE {
-			activeCount++
-		}
-	}
-	if activeCount < topology.ReplicaCount {
-		return fmt.Errorf("without node %d the cluster has %d active nodes, below the minimum %d: add a node first", id, activeCount, topology.ReplicaCount)
+	if activeCount, minCount := countActiveNodes(table), topology.GetReplicaCount(table); activeCount < minCount {
+		return fmt.Errorf("without node %d the cluster has %d active nodes, below the minimum %d: add a node first", id, activeCount, minCount)
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func TestRandomHistoriesFinishDespitePermanentFailures(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			m := newModel(t, seed, 3+random.IntN(4), 1+random.IntN(20), 1+random.IntN(3))
 			require.NoError(t, m.tryChange(newSettingsChange(&topologypb.Change_SetSettings{MaxMoves: new(1 + random.Uint32N(8))})))
-			voters := make([][topology.ReplicaCount]topology.NodeID, m.current.GetShardCount())
+			voters := make([][]topology.NodeID, m.current.GetShardCount())
 			for shard := range voters {
 				voters[shard] = m.current.GetReplicas(shard)
 			}
@@ -74,8 +74,8 @@ func TestRandomHistoriesFinishDespitePermanentFailures(t *testing.T) {
 				case 4, 5, 6:
 					m.addNode("", id)
 				default:
-					if !slices.ContainsFunc(voters, func(ids [topology.ReplicaCount]topology.NodeID) bool {
-						return slices.Contains(ids[:], id) && slices.ContainsFunc(ids[:], isDown)
+					if !slices.ContainsFunc(voters, func(ids []topology.NodeID) bool {
+						return slices.Contains(ids, id) && slices.ContainsFunc(ids, isDown)
 					}) {
 						m.setInService(id, false)
 					}
@@ -83,14 +83,14 @@ func TestRandomHistoriesFinishDespitePermanentFailures(t *testing.T) {
 				for range random.IntN(1 << random.IntN(6)) {
 					allowsConvergence := random.IntN(3) == 0
 					for shard := range voters {
-						if replicas := m.current.GetReplicas(shard); allowsConvergence && !slices.ContainsFunc(replicas[:], isDown) {
+						if replicas := m.current.GetReplicas(shard); allowsConvergence && !slices.ContainsFunc(replicas, isDown) {
 							voters[shard] = replicas
 						}
 					}
 					m.planWithConvergence(allowsConvergence)
 				}
 			}
-			for len(slices.DeleteFunc(m.getRetainedNodes(), func(node *topologypb.Node) bool { return isDown(node.Id) })) < topology.ReplicaCount {
+			for len(slices.DeleteFunc(m.getRetainedNodes(), func(node *topologypb.Node) bool { return isDown(node.Id) })) < topology.DefaultReplicaCount {
 				m.addNode("0", 0)
 			}
 			m.requireCompletion()

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -234,12 +235,20 @@ func (c *Controller) Change(ctx context.Context, change *topologypb.Change) (*to
 	if !c.isLeader.Load() {
 		return nil, fmt.Errorf("%w: node %d does not lead shard %d", ErrUnavailable, c.config.NodeID, TableShard)
 	}
-	if change.GetSetLeaderPolicy().GetPolicy() != nil {
-		if err := c.config.Follower.config.Transport.GetVersionGate().CheckFeature(leaderPolicyFeature); err != nil {
-			return nil, err
-		}
+	if err := checkFeatures(c.config.Follower.config.Transport.GetVersionGate(), change); err != nil {
+		return nil, err
 	}
 	return c.updateTable(ctx, func(stored *topology.Placement) (*topology.Placement, error) { return ApplyChange(stored, change) })
+}
+
+func checkFeatures(gate *version.Gate, change *topologypb.Change) error {
+	switch {
+	case change.GetSetLeaderPolicy().GetPolicy() != nil:
+		return gate.CheckFeature(leaderPolicyFeature)
+	case change.GetSetSettings().GetReplicaCount() == topology.MaxReplicaCount:
+		return gate.CheckFeature(topology.FiveReplicasFeature)
+	}
+	return nil
 }
 
 // updateTable reads the table, stores the result of edit if that differs, and installs it.
@@ -316,7 +325,7 @@ func logChanges(logger *slog.Logger, previous, next *topologypb.Table) {
 	}
 	for index, shard := range next.Shards {
 		if move := shard.Move; move.GetVersion() == next.Version {
-			logger.Info("move started", "shard_id", index, "source", move.Source, "target", move.Target)
+			logger.Info("move started", "shard_id", index, "source", move.Source, "target", move.Target, "replicas", shard.Replicas)
 		} else if move == nil && previous.Shards[index].Move != nil {
 			logger.Info("move finished", "shard_id", index, "replicas", shard.Replicas)
 		}

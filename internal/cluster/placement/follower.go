@@ -166,7 +166,7 @@ func CheckCompatible(local, other *topology.Placement) error {
 		return fmt.Errorf("the placement table has %d shards, but shard_count is %d", other.GetShardCount(), local.GetShardCount())
 	case local.GetVersion() != 0 && other.GetFingerprint() != local.GetFingerprint():
 		return fmt.Errorf("the placement table has fingerprint %016x, but storage_nodes implies %016x: "+
-			"restore the original list and placement_version (absent before 0.5.0), or replace them by seeds",
+			"restore the original list, replica_count and placement_version (absent before 0.5.0), or replace them by seeds",
 			other.GetFingerprint(), local.GetFingerprint())
 	}
 	return nil

@@ -35,7 +35,7 @@ func setLeaderPolicy(table *topologypb.Table, policy *topologypb.LeaderPolicy) e
 
 // listLeaderCandidates returns the retained replicas of shard that the leader policy permits, or else all retained ones.
 func (p *planner) listLeaderCandidates(shard int) []*nodeState {
-	retained := slices.DeleteFunc(slices.Clone(p.replicas[shard][:]), func(node *nodeState) bool { return !node.isRetained() })
+	retained := slices.DeleteFunc(slices.Clone(p.replicas[shard]), func(node *nodeState) bool { return !node.isRetained() })
 	isPermitted := func(node *nodeState) bool { return !topology.IsAvoidedLeader(p.table.LeaderPolicy, node.Node) }
 	if !slices.ContainsFunc(retained, isPermitted) {
 		return retained
@@ -99,8 +99,8 @@ func (p *planner) shiftLeadership(first *nodeState, ledShards map[*nodeState][]i
 }
 
 func (p *planner) setLeader(shard int, leader *nodeState) {
-	replicas, ids := &p.replicas[shard], p.table.Shards[shard].Replicas
-	position := slices.Index(replicas[:], leader)
+	replicas, ids := p.replicas[shard], p.table.Shards[shard].Replicas
+	position := slices.Index(replicas, leader)
 	if position == 0 {
 		return
 	}

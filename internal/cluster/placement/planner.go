@@ -87,16 +87,17 @@ type planner struct {
 	table      *topologypb.Table
 	nodes      []*nodeState
 	nodesByID  map[topology.NodeID]*nodeState
-	replicas   [][topology.ReplicaCount]*nodeState // By shard: the desired replicas, after the reserved moves.
+	replicas   [][]*nodeState // By shard: the desired replicas, after the reserved moves.
 	shardBytes map[uint32]int64
 
-	freeMoveCount, meanReplicaCount, capacity int
-	stabilityPeriod                           time.Duration
-	pendingWork                               string
+	// replicaCount is the setting, which is per shard. meanReplicaCount and capacity are per node.
+	replicaCount, freeMoveCount, meanReplicaCount, capacity int
+	stabilityPeriod                                         time.Duration
+	pendingWork                                             string
 }
 
 // ComputePlan is a pure function that takes the next step toward a placement in which, in descending
-// priority: no dead, draining or leaving node has a replica; each shard is divided evenly among the
+// priority: no dead, draining or leaving node has a replica; each shard has the replica count, divided evenly among the
 // zones; nodes have equal numbers of replicas; nodes have few Raft peers; and they lead equal
 // numbers of shards. The initial table stays as it is until a node dies, unless a shard can gain a zone.
 func ComputePlan(current *topologypb.Table, observation Observation) Plan {
@@ -107,8 +108,9 @@ func ComputePlan(current *topologypb.Table, observation Observation) Plan {
 	if current.Version == topology.InitialVersion {
 		p.spreadOverZones()
 	} else {
+		p.shrinkShards()
 		p.redirectMoves()
-		if isEvacuated := p.evacuateNodes(); isEvacuated {
+		if isEvacuated := p.evacuateNodes(); isEvacuated && p.growShards() {
 			p.spreadOverZones()
 			p.balanceReplicas()
 		}
@@ -148,7 +150,8 @@ func CountMoves(table *topologypb.Table) (moveCount int) {
 // newPlanner also ends the moves that have converged.
 func newPlanner(table *topologypb.Table, observation Observation) *planner {
 	p := &planner{
-		table: table, nodesByID: map[topology.NodeID]*nodeState{}, replicas: make([][topology.ReplicaCount]*nodeState, len(table.Shards)),
+		table: table, nodesByID: map[topology.NodeID]*nodeState{}, replicas: make([][]*nodeState, len(table.Shards)),
+		replicaCount:    topology.GetReplicaCount(table),
 		stabilityPeriod: min(cmp.Or(getDeadNodeTimeout(table), maxStabilityPeriod), maxStabilityPeriod),
 	}
 	for _, node := range table.Nodes {
@@ -166,8 +169,8 @@ func newPlanner(table *topologypb.Table, observation Observation) *planner {
 		}
 		for position, id := range topology.ListHolders(shard) {
 			p.nodesByID[id].holdingCount++
-			if position < topology.ReplicaCount {
-				p.replicas[index][position] = p.nodesByID[id]
+			if position < len(shard.Replicas) {
+				p.replicas[index] = append(p.replicas[index], p.nodesByID[id])
 			}
 		}
 	}
@@ -214,9 +217,12 @@ func (p *planner) countReplicas() {
 		p.addReplicas(index, 1)
 		// A move of a shard without a quorum transfers nothing, and must not delay other moves.
 		if shard.Move != nil && p.hasQuorum(index) {
-			target := p.nodesByID[shard.Move.Target]
-			target.incomingCount++
-			if p.hasSpace(target, index) { // A refused move delays only the moves to its own target.
+			isRefused := false
+			for _, id := range topology.ListMoveTargets(shard) {
+				p.nodesByID[id].incomingCount++
+				isRefused = isRefused || !p.hasSpace(p.nodesByID[id], index)
+			}
+			if !isRefused { // A refused move delays only the moves to its own targets.
 				p.freeMoveCount--
 			}
 		}
@@ -230,7 +236,7 @@ func (p *planner) countReplicas() {
 			successor.isReserved = true
 		}
 	}
-	p.meanReplicaCount = topology.ReplicaCount * len(p.table.Shards) / max(retainedCount, 1)
+	p.meanReplicaCount = p.replicaCount * len(p.table.Shards) / max(retainedCount, 1)
 	p.capacity = topology.GetNodeCapacity(p.meanReplicaCount)
 }
 
@@ -258,14 +264,14 @@ func (p *planner) getSuccessor(node *nodeState) *nodeState {
 func (p *planner) hasQuorum(shard int) bool {
 	count, move := 0, p.table.Shards[shard].Move
 	for _, node := range p.replicas[shard] {
-		if node.Id == move.GetTarget() {
+		if node.Id == move.GetTarget() && move.Source != 0 {
 			node = p.nodesByID[move.Source]
 		}
 		if node.isVoting(shard) {
 			count++
 		}
 	}
-	return count > topology.ReplicaCount/2
+	return count > len(p.replicas[shard])/2
 }
 
 // candidateMove is a possible replacement of the desired replica at position of shard.
@@ -325,10 +331,15 @@ func (p *planner) hasFailed(node *nodeState) bool {
 	return node.IsDead || !node.IsInService && node.Duration >= p.stabilityPeriod
 }
 
+// isAbandoned reports whether node has failed and should hold no replica.
+func (p *planner) isAbandoned(node *nodeState) bool {
+	return !node.isRetained() && !node.IsInService && p.hasFailed(node)
+}
+
 // isRebuildCutOff reports whether the source of the move of shard has failed, and its target gets no answer from a replica in service.
 func (p *planner) isRebuildCutOff(shard int) bool {
 	move := p.table.Shards[shard].Move
-	return p.hasFailed(p.nodesByID[move.Source]) && slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool {
+	return p.hasFailed(p.nodesByID[move.Source]) && slices.ContainsFunc(p.replicas[shard], func(node *nodeState) bool {
 		return node.IsInService && min(node.Duration, p.nodesByID[move.Target].WaitDurations[node.Id]) >= p.stabilityPeriod
 	})
 }
@@ -339,9 +350,12 @@ func (p *planner) redirectMoves() {
 	for index, shard := range p.table.Shards {
 		if shard.Move == nil {
 			continue
+		} else if topology.IsResizing(shard) {
+			p.redirectResize(index)
+			continue
 		}
 		source, target := p.nodesByID[shard.Move.Source], p.nodesByID[shard.Move.Target]
-		position := slices.IndexFunc(p.replicas[index][:], func(node *nodeState) bool { return !node.isRetained() && !node.IsInService && p.hasFailed(node) })
+		position := slices.IndexFunc(p.replicas[index], p.isAbandoned)
 		isUrgent, needsOtherTarget, isTargetValid := position >= 0, !p.hasSpace(source, index), false
 		if !isUrgent {
 			isTargetValid = !p.hasFailed(target) && !p.isRebuildCutOff(index) && (target.isRetained() || target == source && target.IsInService)

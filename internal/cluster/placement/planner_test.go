@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -81,7 +82,8 @@ func (m *model) runStep() (isChanged bool) {
 	}
 	previous, convergences := m.current.GetTable(), map[int]Convergence{}
 	for index, shard := range previous.Shards {
-		if shard.Move != nil && m.health[shard.Move.Target].IsInService && m.random.IntN(2) == 0 {
+		isDown := func(id topology.NodeID) bool { return !m.health[id].IsInService }
+		if shard.Move != nil && !slices.ContainsFunc(topology.ListMoveTargets(shard), isDown) && m.random.IntN(2) == 0 {
 			convergences[index] = Convergence{Version: previous.Version}
 		}
 	}
@@ -107,6 +109,12 @@ func (m *model) checkTransition(previous, next *topologypb.Table, convergences m
 		switch {
 		case !slices.Equal(m.current.GetInitialReplicas(index), m.initial.GetHolders(index)):
 			m.t.Fatalf("shard %d has lost its initial replicas: %v", index, shard)
+		case len(shard.Replicas) != len(before.Replicas):
+			require.True(m.t, topology.IsResizing(shard))
+			require.Subset(m.t, topology.ListHolders(shard), before.Replicas)
+			if before.Move == nil || hasConverged {
+				startedCount++
+			}
 		case len(added) > 1 || len(added) == 1 && (added[0] != shard.Move.GetTarget() || !m.health[added[0]].IsInService):
 			m.t.Fatalf("shard %d changed from %v to %v", index, before, shard)
 		case before.Move != nil && !hasConverged && shard.Move.GetSource() != before.Move.Source:
@@ -168,7 +176,7 @@ func getSpread(sorted []int) int { return sorted[len(sorted)-1] - sorted[0] }
 // checkFinal checks a placement for which the planner has no work.
 func (m *model) checkFinal() {
 	table, retained := m.current.GetTable(), m.getRetainedNodes()
-	capacity := 2 * (topology.ReplicaCount*len(table.Shards)/len(retained) + 1)
+	capacity := 2 * (topology.GetReplicaCount(table)*len(table.Shards)/len(retained) + 1)
 	for _, node := range table.Nodes {
 		require.NotEqual(m.t, topologypb.Node_LEAVING, node.State)
 		require.True(m.t, slices.Contains(retained, node) || m.countReplicas(node.Id) == 0, "node %v has replicas", node)
@@ -180,13 +188,15 @@ func (m *model) checkFinal() {
 		}
 	}
 	for index, shard := range table.Shards {
-		zones := map[string]bool{}
+		require.Len(m.t, shard.Replicas, topology.GetReplicaCount(table))
+		zoneCounts := map[string]int{}
 		for _, id := range shard.Replicas {
-			zones[topology.FindNode(table, id).Zone] = true
+			zoneCounts[topology.FindNode(table, id).Zone]++
 			require.LessOrEqual(m.t, m.countLeaders(shard.Replicas[0]), m.countLeaders(id)+1, "shard %d", index)
 		}
 		for _, node := range retained {
-			require.True(m.t, len(zones) == topology.ReplicaCount || zones[node.Zone] || m.countReplicas(node.Id) >= capacity, "shard %d could use node %d", index, node.Id)
+			isEven := zoneCounts[node.Zone]+1 >= slices.Max(slices.Collect(maps.Values(zoneCounts)))
+			require.True(m.t, isEven || slices.Contains(shard.Replicas, node.Id) || m.countReplicas(node.Id) >= capacity, "shard %d could use node %d", index, node.Id)
 		}
 	}
 }
@@ -298,8 +308,8 @@ func TestReplacementInheritsExactlyTheShardsOfItsPredecessor(t *testing.T) {
 		successor := m.addNode("", 5)
 		require.Equal(t, 15, m.runUntilFinal())
 		for shard := range m.current.GetShardCount() {
-			expected := m.initial.GetReplicas(shard)
-			if position := slices.Index(expected[:], 5); position >= 0 {
+			expected := slices.Clone(m.initial.GetReplicas(shard))
+			if position := slices.Index(expected, 5); position >= 0 {
 				expected[position] = successor
 			}
 			require.Equal(t, expected, m.current.GetReplicas(shard))

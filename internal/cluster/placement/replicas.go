@@ -29,8 +29,8 @@ func (p *planner) evacuateReplica(shard, position int) (isThrottled bool) {
 	case !target.IsInService:
 		p.notePendingWork("node %d, which replaces node %d, is not in service", target.Id, sourceNode.Id)
 	case !p.hasQuorum(shard):
-		p.notePendingWork("shard %d cannot move, because fewer than 2 of its replicas vote", shard)
-	// Until its move starts, a replica that is out of service keeps the other two from restarting.
+		p.notePendingWork("shard %d cannot move, because fewer than %d of its replicas vote", shard, len(p.replicas[shard])/2+1)
+	// Until its move starts, a replica that is out of service keeps the others from restarting.
 	case p.canStart(target) || !sourceNode.IsInService && p.freeMoveCount > 0:
 		p.applyMove(candidateMove{shard, position, target})
 	default:
@@ -43,7 +43,7 @@ func (p *planner) evacuateReplica(shard, position int) (isThrottled bool) {
 // out of service. The successors of other nodes come last, but are not excluded: their reservations may depend on this move.
 // A node without the disk space is the last resort, because a snapshot omits the replaced values that the size includes.
 func (p *planner) chooseReplacement(shard, position int) *nodeState {
-	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && p.hasSpace(successor, shard) && !slices.Contains(p.replicas[shard][:], successor) {
+	if successor := p.getSuccessor(p.replicas[shard][position]); successor != nil && p.hasSpace(successor, shard) && !slices.Contains(p.replicas[shard], successor) {
 		return successor
 	}
 	for _, hasSpace := range []bool{true, false} {
@@ -64,7 +64,7 @@ func (p *planner) chooseReplacement(shard, position int) *nodeState {
 func (p *planner) chooseTarget(shard, position int, isEligible func(*nodeState) bool) (best *nodeState) {
 	var bestCost [5]int
 	for _, target := range p.nodes {
-		if !isEligible(target) || slices.Contains(p.replicas[shard][:], target) {
+		if !isEligible(target) || slices.Contains(p.replicas[shard], target) {
 			continue
 		}
 		move := candidateMove{shard, position, target}
@@ -118,7 +118,7 @@ func (p *planner) getPeerCost(move candidateMove) int {
 
 // isMovable reports whether shard may move although none of its replicas has to.
 func (p *planner) isMovable(shard int) bool {
-	return !slices.ContainsFunc(p.replicas[shard][:], func(node *nodeState) bool { return !node.canReceive() || !node.isVoting(shard) })
+	return !slices.ContainsFunc(p.replicas[shard], func(node *nodeState) bool { return !node.canReceive() || !node.isVoting(shard) })
 }
 
 // findZoneSurplus returns the position of the replica of shard that shares its zone with the most others, and their
@@ -196,7 +196,7 @@ func (p *planner) chooseSourceNode(target *nodeState) (best candidateMove, isFou
 	var bestCost [3]int
 	for shard := range p.replicas {
 		for position, sourceNode := range p.replicas[shard] {
-			if sourceNode.replicaCount < target.replicaCount+2 || slices.Contains(p.replicas[shard][:], target) || !p.isMovable(shard) {
+			if sourceNode.replicaCount < target.replicaCount+2 || slices.Contains(p.replicas[shard], target) || !p.isMovable(shard) {
 				continue
 			}
 			if sourceNode.Id == p.table.Shards[shard].Move.GetTarget() || !p.hasSpace(target, shard) {

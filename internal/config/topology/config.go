@@ -23,8 +23,6 @@ const (
 	FormatVersion = 1
 	// FileName is the conventional name of the configuration file.
 	FileName = "cluster.yaml"
-	// ReplicaCount is the number of replicas of every shard.
-	ReplicaCount = 3
 	// MinIDRetention is the shortest supported Config.IDRetention.
 	MinIDRetention = 5 * time.Second
 	// MaxNodeID is the largest ID of a storage node or coordinator.
@@ -44,6 +42,8 @@ type Config struct {
 	ShardCount int    `yaml:"shard_count"`
 	// PlacementVersion selects the function that places the shards on StorageNodes. 0 means 1.
 	PlacementVersion int `yaml:"placement_version,omitempty"`
+	// ReplicaCount is the number of replicas with which the cluster was created. 0 means DefaultReplicaCount.
+	ReplicaCount int `yaml:"replica_count,omitempty"`
 	// IDRetention is how long the outcome of a transaction ID stays available.
 	IDRetention time.Duration `yaml:"id_retention"`
 	// CredentialsDirectory holds the files of package credentials. In the file it is absolute or
@@ -132,6 +132,8 @@ func IsLoopback(address string) bool {
 // Validate returns an error that names the first invalid field and its value.
 func (c *Config) Validate() error {
 	clusterID, err := uuid.Parse(c.ClusterID)
+	replicaCount := c.GetInitialReplicaCount()
+	replicaCountErr := CheckReplicaCount("replica_count", replicaCount)
 	switch {
 	case c.FormatVersion != FormatVersion:
 		return newVersionError(c.FormatVersion)
@@ -145,8 +147,12 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("id_retention %s is below the minimum %s", c.IDRetention, MinIDRetention)
 	case c.CredentialsDirectory == "":
 		return errors.New("credentials_directory is missing")
-	case len(c.StorageNodes) < ReplicaCount && (len(c.StorageNodes) > 0 || len(c.Seeds) == 0):
-		return fmt.Errorf("storage_nodes has %d nodes, below the minimum %d", len(c.StorageNodes), ReplicaCount)
+	case replicaCountErr != nil:
+		return replicaCountErr
+	case replicaCount != DefaultReplicaCount && c.Store != nil:
+		return fmt.Errorf("replica_count %d has no effect with store, which holds the data", replicaCount)
+	case len(c.StorageNodes) < replicaCount && (len(c.StorageNodes) > 0 || len(c.Seeds) == 0):
+		return fmt.Errorf("storage_nodes has %d nodes, below the minimum %d", len(c.StorageNodes), replicaCount)
 	}
 	if err := cmp.Or(c.Store.validateFields(c.ShardCount), c.Tuning.Validate()); err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 // DeploymentID distinguishes a cluster from a copy of its files that runs at other addresses. It holds a hash
 // of the address of each of the nodes with the lowest IDs. Removed nodes count, so that no change of membership
 // affects it. An element is zero if the address is unknown: earlier releases erased that of a removed node.
-type DeploymentID [ReplicaCount]uint64
+type DeploymentID [DefaultReplicaCount]uint64
 
 // Deployment is the DeploymentID of a process, and what that process compares others with.
 type Deployment struct {
@@ -23,7 +23,7 @@ type Deployment struct {
 
 // GetDeployment returns the Deployment of a process with config.
 func (p *Placement) GetDeployment(config *Config) (deployment Deployment) {
-	for index, node := range p.table.Nodes[:min(len(p.table.Nodes), ReplicaCount)] {
+	for index, node := range p.table.Nodes[:min(len(p.table.Nodes), DefaultReplicaCount)] {
 		configured, _ := config.GetStorageNode(node.Id) // The address is empty if config does not list the node.
 		current := selectAddress(node, configured.Address)
 		if current == "" {

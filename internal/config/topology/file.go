@@ -17,7 +17,7 @@ import (
 )
 
 const fileHeader = `# Jubilee cluster configuration, for the nodes and clients of one cluster.
-# cluster_id, shard_count, placement_version and the id and zone of each entry of storage_nodes must not change.
+# cluster_id, shard_count, placement_version, replica_count and the id and zone of each entry of storage_nodes must not change.
 # Addresses and seeds may change. The command "jubilee node" adds and removes storage nodes.
 `
 

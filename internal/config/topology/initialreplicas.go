@@ -10,10 +10,10 @@ import (
 // ZonedPlacementVersion is the Config.PlacementVersion that selects computeZonedReplicas.
 const ZonedPlacementVersion = 2
 
-// computeInitialReplicas depends only on the placement version, the shard count, and the IDs and zones of the nodes.
+// computeInitialReplicas depends only on the placement version, the shard and replica counts, and the IDs and zones of the nodes.
 func computeInitialReplicas(config *Config) [][]NodeID {
-	if config.PlacementVersion == ZonedPlacementVersion {
-		return computeZonedReplicas(config.StorageNodes, config.ShardCount, ReplicaCount)
+	if config.PlacementVersion == ZonedPlacementVersion || config.ReplicaCount == MaxReplicaCount {
+		return computeZonedReplicas(config.StorageNodes, config.ShardCount, config.GetInitialReplicaCount())
 	}
 	return computeGroupedReplicas(config.StorageNodes, config.ShardCount)
 }
@@ -21,6 +21,9 @@ func computeInitialReplicas(config *Config) [][]NodeID {
 // SelectPlacementVersion sets the PlacementVersion of a new cluster, whose configuration must be valid. It keeps the
 // default, which every release reads, unless ZonedPlacementVersion puts fewer replicas of a shard in the same zone.
 func (c *Config) SelectPlacementVersion() {
+	if c.ReplicaCount == MaxReplicaCount { // Five replicas have only the zoned placement.
+		return
+	}
 	zones := map[NodeID]string{}
 	for _, node := range c.StorageNodes {
 		zones[node.ID] = node.Zone
@@ -31,7 +34,7 @@ func (c *Config) SelectPlacementVersion() {
 		}
 		return pairCount
 	}
-	zoned := computeZonedReplicas(c.StorageNodes, c.ShardCount, ReplicaCount)
+	zoned := computeZonedReplicas(c.StorageNodes, c.ShardCount, DefaultReplicaCount)
 	if countPairs(zoned) < countPairs(computeGroupedReplicas(c.StorageNodes, c.ShardCount)) {
 		c.PlacementVersion = ZonedPlacementVersion
 	}
@@ -47,7 +50,7 @@ func sortNodesByZone(nodes []Node) []Node {
 // four Raft peers.
 func computeGroupedReplicas(nodes []Node, shardCount int) [][]NodeID {
 	// Node i joins group i mod groupCount, which puts consecutive nodes of one zone in different groups.
-	groupCount := len(nodes) / ReplicaCount
+	groupCount := len(nodes) / DefaultReplicaCount
 	groups := make([][]NodeID, groupCount)
 	for index, node := range sortNodesByZone(nodes) {
 		groups[index%groupCount] = append(groups[index%groupCount], node.ID)
@@ -57,7 +60,7 @@ func computeGroupedReplicas(nodes []Node, shardCount int) [][]NodeID {
 	for shard := range shards {
 		leaderIndex := shard % len(nodes)
 		group, position := groups[leaderIndex%groupCount], leaderIndex/groupCount
-		for offset := range ReplicaCount {
+		for offset := range DefaultReplicaCount {
 			shards[shard] = append(shards[shard], group[(position+offset)%len(group)])
 		}
 		// Alternating the second preference divides a failed leader's shards between two nodes.

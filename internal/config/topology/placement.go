@@ -33,7 +33,10 @@ func NewPlacement(config *Config) *Placement {
 		return indexTable(table)
 	}
 	table.Version = InitialVersion
-	table.Settings = &topologypb.Settings{DeadNodeTimeoutMs: uint64(DefaultDeadNodeTimeout.Milliseconds()), MaxMoves: DefaultMaxMoves}
+	table.Settings = &topologypb.Settings{
+		DeadNodeTimeoutMs: uint64(DefaultDeadNodeTimeout.Milliseconds()), MaxMoves: DefaultMaxMoves,
+		ReplicaCount: uint32(EncodeReplicaCount(config.ReplicaCount)),
+	}
 	for _, node := range config.StorageNodes {
 		table.Nodes = append(table.Nodes, &topologypb.Node{Id: node.ID, Address: node.Address, ListenAddress: node.ListenAddress, Zone: node.Zone})
 	}
@@ -76,7 +79,7 @@ func ListHolders(shard *topologypb.Shard) []NodeID {
 	holders := slices.Clip(shard.GetReplicas())
 	if move := shard.GetMove(); move != nil {
 		for _, node := range append([]NodeID{move.Source}, move.AbandonedTargets...) {
-			if !slices.Contains(holders, node) {
+			if node != 0 && !slices.Contains(holders, node) {
 				holders = append(holders, node)
 			}
 		}
@@ -131,10 +134,15 @@ func (p *Placement) GetNode(id NodeID) (Node, error) {
 // GetShardCount returns the number of shards.
 func (p *Placement) GetShardCount() int { return len(p.holders) }
 
-// GetReplicas returns the desired replicas of shard, with the preferred leader first.
-func (p *Placement) GetReplicas(shard int) (replicas [ReplicaCount]NodeID) {
-	copy(replicas[:], p.holders[shard])
-	return replicas
+// GetReplicas returns the desired replicas of shard, with the preferred leader first. The caller must not modify the result.
+func (p *Placement) GetReplicas(shard int) []NodeID { return p.table.Shards[shard].GetReplicas() }
+
+// GetPreferredLeader returns 0 if the process has no table yet.
+func (p *Placement) GetPreferredLeader(shard int) NodeID {
+	if replicas := p.GetReplicas(shard); len(replicas) > 0 {
+		return replicas[0]
+	}
+	return 0
 }
 
 // GetInitialReplicas returns the replicas of shard in the initial version. The caller must not modify the result.

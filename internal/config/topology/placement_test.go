@@ -32,7 +32,7 @@ func TestPlacementIsBalancedWithFewPeers(t *testing.T) {
 			for shard := range shardCount {
 				replicas := placement.GetReplicas(shard)
 				leaderCounts[replicas[0]]++
-				require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas[:]))), ReplicaCount, description)
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(replicas))), DefaultReplicaCount, description)
 			}
 			maxLeaderSpread, maxReplicaSpread := 1, 2
 			if shardCount%nodeCount == 0 {
@@ -56,7 +56,7 @@ func TestPlacementSeparatesZonesOfEqualSize(t *testing.T) {
 			for _, id := range placement.GetReplicas(shard) {
 				zones[config.StorageNodes[id-1].Zone] = true
 			}
-			require.Len(t, zones, ReplicaCount, "shard %d", shard)
+			require.Len(t, zones, DefaultReplicaCount, "shard %d", shard)
 		}
 	}
 }

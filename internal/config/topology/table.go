@@ -79,7 +79,7 @@ func validateSettings(settings *topologypb.Settings) error {
 	case settings.GetMaxMoves() > MaxMaxMoves:
 		return fmt.Errorf("max moves %d exceeds the limit %d", settings.GetMaxMoves(), MaxMaxMoves)
 	}
-	return nil
+	return CheckReplicaCount("replica count", cmp.Or(int(settings.GetReplicaCount()), DefaultReplicaCount))
 }
 
 func validateTableNodes(table *topologypb.Table) error {
@@ -109,10 +109,11 @@ func validateTableNodes(table *topologypb.Table) error {
 func validateShards(table *topologypb.Table) error {
 	for index, shard := range table.Shards {
 		replicas := shard.GetReplicas()
-		if len(replicas) != ReplicaCount || replicas[0] == replicas[1] || slices.Contains(replicas[:2], replicas[2]) {
-			return fmt.Errorf("shard %d has replicas %v, expected %d distinct nodes", index, replicas, ReplicaCount)
+		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(replicas))))
+		if distinctCount != len(replicas) || CheckReplicaCount("", distinctCount) != nil {
+			return fmt.Errorf("shard %d has replicas %v, expected %d or %d distinct nodes", index, replicas, DefaultReplicaCount, MaxReplicaCount)
 		}
-		if shard.Move != nil && !slices.Contains(replicas, shard.Move.Target) {
+		if move := shard.Move; (move.GetSource() != 0 || move.GetTarget() != 0) && !slices.Contains(replicas, move.Target) {
 			return fmt.Errorf("shard %d moves to node %d, which is not among its replicas %v", index, shard.Move.Target, replicas)
 		}
 		for _, id := range ListHolders(shard) {

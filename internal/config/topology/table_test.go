@@ -37,7 +37,7 @@ func TestInvalidTablesAreRefused(t *testing.T) {
 	for expected, edit := range map[string]func(*topologypb.Table){
 		"has version 0":                   func(table *topologypb.Table) { table.Version = 0 },
 		"expected ascending order":        func(table *topologypb.Table) { slices.Reverse(table.Nodes) },
-		"expected 3 distinct nodes":       func(table *topologypb.Table) { table.Shards[0].Replicas[2] = 1 },
+		"expected 3 or 5 distinct nodes":  func(table *topologypb.Table) { table.Shards[0].Replicas[2] = 1 },
 		"node 3, which is unknown or rem": func(table *topologypb.Table) { table.Nodes[2].State = topologypb.Node_REMOVED },
 		"node 9, which is unknown":        func(table *topologypb.Table) { table.Shards[0].Move = &topologypb.Move{Source: 9, Target: 1} },
 		"not among its replicas":          func(table *topologypb.Table) { table.Shards[0].Move = &topologypb.Move{Source: 1, Target: 4} },

@@ -57,7 +57,7 @@ func ListZoneDependentShards(table *topologypb.Table) []int {
 func countReplicasInLargestZone(table *topologypb.Table, shard *topologypb.Shard) (maxCount int) {
 	replicaCounts := map[string]int{}
 	for _, id := range shard.Replicas {
-		if id == shard.Move.GetTarget() && !slices.Contains(shard.Replicas, shard.Move.Source) {
+		if id == shard.Move.GetTarget() && !IsResizing(shard) && !slices.Contains(shard.Replicas, shard.Move.Source) {
 			id = shard.Move.Source
 		}
 		if zone := FindNode(table, id).Zone; zone != "" {

@@ -152,7 +152,7 @@ func (v verdict) getError(node NodeID) error {
 		return fmt.Errorf("%w: another process answers at the address of node %d; stop one, or give a new node its own ID with `jubilee node add`", ErrDuplicateNode, node)
 	default:
 		return fmt.Errorf("%w: it has other addresses for the first %d storage nodes; after moving a node, run `jubilee node set-address`; to copy a cluster, restore a backup into a new one",
-			ErrOtherDeployment, topology.ReplicaCount)
+			ErrOtherDeployment, topology.DefaultReplicaCount)
 	}
 }
 

@@ -84,11 +84,12 @@ func (n *Node) ForceConfiguration(ctx context.Context, request *adminpb.ForcedCo
 	if !request.GetIsLossChecked() {
 		return errUncheckedLoss
 	}
-	if err := checkNodeIDs(n.GetPlacement(), []topology.NodeID{request.SecondVoter}); err != nil {
+	if err := checkNodeIDs(n.GetPlacement(), []topology.NodeID{request.SecondVoter, cmp.Or(request.ThirdVoter, request.SecondVoter)}); err != nil {
 		return err
 	}
 	return store.ForceConfiguration(ctx, storage.ForcedConfiguration{
 		Shard: int(request.Shard), ExpectedGeneration: request.ExpectedGeneration,
-		SecondVoter: storage.NodeID(request.SecondVoter), RequestTime: time.UnixMicro(request.UnixTimeUs),
+		SecondVoter: storage.NodeID(request.SecondVoter), ThirdVoter: storage.NodeID(request.ThirdVoter),
+		RequestTime: time.UnixMicro(request.UnixTimeUs),
 	})
 }

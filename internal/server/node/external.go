@@ -142,7 +142,7 @@ func (n *Node) openExternalStore() error {
 		candidates := placement.GetReplicas(shard)
 		n.candidates = append(n.candidates, shardCandidate{shard, lease.NewCandidate(lease.Config{
 			Guard: n.guardedStore, Peers: n.leasePeers, Shard: shard, NodeID: config.NodeID, Incarnation: incarnation,
-			Rank: slices.Index(candidates[:], config.NodeID), Logger: config.Logger,
+			Rank: slices.Index(candidates, config.NodeID), Logger: config.Logger,
 			OnDuplicate: n.stopWithError, OnLossAccepted: n.reportAcceptedLoss,
 			OnChange: func(holder topology.NodeID, isHolder bool) {
 				n.handleLeaderChange(shard, storage.NodeID(holder), isHolder || config.External.IgnoreLeases)

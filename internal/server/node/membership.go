@@ -122,7 +122,7 @@ func (n *Node) applyPlacement(next *topology.Placement) {
 	members := listMembers(next, n.config.NodeID)
 	n.gossiper.SetNodes(members)
 	n.clusterTime.SetNodeCount(len(next.GetNodes()))
-	if err := n.store.Load().SetPlacement(convertPlacement(next)); err != nil {
+	if err := n.store.Load().SetPlacement(convertPlacement(next, n.config.NodeID)); err != nil {
 		n.config.Logger.Error("the store refused the placement table", "error", err)
 	}
 	select {
@@ -146,14 +146,15 @@ func listMembers(current *topology.Placement, self topology.NodeID) (members []t
 	return members
 }
 
-func convertPlacement(current *topology.Placement) storage.Placement {
+func convertPlacement(current *topology.Placement, self topology.NodeID) storage.Placement {
 	converted := storage.Placement{Version: current.GetVersion(), Shards: make([]storage.Assignment, current.GetShardCount())}
 	converted.AssumesNoDiskRollback = current.GetTable().Settings.GetAssumesNoDiskRollback()
 	for index, shard := range current.GetTable().Shards {
 		converted.Shards[index] = storage.Assignment{Replicas: convertNodeIDs[storage.NodeID](shard.Replicas), Configuration: shard.Configuration}
 		converted.Shards[index].AvoidedLeaders = convertNodeIDs[storage.NodeID](current.ListAvoidedLeaders(index))
-		if move := shard.Move; current.GetTable().Settings.GetMaxMoves() == 0 && move.GetTarget() != move.GetSource() {
-			converted.Shards[index].PausedTarget = storage.NodeID(move.GetTarget())
+		isNewReplica := self != shard.Move.GetSource() && slices.Contains(topology.ListMoveTargets(shard), self)
+		if isNewReplica && current.GetTable().Settings.GetMaxMoves() == 0 {
+			converted.Shards[index].PausedTarget = storage.NodeID(self)
 		}
 	}
 	return converted
@@ -213,7 +214,7 @@ func (n *Node) compareVersions(ctx context.Context) {
 	}
 }
 
-// recordComparison needs most of the gossip neighbors, and three if there are so many: one of them is
+// recordComparison needs most of the gossip neighbors, and the replica count if there are so many: one of them is
 // then outside any replica set of this node.
 func (n *Node) recordComparison(peer topology.NodeID) {
 	m, neighbors := &n.membership, n.gossiper.GetNeighbors()
@@ -226,7 +227,9 @@ func (n *Node) recordComparison(peer topology.NodeID) {
 			comparedCount++
 		}
 	}
-	if m.hasAskedSeeds.Load() && comparedCount >= min(len(neighbors), max(topology.ReplicaCount, len(neighbors)/2+1)) {
+	current := n.GetPlacement()
+	replicaCount := max(len(current.GetInitialReplicas(placement.TableShard)), topology.GetReplicaCount(current.GetTable()))
+	if m.hasAskedSeeds.Load() && comparedCount >= min(len(neighbors), max(replicaCount, len(neighbors)/2+1)) {
 		m.isCurrent.Store(true)
 	}
 }

@@ -199,7 +199,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		IDRetention:        cluster.IDRetention,
 		Outbox:             outbox{n},
 		Loop:               n.transport.GetLoop(),
-		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.ReplicaCount, cluster.ShardCount/len(placement.GetNodes())) + 1,
+		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.GetReplicaCount(placement.GetTable()), cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
@@ -232,7 +232,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		DataDirectory:         n.config.DataDirectory,
 		RuntimeDirectory:      prepareRuntimeDirectory(n.config),
 		Replicas:              replicas,
-		Placement:             new(convertPlacement(placement)),
+		Placement:             new(convertPlacement(placement, n.config.NodeID)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.hasCurrentTable() },
 		MayStartEmpty:         func() bool { return false },
 		VersionGate:           n.transport.GetVersionGate(),

@@ -80,7 +80,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 			LacksKnownCommit:  shard.LacksKnownCommit,
 			IsUnconfirmedCopy: shard.IsUnconfirmedCopy, AssumesNoDiskRollback: shard.AssumesNoDiskRollback,
 			Generation: configuration.Generation, Voters: convertNodeIDs[topology.NodeID](configuration.Voters),
-			Learners: convertNodeIDs[topology.NodeID](configuration.Learners),
+			Learners: convertNodeIDs[topology.NodeID](configuration.Learners), QuorumSize: uint32(configuration.QuorumSize),
 		}
 		for _, progress := range shard.Progress {
 			if replica.SnapshotBytes += uint64(progress.SnapshotBytes); !progress.IsCurrent {

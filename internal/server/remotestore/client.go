@@ -61,7 +61,7 @@ func NewClient(cluster *topology.Config, logger *slog.Logger) (*Client, error) {
 	c.follower.Start()
 	for shard := range cluster.ShardCount {
 		server := &shardClient{client: c, shard: uint32(shard)}
-		server.route.Store(&route{target: initial.GetReplicas(shard)[0]})
+		server.route.Store(&route{target: initial.GetPreferredLeader(shard)})
 		config.Servers = append(config.Servers, server)
 	}
 	c.Store = adapter.New(config)

@@ -106,11 +106,18 @@ func (in *Input) isLateForBootstrap() bool {
 		in.isNamedByBootstrap() && in.hasPeer(hasEntries)
 }
 
-// mayHaveMovedAway guards an empty voter of which another voter is empty too. They look the same at the first start
+// mayHaveMovedAway guards an empty voter if as many voters as a quorum has are empty. They look the same at the first start
 // as when they were erased after the shard had moved, so only the placement table and its nodes can tell.
 func (in *Input) mayHaveMovedAway() bool {
-	return !in.IsPlacementConfirmed && !in.HasJoined && in.isLocalVoter() && !hasEntries(in.Local) &&
-		in.hasOtherVoter(func(report *Report) bool { return !hasEntries(report) })
+	emptyCount := 1
+	for _, peer := range in.Peers {
+		if in.Configuration.IsVoter(peer.Node) && !hasEntries(peer.Report) {
+			emptyCount++
+		}
+	}
+	//mutation:five.twoEmptyVoters replace in.Configuration.GetMinQuorumSize() => 2
+	isQuorumEmpty := emptyCount >= max(in.Configuration.GetMinQuorumSize(), 2)
+	return !in.IsPlacementConfirmed && !in.HasJoined && in.isLocalVoter() && !hasEntries(in.Local) && isQuorumEmpty
 }
 
 func (in *Input) findHighestTerm() uint64 {

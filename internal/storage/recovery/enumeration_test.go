@@ -77,8 +77,13 @@ type scenario struct {
 }
 
 func newConfiguration(memberCount uint64, voters, outgoingVoters []uint64) *storagepb.Configuration {
+	return newConfigurationOfCount(3, memberCount, voters, outgoingVoters)
+}
+
+func newConfigurationOfCount(replicaCount int, memberCount uint64, voters, outgoingVoters []uint64) *storagepb.Configuration {
 	c := &storagepb.Configuration{
 		Generation: 1, Voters: voters, OutgoingVoters: outgoingVoters,
+		IsUnanimous: replicaCount == 5 && len(voters) == 3, IsOutgoingUnanimous: replicaCount == 5 && len(outgoingVoters) == 3,
 		Position: storagepb.EncodePosition(newPosition(configurationIndex)),
 	}
 	for index := range memberCount {
@@ -126,7 +131,15 @@ func (s scenario) newInput() *Input {
 	return input
 }
 
-// findCommitIndex returns the last entry that a majority of either side has acknowledged.
+// getQuorumSize returns 3 for each side of a shard with five replicas.
+func (s scenario) getQuorumSize(voters []uint64) int {
+	if s.configuration.IsUnanimous || s.configuration.IsOutgoingUnanimous {
+		return 3
+	}
+	return len(voters)/2 + 1
+}
+
+// findCommitIndex returns the last entry that a quorum of either side has acknowledged.
 func (s scenario) findCommitIndex() (commitIndex uint64) {
 	for _, voters := range [][]uint64{s.configuration.Voters, s.configuration.OutgoingVoters} {
 		indexes := make([]uint64, 0, 8)
@@ -134,7 +147,7 @@ func (s scenario) findCommitIndex() (commitIndex uint64) {
 			indexes = append(indexes, s.members[node-1].acknowledgedIndex)
 		}
 		if slices.Sort(indexes); len(indexes) > 0 {
-			commitIndex = max(commitIndex, indexes[(len(indexes)-1)/2])
+			commitIndex = max(commitIndex, indexes[len(indexes)-s.getQuorumSize(voters)])
 		}
 	}
 	return commitIndex
@@ -185,6 +198,10 @@ var enumeratedConfigurations = map[string]struct {
 	"five voters":         {5, 5, 3, []uint64{1, 2, 3, 4, 5}, nil},
 	"learner of four":     {5, 5, 3, []uint64{2, 3, 4, 5}, nil},
 	"four voters of five": {5, 4, 4, []uint64{1, 2, 3, 4}, nil},
+	"three of five":       {5, 4, 4, []uint64{1, 2, 3}, nil},
+	"second demotion":     {5, 4, 4, []uint64{1, 2, 3}, []uint64{1, 2, 3, 4}},
+	"promotion to four":   {5, 4, 4, []uint64{1, 2, 3, 4}, []uint64{2, 3, 4}},
+	"three to five":       {3, 5, 3, []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3}},
 }
 
 func TestEveryDecisionKeepsTheCommittedEntries(t *testing.T) {
@@ -192,7 +209,8 @@ func TestEveryDecisionKeepsTheCommittedEntries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			actionCounts := map[Action]int{}
-			for s := range listScenarios(newConfiguration(test.memberCount, test.voters, test.outgoingVoters), test.maxIndex) {
+			c := newConfigurationOfCount(test.replicaCount, test.memberCount, test.voters, test.outgoingVoters)
+			for s := range listScenarios(c, test.maxIndex) {
 				decision := DecideRecovery(s.newInput())
 				actionCounts[decision.Action]++
 				if problem := s.checkDecision(decision, test.replicaCount); problem != "" {
@@ -231,7 +249,7 @@ func (m memberFacts) isIntact(trustedIndex uint64) bool {
 func (s scenario) hasIntactMajorities(trustedIndex uint64) bool {
 	for _, voters := range [][]uint64{s.configuration.Voters, s.configuration.OutgoingVoters} {
 		others := slices.DeleteFunc(slices.Clone(voters), func(node uint64) bool { return s.members[node-1].isIntact(trustedIndex) })
-		if len(others) > 0 && 2*len(others) >= len(voters) {
+		if len(others) > 0 && len(voters)-len(others) < s.getQuorumSize(voters) {
 			return false
 		}
 	}
@@ -245,7 +263,7 @@ func TestEveryIntactMajorityResumesWithoutDiskRollback(t *testing.T) {
 	for name, test := range enumeratedConfigurations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newConfiguration(test.memberCount, test.voters, test.outgoingVoters)
+			c := newConfigurationOfCount(test.replicaCount, test.memberCount, test.voters, test.outgoingVoters)
 			c.TrustedPosition = storagepb.EncodePosition(newPosition(trustedIndex))
 			for s := range listScenarios(c, test.maxIndex) {
 				if slices.ContainsFunc(s.members, isExcluded) {

@@ -1,7 +1,5 @@
 package recovery
 
-import "slices"
-
 // A silent voter may be a leader or candidate that still counts an acknowledgment or vote of an earlier incarnation.
 // That is harmless in two cases: the replica has forgotten none, or it is a learner, whose answers count for nothing.
 // journal/assume-no-disk-rollback.md has the argument.
@@ -20,17 +18,14 @@ func (in *Input) isAssumedIntact(report *Report) bool {
 
 // canIgnoreSilentPeers requires a quorum of intact voters, which intersects every other quorum.
 func (in *Input) canIgnoreSilentPeers() bool {
-	// Without the setting a leader demotes a silent voter, which ends a learner's wait. It demotes none of four.
-	//mutation:five.learner true 2 of 2
-	if in.Configuration.TrustedPosition == nil && len(in.Configuration.Voters) != 4 {
+	if in.Configuration.TrustedPosition == nil {
 		return false
 	}
 	//mutation:intact.peer replace report.GetIsCaughtUp() => (report != nil)
 	isIntact := func(report *Report) bool { return report.GetIsCaughtUp() || in.isAssumedIntact(report) }
-	lacksQuorum := func(voters []uint64) bool { return len(voters) > 0 && !in.hasQuorum(voters, isIntact) }
 	//mutation:intact.local true 1 of 2
 	//mutation:intact.learner false 2 of 2
 	//mutation:intact.promotion replace in.mayLead(in.Node) => in.isLocalVoter()
 	needsNoFencing := in.isAssumedIntact(in.Local) || !in.mayLead(in.Node)
-	return in.HasReportTimeoutExpired && needsNoFencing && !slices.ContainsFunc(in.listVoterSets(), lacksQuorum)
+	return in.HasReportTimeoutExpired && needsNoFencing && in.Configuration.HasQuorum(in.selectByReport(isIntact))
 }

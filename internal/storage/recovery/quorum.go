@@ -1,26 +1,20 @@
 package recovery
 
-import "slices"
+import (
+	"slices"
 
-// listVoterSets returns both sides of the configuration. A majority of either one is a quorum of this generation,
+	"jubilee.example/jubilee/internal/storage/storagepb"
+)
+
+// listVoterSets returns both sides of the configuration. A quorum of either one is a quorum of this generation,
 // the previous one or the next one.
-func (in *Input) listVoterSets() [][]uint64 {
-	return [][]uint64{in.Configuration.Voters, in.Configuration.OutgoingVoters}
+func (in *Input) listVoterSets() []storagepb.VoterSet {
+	return []storagepb.VoterSet{in.Configuration.GetVoterSet(), in.Configuration.GetOutgoingVoterSet()}
 }
 
-func (in *Input) countVoters(voters []uint64, isSelected func(*Report) bool) (selectedCount int) {
-	for _, node := range voters {
-		if isSelected(in.findReport(node)) {
-			selectedCount++
-		}
-	}
-	return selectedCount
-}
-
-// hasQuorum reports whether the selected voters can commit an entry by themselves. Otherwise the remaining voters
-// intersect every quorum.
-func (in *Input) hasQuorum(voters []uint64, isSelected func(*Report) bool) bool {
-	return in.countVoters(voters, isSelected) > len(voters)/2
+// selectByReport turns a predicate of reports into one of nodes.
+func (in *Input) selectByReport(isSelected func(*Report) bool) func(node uint64) bool {
+	return func(node uint64) bool { return isSelected(in.findReport(node)) }
 }
 
 // hasLostEntries reports whether the sender knows that it has lost entries, which may be beyond covered.
@@ -37,8 +31,8 @@ func (in *Input) mayHaveLostCommit(highestTerm uint64) bool {
 	//mutation:decision.copies false 2 of 2
 	mayBeLost := func(report *Report) bool { return isLost(report) || report.GetIsUnconfirmedCopy() }
 	// Copies alone are what remains after a move of all data directories.
-	hasLostQuorum := func(voters []uint64) bool {
-		return in.countVoters(voters, isLost) > 0 && in.hasQuorum(voters, mayBeLost)
+	hasLostQuorum := func(voters storagepb.VoterSet) bool {
+		return slices.ContainsFunc(voters.Nodes, in.selectByReport(isLost)) && voters.HasQuorum(in.selectByReport(mayBeLost))
 	}
 	// Each report is later than a recorded commit, because its sender has accepted the incarnation that read the record.
 	hasLostRecordedCommit := func(report *Report) bool { return report.GetLostCommitIndex() > latest.Index }
@@ -69,8 +63,8 @@ func (in *Input) findLostCommit(floor Position) Position {
 	}
 	for _, peer := range in.Peers {
 		announced := peer.Report.GetAnnouncedCommit().DecodePosition()
-		isThirdVoter := func(report *Report) bool { return report != in.Local && report != peer.Report }
-		if announced.Term >= c.HistoryId && announced.Index > in.findLatestVoterLog().Index && !in.hasQuorum(c.Voters, isThirdVoter) {
+		isThirdVoter := func(node uint64) bool { return node != in.Node && node != peer.Node }
+		if announced.Term >= c.HistoryId && announced.Index > in.findLatestVoterLog().Index && !c.HasQuorum(isThirdVoter) {
 			return announced
 		}
 	}
@@ -81,7 +75,7 @@ func (in *Input) findLostCommit(floor Position) Position {
 // to rebuild the local replica unless that votes.
 func (in *Input) IsVoteIndispensable() bool {
 	hasItsData := func(report *Report) bool { return !hasLostEntries(report, Position{}) }
-	return slices.ContainsFunc(in.listVoterSets(), func(voters []uint64) bool {
-		return slices.Contains(voters, in.Node) && !in.hasQuorum(voters, hasItsData)
+	return slices.ContainsFunc(in.listVoterSets(), func(voters storagepb.VoterSet) bool {
+		return slices.Contains(voters.Nodes, in.Node) && !voters.HasQuorum(in.selectByReport(hasItsData))
 	})
 }

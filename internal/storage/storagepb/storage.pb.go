@@ -161,8 +161,12 @@ type Configuration struct {
 	BootstrapIncarnations []uint64 `protobuf:"fixed64,9,rep,packed,name=bootstrap_incarnations,json=bootstrapIncarnations,proto3" json:"bootstrap_incarnations,omitempty"`
 	// Set if the operator excludes disk rollbacks: a log that reaches this entry, and knows of no loss, has lost nothing.
 	TrustedPosition *LogPosition `protobuf:"bytes,10,opt,name=trusted_position,json=trustedPosition,proto3" json:"trusted_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A quorum needs all three `voters`, since the shard has five replicas.
+	IsUnanimous bool `protobuf:"varint,11,opt,name=is_unanimous,json=isUnanimous,proto3" json:"is_unanimous,omitempty"`
+	// The same for `outgoing_voters`.
+	IsOutgoingUnanimous bool `protobuf:"varint,12,opt,name=is_outgoing_unanimous,json=isOutgoingUnanimous,proto3" json:"is_outgoing_unanimous,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -263,6 +267,20 @@ func (x *Configuration) GetTrustedPosition() *LogPosition {
 		return x.TrustedPosition
 	}
 	return nil
+}
+
+func (x *Configuration) GetIsUnanimous() bool {
+	if x != nil {
+		return x.IsUnanimous
+	}
+	return false
+}
+
+func (x *Configuration) GetIsOutgoingUnanimous() bool {
+	if x != nil {
+		return x.IsOutgoingUnanimous
+	}
+	return false
 }
 
 // Member is one replica. A node that leaves and returns has a new one.
@@ -1788,7 +1806,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"ShardState\x129\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xde\x03\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xb5\x04\n" +
 	"\rConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1803,7 +1821,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x11parent_history_id\x18\b \x01(\x04R\x0fparentHistoryId\x125\n" +
 	"\x16bootstrap_incarnations\x18\t \x03(\x06R\x15bootstrapIncarnations\x12J\n" +
 	"\x10trusted_position\x18\n" +
-	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0ftrustedPosition\"E\n" +
+	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0ftrustedPosition\x12!\n" +
+	"\fis_unanimous\x18\v \x01(\bR\visUnanimous\x122\n" +
+	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\"E\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
 	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xdd\x03\n" +

@@ -47,8 +47,9 @@ type Options struct {
 	// KillWithParent gives a cluster with a Directory the same process lifetime as a temporary one.
 	KillWithParent bool
 
-	// The next five options apply only if Directory has no cluster.yaml yet.
-	StorageNodeCount int           // Default: 3.
+	// The next seven options apply only if Directory has no cluster.yaml yet.
+	ReplicaCount     int           // Default: 3.
+	StorageNodeCount int           // Default: ReplicaCount.
 	CoordinatorCount int           // Default: 0.
 	ShardCount       int           // Default: 5 per storage node.
 	IDRetention      time.Duration // Default: 10 minutes.
@@ -230,7 +231,7 @@ func (c *Cluster) createFiles(ctx context.Context, config *topology.Config) (err
 
 func (c *Cluster) newConfig() (*topology.Config, error) {
 	options := c.options
-	storageNodeCount := cmp.Or(options.StorageNodeCount, topology.ReplicaCount)
+	storageNodeCount := cmp.Or(options.StorageNodeCount, options.ReplicaCount, topology.DefaultReplicaCount)
 	if min(storageNodeCount, options.CoordinatorCount) < 0 || max(storageNodeCount, options.CoordinatorCount) > maxNodeCount {
 		return nil, fmt.Errorf("storage node count %d or coordinator count %d is outside the range 0 to %d",
 			storageNodeCount, options.CoordinatorCount, maxNodeCount)
@@ -241,7 +242,7 @@ func (c *Cluster) newConfig() (*topology.Config, error) {
 	}
 	config := topology.NewConfig(cmp.Or(options.ShardCount, 5*storageNodeCount), cmp.Or(options.IDRetention, 10*time.Minute),
 		addresses[options.CoordinatorCount:], addresses[:options.CoordinatorCount])
-	config.Tuning = options.Tuning
+	config.Tuning, config.ReplicaCount = options.Tuning, topology.EncodeReplicaCount(options.ReplicaCount)
 	return config, config.Validate()
 }
 

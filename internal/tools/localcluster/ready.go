@@ -8,7 +8,6 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/cluster/admin"
-	"jubilee.example/jubilee/internal/config/topology"
 )
 
 const (
@@ -63,8 +62,8 @@ func (c *Cluster) waitForAllReplicas(ctx context.Context) error {
 			}
 		}
 		for _, shard := range status.Shards {
-			if shard.VotingReplicaCount < topology.ReplicaCount {
-				return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, topology.ReplicaCount)
+			if !shard.HasAllVoters() {
+				return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, len(shard.Replicas))
 			}
 		}
 		return nil

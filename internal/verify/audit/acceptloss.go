@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"jubilee.example/jubilee"
@@ -12,25 +13,25 @@ import (
 // abandonedCommitCount makes the given-up logs longer than those that the traffic writes until their disks return.
 const abandonedCommitCount = 1000
 
-// returnGivenUpNodes accepts the loss of two disks, and later starts their nodes with them. The clients pause while
-// writes reach only those disks, so that the loss includes none of theirs. suspend and resume apply to one of the nodes.
+// returnGivenUpNodes accepts the loss of a majority of the disks, and later starts their nodes with them. The clients pause while
+// writes reach only those disks, so that the loss includes none of theirs. suspend and resume apply to all but one of them.
 func (i *injector) returnGivenUpNodes(nodes []*node, suspend, resume func(*node) error) {
-	restarted, absent, survivor := nodes[0:1], nodes[1:2], nodes[2:3]
+	restarted, absent, survivor := i.splitNodes(nodes)
 	i.load.pauseMutex.Lock()
 	i.err = errors.Join(i.err, i.cluster.waitForCollection(i.faultContext, false))
-	i.runCommand("node", "wait-stoppable", fmt.Sprint(absent[0].ID))
+	i.runNodeCommand(absent, "wait-stoppable")
 	i.stopNodes(syscall.SIGTERM, survivor)
 	i.commitAbandonedWrites()
 	i.applyToNodes(absent, suspend)
 	signal := selectElement(i.random, []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}) // The latter flushes the writes.
 	i.restartNodes(signal, restarted, func(n *node) error { return errors.Join(saveCopy(n), n.Wipe()) })
 	if i.startNodes(survivor); i.err == nil {
-		i.runCommand("node", "accept-loss", "--discard-writes", fmt.Sprint(restarted[0].ID), fmt.Sprint(absent[0].ID))
+		i.runNodeCommand(slices.Concat(restarted, absent), "accept-loss", "--discard-writes")
 	}
 	i.load.pauseMutex.Unlock()
 
 	i.applyToNodes(absent, resume)
-	i.runCommand("node", "wait-stoppable", fmt.Sprint(restarted[0].ID))
+	i.runNodeCommand(restarted, "wait-stoppable")
 	i.restartNodes(syscall.SIGKILL, restarted, restoreCopy)
 	i.waitForRecovery()
 	i.restartNodes(syscall.SIGKILL, survivor, nil)

@@ -39,6 +39,7 @@ type cluster struct {
 	binary            string
 	coordinatorURLs   []string
 	shardCount        int
+	replicaCount      int
 	rotationStepCount int
 }
 
@@ -55,12 +56,14 @@ type shardStatus struct {
 	IsServing          bool `json:"is_serving"`
 	VotingReplicaCount int  `json:"voting_replica_count"`
 	Leader             uint32
+	Replicas           []uint32
 }
 
 func startCluster(ctx context.Context, flags options, directory string) (*cluster, error) {
 	localOptions := localcluster.Options{
 		BinaryPath: flags.Binary, Directory: directory, KillWithParent: true, EnableFaultHooks: true,
 		StorageNodeCount: flags.StorageNodes, CoordinatorCount: coordinatorCount, ShardCount: flags.Shards, IDRetention: flags.IDRetention,
+		ReplicaCount: flags.ReplicaCount,
 	}
 	var err error
 	if localOptions.Tuning, err = topology.ParseTuning(flags.Tuning); err != nil {
@@ -82,6 +85,7 @@ func startCluster(ctx context.Context, flags options, directory string) (*cluste
 	return &cluster{
 		configPath: local.ConfigPath, coordinators: local.Coordinators, storageNodes: slices.Clone(local.StorageNodes),
 		local: local, binary: flags.Binary, coordinatorURLs: local.GetCoordinatorURLs(), shardCount: flags.Shards,
+		replicaCount: flags.ReplicaCount,
 	}, nil
 }
 
@@ -150,14 +154,16 @@ func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected fun
 	})
 }
 
-// waitForRecovery waits until every shard serves with three voting replicas.
+// waitForRecovery waits until every shard serves, and all its replicas vote.
 func (c *cluster) waitForRecovery(ctx context.Context) error {
 	for _, n := range c.getNodes() {
 		if !n.IsRunning() {
 			return fmt.Errorf("a node exited by itself; see %s: %w", n.LogPath, n.GetExitError())
 		}
 	}
-	return c.waitForEveryShard(ctx, func(shard shardStatus) bool { return shard.IsServing && shard.VotingReplicaCount == 3 })
+	return c.waitForEveryShard(ctx, func(shard shardStatus) bool {
+		return shard.IsServing && shard.VotingReplicaCount == len(shard.Replicas)
+	})
 }
 
 // waitForService waits until every shard serves, with any number of replicas.

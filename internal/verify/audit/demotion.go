@@ -57,7 +57,7 @@ func (i *injector) acceptDocumentedLoss(deadID uint32, demotableIDs []uint32) {
 	}
 }
 
-// listBlockedShards returns the shards that do not serve. It fails unless exactly those have deadID as one of two voters, and a learner in demotableIDs.
+// listBlockedShards returns the shards that do not serve. It fails unless exactly those have deadID among a bare quorum of voters, and a learner in demotableIDs.
 func listBlockedShards(status *admin.ClusterStatus, deadID uint32, demotableIDs []uint32) (shards []int, err error) {
 	latestByShard := map[int]*adminpb.ReplicaStatus{}
 	for _, report := range status.Nodes {
@@ -70,7 +70,8 @@ func listBlockedShards(status *admin.ClusterStatus, deadID uint32, demotableIDs 
 	isDemotable := func(id uint32) bool { return slices.Contains(demotableIDs, id) }
 	for shard := range status.Shards {
 		voters, learners := latestByShard[shard].GetVoters(), latestByShard[shard].GetLearners()
-		isBlocked := len(voters) == 2 && slices.Contains(voters, deadID) && slices.ContainsFunc(learners, isDemotable)
+		hasBareQuorum := len(voters) == max(int(latestByShard[shard].GetQuorumSize()), 2)
+		isBlocked := hasBareQuorum && slices.Contains(voters, deadID) && slices.ContainsFunc(learners, isDemotable)
 		// A leader that has just lost its other voter still reports that it serves.
 		if isServing := status.Shards[shard].IsServing; isServing == isBlocked {
 			return nil, fmt.Errorf("shard %d has is_serving %t with voters %v and learners %v, after node %d failed and nodes %v had long faults",

@@ -25,11 +25,13 @@ import (
 // faultDefinitions get the storage nodes in random order. Each ends with every node running. All but
 // untoleratedFault leave one intact copy of every acknowledged write.
 var faultDefinitions = map[string]func(i *injector, nodes []*node){
-	"kill":      func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGKILL, nodes[:1], nil) },
-	"terminate": func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGTERM, nodes[:1], nil) },
-	"kill-two":  func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGKILL, nodes[:2], nil) },
-	"kill-all":  func(i *injector, _ []*node) { i.restartNodes(syscall.SIGKILL, i.cluster.getNodes(), nil) },
-	"pause":     func(i *injector, nodes []*node) { i.pauseNodes(nodes[:1+i.random.IntN(len(nodes))]) },
+	"kill":      func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGKILL, i.selectMinority(nodes), nil) },
+	"terminate": func(i *injector, nodes []*node) { i.restartNodes(syscall.SIGTERM, i.selectMinority(nodes), nil) },
+	"kill-two": func(i *injector, nodes []*node) {
+		i.restartNodes(syscall.SIGKILL, nodes[:i.cluster.replicaCount/2+1], nil)
+	},
+	"kill-all": func(i *injector, _ []*node) { i.restartNodes(syscall.SIGKILL, i.cluster.getNodes(), nil) },
+	"pause":    func(i *injector, nodes []*node) { i.pauseNodes(nodes[:1+i.random.IntN(len(nodes))]) },
 	"pause-in-turn": func(i *injector, nodes []*node) {
 		for index := range 3 {
 			i.pauseNodes(nodes[index : index+1])
@@ -38,48 +40,54 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	"kill-coordinator":  func(i *injector, _ []*node) { i.restartNodes(syscall.SIGKILL, i.selectCoordinator(), nil) },
 	"pause-coordinator": func(i *injector, _ []*node) { i.pauseNodes(i.selectCoordinator()) },
 	"wipe": func(i *injector, nodes []*node) {
-		i.restartNodes(syscall.SIGKILL, i.selectFirstOrAll(nodes), func(*node) error { return os.RemoveAll(nodes[0].DataDirectory) })
+		i.damageMinority(nodes, func(n *node) error { return os.RemoveAll(n.DataDirectory) })
 	},
-	"corrupt": func(i *injector, nodes []*node) {
-		i.restartNodes(syscall.SIGKILL, i.selectFirstOrAll(nodes), func(n *node) error {
-			if n != nodes[0] {
-				return nil
-			}
-			return i.corruptFile(n)
-		})
-	},
+	"corrupt":     func(i *injector, nodes []*node) { i.damageMinority(nodes, i.corruptFile) },
 	"unmount-all": (*injector).unmountDisks,
-	// The third node lacks the last writes of the two that start without their directories.
+	// The other nodes lack the last writes of the majority that starts without its directories.
 	"unmount-majority": func(i *injector, nodes []*node) {
-		i.stopNodes(syscall.SIGKILL, nodes[2:3])
+		first, second, lagging := i.splitNodes(nodes)
+		i.stopNodes(syscall.SIGKILL, lagging)
 		i.sleepOneStep()
-		i.stopNodes(syscall.SIGKILL, nodes[:2])
-		i.startNodes(nodes[2:3])
-		i.unmountDisks(nodes[:2])
+		i.stopNodes(syscall.SIGKILL, slices.Concat(first, second))
+		i.startNodes(lagging)
+		i.unmountDisks(slices.Concat(first, second))
+	},
+	// A minority restarts during the change to the other replica count, and during the change back.
+	replicaCountFault: func(i *injector, nodes []*node) {
+		otherCount := topology.DefaultReplicaCount + topology.MaxReplicaCount - i.cluster.replicaCount
+		for _, replicaCount := range []int{otherCount, i.cluster.replicaCount} {
+			i.runCommand("node", "configure", "--replica-count", fmt.Sprint(replicaCount))
+			time.Sleep(time.Duration(i.random.IntN(1000)) * time.Millisecond)
+			i.restartNodes(syscall.SIGKILL, i.selectMinority(nodes), nil)
+			i.runCommand("node", "wait-balanced")
+		}
 	},
 	"given-up-disks": func(i *injector, nodes []*node) { i.returnGivenUpNodes(nodes, (*node).Kill, (*node).Start) },
 	// One of the given-up nodes returns with its process, which may still be a leader.
 	"given-up-host":  func(i *injector, nodes []*node) { i.returnGivenUpNodes(nodes, (*node).Pause, (*node).Resume) },
 	"health-reports": (*injector).checkHealthReports,
 	"old-copy": func(i *injector, nodes []*node) {
-		i.saveOldCopies(nodes[:1])
-		i.restartNodes(syscall.SIGKILL, nodes[:1], restoreCopy)
+		i.saveOldCopies(i.selectMinority(nodes))
+		i.restartNodes(syscall.SIGKILL, i.selectMinority(nodes), restoreCopy)
 	},
 	"old-majority": func(i *injector, nodes []*node) {
-		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
-		i.startOutdatedMajority(nodes[0:1], nodes[1:2], nodes[2:3])
+		current, rolledBack, lagging := i.splitNodes(nodes)
+		i.restartNodes(syscall.SIGKILL, rolledBack, saveCopy)
+		i.startOutdatedMajority(current, rolledBack, lagging)
 	},
-	// The first two nodes must resume without the third. The copy from that time then has only them as voters.
+	// A majority must resume without the other nodes. The copies from that time then have only that majority as voters.
 	"long-outage": func(i *injector, nodes []*node) {
-		i.stopNodes(syscall.SIGKILL, nodes[2:3])
+		first, copied, absent := i.splitNodes(nodes)
+		i.stopNodes(syscall.SIGKILL, absent)
 		time.Sleep(longOutageTime)
-		i.stopNodes(syscall.SIGKILL, nodes[:1])
-		i.restartNodes(syscall.SIGKILL, nodes[1:2], saveCopy)
-		if i.startNodes(nodes[:1]); i.err == nil {
+		i.stopNodes(syscall.SIGKILL, first)
+		i.restartNodes(syscall.SIGKILL, copied, saveCopy)
+		if i.startNodes(first); i.err == nil {
 			i.err = i.cluster.waitForService(i.faultContext)
 		}
-		i.startNodes(nodes[2:3])
-		i.startOutdatedMajority(nodes[2:3], nodes[1:2], nodes[0:1])
+		i.startNodes(absent)
+		i.startOutdatedMajority(absent[:1], copied, slices.Concat(first, absent[1:]))
 	},
 	// A node resumes without knowing that it has lost its votes, while another restarts.
 	"long-pause": func(i *injector, nodes []*node) {
@@ -110,22 +118,19 @@ var faultDefinitions = map[string]func(i *injector, nodes []*node){
 	untoleratedFault: func(i *injector, nodes []*node) {
 		i.restoreOldCopies(nodes)
 		time.Sleep(longOutageTime) // The nodes start, and report the loss.
-		arguments := []string{"node", "accept-loss", "--discard-writes"}
-		for _, n := range nodes {
-			arguments = append(arguments, fmt.Sprint(n.ID))
-		}
-		i.runCommand(arguments...)
+		i.runNodeCommand(nodes, "accept-loss", "--discard-writes")
 	},
 }
 
 const (
 	untoleratedFault    = "restore-all"
+	replicaCountFault   = "replica-count"
 	messageFaultTimeout = 10 * time.Second
 	// longOutageTime is the outage after which, by docs/guarantees.md, the other replicas can restart without a node.
 	longOutageTime = 10 * time.Second
 )
 
-func selectFaults(names []string) ([]string, error) {
+func selectFaults(names []string, nodeCount int) ([]string, error) {
 	allNames := slices.Sorted(maps.Keys(faultDefinitions))
 	for _, name := range names {
 		if faultDefinitions[name] == nil {
@@ -135,7 +140,9 @@ func selectFaults(names []string) ([]string, error) {
 	if len(names) > 0 {
 		return names, nil
 	}
-	return slices.DeleteFunc(allNames, func(name string) bool { return name == untoleratedFault }), nil
+	return slices.DeleteFunc(allNames, func(name string) bool {
+		return name == untoleratedFault || (name == replicaCountFault && nodeCount < topology.MaxReplicaCount)
+	}), nil
 }
 
 // injector applies faults one at a time. After the first error its steps do nothing.
@@ -211,8 +218,28 @@ func (i *injector) selectCoordinator() []*node {
 	return []*node{selectElement(i.random, i.cluster.coordinators)}
 }
 
-func (i *injector) selectFirstOrAll(nodes []*node) []*node {
-	return selectElement(i.random, [][]*node{nodes[:1], nodes})
+func (i *injector) selectMinority(nodes []*node) []*node { return nodes[:i.cluster.replicaCount/2] }
+
+// splitNodes returns one node and two minorities, which together are as many nodes as replicas.
+func (i *injector) splitNodes(nodes []*node) (first, secondMinority, thirdMinority []*node) {
+	quorumSize := i.cluster.replicaCount/2 + 1
+	return nodes[:1], nodes[1:quorumSize], nodes[quorumSize:i.cluster.replicaCount]
+}
+
+// damageMinority restarts a minority or all of nodes, and applies damageDisk to that minority.
+func (i *injector) damageMinority(nodes []*node, damageDisk func(*node) error) {
+	minority := i.selectMinority(nodes)
+	i.restartNodes(syscall.SIGKILL, selectElement(i.random, [][]*node{minority, nodes}), func(n *node) error {
+		if !slices.Contains(minority, n) {
+			return nil
+		}
+		return damageDisk(n)
+	})
+}
+
+// runNodeCommand runs `jubilee node` with arguments and the IDs of nodes.
+func (i *injector) runNodeCommand(nodes []*node, arguments ...string) {
+	i.runCommand(slices.Concat([]string{"node"}, arguments, convertSlice(nodes, func(n *node) string { return fmt.Sprint(n.ID) }))...)
 }
 
 // stopNodes ends nodes concurrently with SIGKILL or SIGTERM, and waits until they have exited.

@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
 const maxPrintedViolations = 20
@@ -29,14 +32,15 @@ type options struct {
 	Seed            uint64        `default:"1" help:"Seed of the traffic and of the fault schedule. Timing is not reproduced."`
 	Duration        time.Duration `default:"2m" help:"Duration of the traffic, which continues until the last fault has ended and each workload has read."`
 	Clients         int           `default:"32" help:"Number of concurrent clients, at least 8. Half as many more run watches."`
-	StorageNodes    int           `default:"3" help:"Number of storage nodes."`
+	StorageNodes    int           `help:"Number of storage nodes. The default is the replica count."`
+	ReplicaCount    int           `default:"3" enum:"3,5" help:"Replicas of each shard. With 5, a fault of one node or disk applies to two."`
 	Shards          int           `default:"15" help:"Number of shards."`
 	IDRetention     time.Duration `name:"id-retention" default:"5s" help:"ID retention of the cluster."`
 	Faults          []string      `help:"Faults to draw from; all tolerated ones by default. 'restore-all' is not tolerated, and must cause violations."`
 	FaultTime       time.Duration `default:"3s" help:"Longest duration of one step of a fault."`
 	Binary          string        `help:"The jubilee executable. By default it is built from this module."`
 	BulkPercent     int           `default:"14" help:"Percentage of the steps on sets that use the family with 672 KB values."`
-	Overlap         bool          `xor:"faults" help:"Run rounds of concurrent faults and membership changes in place of --faults. Needs 6 storage nodes."`
+	Overlap         bool          `xor:"faults" help:"Run rounds of concurrent faults and membership changes in place of --faults. Needs 3 more storage nodes than replicas."`
 	Snapshots       bool          `help:"Also take exports and backups, restore the newest backups, and check each as a read of every key."`
 	Rotate          bool          `help:"Also rotate the credentials. The nodes must share the audit's credentials directory."`
 	Store           string        `xor:"faults" help:"URL of an empty outside store, as for 'jubilee up'. Select --faults that need no data directory."`
@@ -79,10 +83,12 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 	if flags.Clients < minClientCount {
 		return nil, fmt.Errorf("--clients %d is below the minimum %d", flags.Clients, minClientCount)
 	}
-	if flags.Overlap && flags.StorageNodes <= minMemberCount {
-		return nil, fmt.Errorf("--storage-nodes %d is below the minimum %d of --overlap", flags.StorageNodes, minMemberCount+1)
+	flags.ReplicaCount = cmp.Or(flags.ReplicaCount, topology.DefaultReplicaCount)
+	flags.StorageNodes = cmp.Or(flags.StorageNodes, flags.ReplicaCount)
+	if minCount := flags.ReplicaCount + minSpareNodeCount + 1; flags.Overlap && flags.StorageNodes < minCount {
+		return nil, fmt.Errorf("--storage-nodes %d is below the minimum %d of --overlap", flags.StorageNodes, minCount)
 	}
-	faultNames, err := selectFaults(flags.Faults)
+	faultNames, err := selectFaults(flags.Faults, flags.StorageNodes)
 	if err != nil {
 		return nil, err
 	}

@@ -11,8 +11,13 @@ import (
 
 func runShortAudit(t *testing.T, faults ...string) []violation {
 	t.Helper()
+	return runShortAuditWithReplicas(t, 3, faults...)
+}
+
+func runShortAuditWithReplicas(t *testing.T, replicaCount int, faults ...string) []violation {
+	t.Helper()
 	flags := options{
-		Seed: 1, Duration: 6 * time.Second, Clients: minClientCount, StorageNodes: 3, Shards: 3,
+		Seed: 1, Duration: 6 * time.Second, Clients: minClientCount, ReplicaCount: replicaCount, Shards: 3,
 		IDRetention: 10 * time.Minute, Faults: faults, FaultTime: 700 * time.Millisecond, BulkPercent: 14,
 	}
 	violations, err := runAudit(t.Context(), flags, t.TempDir(), t.Output())
@@ -23,6 +28,11 @@ func runShortAudit(t *testing.T, faults ...string) []violation {
 func TestAuditPassesUnderToleratedFaults(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	require.Empty(t, runShortAudit(t, "kill", "wipe", "pause-coordinator"))
+}
+
+func TestAuditPassesWithFiveReplicas(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	require.Empty(t, runShortAuditWithReplicas(t, 5, "old-majority", "wipe"))
 }
 
 func TestAuditPassesWhenGivenUpDisksReturn(t *testing.T) {
@@ -44,7 +54,7 @@ func TestAuditFailsWhenEveryDiskIsAnOldCopy(t *testing.T) {
 func TestAuditPassesUnderOverlappingFaults(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	flags := options{
-		Seed: 1, Duration: 2*snapshotInterval + 2*time.Second, Clients: minClientCount, StorageNodes: minMemberCount + 1, Shards: 4,
+		Seed: 1, Duration: 2*snapshotInterval + 2*time.Second, Clients: minClientCount, StorageNodes: 6, Shards: 4,
 		IDRetention: 10 * time.Minute, FaultTime: 700 * time.Millisecond, Overlap: true, Snapshots: true,
 	}
 	violations, err := runAudit(t.Context(), flags, t.TempDir(), t.Output())

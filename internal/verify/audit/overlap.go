@@ -25,9 +25,9 @@ import (
 const (
 	// deadNodeTimeout is short enough that some faults cause a rebuild.
 	deadNodeTimeout = 3 * time.Second
-	// minMemberCount leaves three active nodes after one is drained and one is dead.
-	minMemberCount = 5
-	maxMemberCount = 9
+	// minSpareNodeCount leaves as many active nodes as replicas after one is drained and one is dead.
+	minSpareNodeCount = 2
+	maxSpareNodeCount = 6
 )
 
 // nodeFault ends with its node running, and keeps the node's data.
@@ -172,8 +172,9 @@ func rollBackDisk(n *node) error {
 func (i *injector) changeMembership(deadNode *node) (drainedNode, removedNode *node) {
 	target := selectElement(i.random, slices.DeleteFunc(i.shuffleNodes(), func(n *node) bool { return n == deadNode }))
 	id := fmt.Sprint(target.ID)
+	spareCount := len(i.cluster.storageNodes) - i.cluster.replicaCount
 	switch draw := i.random.IntN(100); {
-	case draw < 25 && len(i.cluster.storageNodes) < maxMemberCount, len(i.cluster.storageNodes) <= minMemberCount:
+	case draw < 25 && spareCount < maxSpareNodeCount, spareCount <= minSpareNodeCount:
 		i.addNode(deadNode == nil, "add")
 	case draw < 45 && i.cluster.isRemovable(target, deadNode):
 		i.addNode(deadNode == nil, "replace", id)
@@ -221,7 +222,7 @@ func (i *injector) addNode(allowsRestart bool, arguments ...string) {
 func (c *cluster) isRemovable(n, deadNode *node) bool {
 	remaining := slices.DeleteFunc(slices.Clone(c.storageNodes), func(other *node) bool { return other == n || other == deadNode })
 	isAdded := func(other *node) bool { return int(other.ID) > len(c.local.Config.StorageNodes) }
-	return len(remaining) >= minMemberCount && len(slices.DeleteFunc(remaining, isAdded)) >= 3
+	return len(remaining) >= c.replicaCount+minSpareNodeCount && len(slices.DeleteFunc(remaining, isAdded)) >= 3
 }
 
 func (c *cluster) retireNodes(nodes ...*node) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
-	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
@@ -36,7 +35,7 @@ func (c *catchUpMeter) addReply(transaction *workload.Transaction, result *reply
 // observeStatus takes a status that was requested at sampleTime.
 func (c *catchUpMeter) observeStatus(status *admin.ClusterStatus, sampleTime time.Time) {
 	isDegraded := slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool {
-		return !shard.IsServing || shard.VotingReplicaCount < topology.ReplicaCount
+		return !shard.IsServing || !shard.HasAllVoters()
 	})
 	for _, node := range status.Nodes {
 		for _, replica := range node.Status.GetReplicas() {

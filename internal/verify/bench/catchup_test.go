@@ -19,7 +19,7 @@ func TestCatchUpLastsFromTheReturnUntilEveryReplicaIsCurrent(t *testing.T) {
 		runOneSecond := func(votingCount int, laggingNodes ...uint32) {
 			startTime := time.Now()
 			c.observeStatus(&admin.ClusterStatus{
-				Shards: []admin.ShardReport{{IsServing: true, VotingReplicaCount: votingCount}},
+				Shards: []admin.ShardReport{{Replicas: []uint32{1, 2, 3}, IsServing: true, VotingReplicaCount: votingCount}},
 				Nodes:  []admin.NodeReport{{Status: &adminpb.NodeStatus{Replicas: []*adminpb.ReplicaStatus{{LaggingNodes: laggingNodes}}}}},
 			}, startTime)
 			time.Sleep(time.Second)

@@ -89,7 +89,7 @@ func (c *fakeCluster) SetFaults(_ context.Context, node topology.NodeID, faults 
 }
 
 func (c *fakeCluster) GetClusterStatus(context.Context, *adminpb.StatusOptions) *admin.ClusterStatus {
-	shard := admin.ShardReport{IsServing: true, VotingReplicaCount: topology.ReplicaCount}
+	shard := admin.ShardReport{Replicas: []uint32{1, 2, 3}, IsServing: true, VotingReplicaCount: topology.DefaultReplicaCount}
 	if c.isRecoveryDisabled || time.Now().Before(c.rebuildEnd) {
 		shard.VotingReplicaCount--
 	}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-
-	"jubilee.example/jubilee/internal/config/topology"
 )
 
 func (in *injector) drawProcessFault(kind Kind, random *rand.Rand) fault {
@@ -50,7 +48,7 @@ func (in *injector) waitUntilHealthy(ctx context.Context) error {
 	_ = retryCall(ctx, func(callContext context.Context) error {
 		status := in.cluster.GetClusterStatus(callContext, nil)
 		for _, shard := range status.Shards {
-			if shard.IsServing && shard.VotingReplicaCount == topology.ReplicaCount {
+			if shard.IsServing && shard.VotingReplicaCount == len(shard.Replicas) {
 				continue
 			}
 			// The status of a call that ctx ended shows only unreachable nodes.

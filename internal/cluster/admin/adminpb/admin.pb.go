@@ -381,7 +381,7 @@ func (x *BootstrapOptions) GetIsLossChecked() bool {
 	return false
 }
 
-// ForcedConfiguration makes the node and one other the only replicas of a shard that has no leader.
+// ForcedConfiguration makes the node and one or two others the only replicas of a shard that has no leader.
 type ForcedConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -392,6 +392,8 @@ type ForcedConfiguration struct {
 	UnixTimeUs int64 `protobuf:"varint,4,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
 	// The sender has found that no saved write is lost, or has --discard-writes. Releases before 0.5.0 do not check that.
 	IsLossChecked bool `protobuf:"varint,5,opt,name=is_loss_checked,json=isLossChecked,proto3" json:"is_loss_checked,omitempty"`
+	// 0 unless ReplicaStatus.quorum_size is 3.
+	ThirdVoter    uint32 `protobuf:"varint,6,opt,name=third_voter,json=thirdVoter,proto3" json:"third_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *ForcedConfiguration) GetIsLossChecked() bool {
 		return x.IsLossChecked
 	}
 	return false
+}
+
+func (x *ForcedConfiguration) GetThirdVoter() uint32 {
+	if x != nil {
+		return x.ThirdVoter
+	}
+	return 0
 }
 
 // StoreLossAcceptance makes a halted agent node write a higher acceptance number to every lease.
@@ -1696,8 +1705,10 @@ type ReplicaStatus struct {
 	IsUnconfirmedCopy bool `protobuf:"varint,33,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
 	// The configuration on its disk has Settings.assumes_no_disk_rollback.
 	AssumesNoDiskRollback bool `protobuf:"varint,120,opt,name=assumes_no_disk_rollback,json=assumesNoDiskRollback,proto3" json:"assumes_no_disk_rollback,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The least number of replicas that have each commit in this generation. Releases before 0.5.0 omit their 2.
+	QuorumSize    uint32 `protobuf:"varint,121,opt,name=quorum_size,json=quorumSize,proto3" json:"quorum_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1882,6 +1893,13 @@ func (x *ReplicaStatus) GetAssumesNoDiskRollback() bool {
 		return x.AssumesNoDiskRollback
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetQuorumSize() uint32 {
+	if x != nil {
+		return x.QuorumSize
+	}
+	return 0
 }
 
 type AgentStatus struct {
@@ -2173,14 +2191,16 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fis_loss_checked\x18\x04 \x01(\bR\risLossChecked\x1aF\n" +
 	"\x18ExpectedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x01\n" +
 	"\x13ForcedConfiguration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12!\n" +
 	"\fsecond_voter\x18\x03 \x01(\rR\vsecondVoter\x12 \n" +
 	"\funix_time_us\x18\x04 \x01(\x03R\n" +
 	"unixTimeUs\x12&\n" +
-	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\"[\n" +
+	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\x12\x1f\n" +
+	"\vthird_voter\x18\x06 \x01(\rR\n" +
+	"thirdVoter\"[\n" +
 	"\x13StoreLossAcceptance\x12'\n" +
 	"\x0fexpected_number\x18\x01 \x01(\x04R\x0eexpectedNumber\x12\x1b\n" +
 	"\tis_commit\x18\x02 \x01(\bR\bisCommit\"c\n" +
@@ -2295,7 +2315,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
 	"ageSeconds\"5\n" +
 	"\x10ControllerStatus\x12!\n" +
-	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xcd\x06\n" +
+	"\fpending_work\x18\x01 \x01(\tR\vpendingWork\"\xee\x06\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -2323,7 +2343,9 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"last_index\x18\x1d \x01(\x04R\tlastIndex\x12,\n" +
 	"\x12lacks_known_commit\x18\x1e \x01(\bR\x10lacksKnownCommit\x12.\n" +
 	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\x127\n" +
-	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollbackJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xe0\a\n" +
+	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollback\x12\x1f\n" +
+	"\vquorum_size\x18y \x01(\rR\n" +
+	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xe0\a\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +

@@ -495,6 +495,11 @@ func (m *ForcedConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThirdVoter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThirdVoter))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsLossChecked {
 		i--
 		if m.IsLossChecked {
@@ -1697,6 +1702,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuorumSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumSize))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.AssumesNoDiskRollback {
 		i--
 		if m.AssumesNoDiskRollback {
@@ -2389,6 +2401,9 @@ func (m *ForcedConfiguration) SizeVT() (n int) {
 	if m.IsLossChecked {
 		n += 2
 	}
+	if m.ThirdVoter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThirdVoter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2918,6 +2933,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.AssumesNoDiskRollback {
 		n += 3
+	}
+	if m.QuorumSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4016,6 +4034,25 @@ func (m *ForcedConfiguration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLossChecked = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThirdVoter", wireType)
+			}
+			m.ThirdVoter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThirdVoter |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7638,6 +7675,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AssumesNoDiskRollback = bool(v != 0)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumSize", wireType)
+			}
+			m.QuorumSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuorumSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

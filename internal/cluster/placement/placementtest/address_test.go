@@ -57,11 +57,11 @@ func TestAddedNodesResumeTogetherAtNewAddresses(t *testing.T) {
 		t.Run(fmt.Sprint("nodes=", len(ids)), func(t *testing.T) {
 			c := startCluster(t, 1, "", "", "")
 			for _, id := range ids {
-				c.addNode("", id-topology.ReplicaCount)
+				c.addNode("", id-topology.DefaultReplicaCount)
 			}
 			c.waitUntilFinal()
 			addresses, config := c.moveNodes(ids...), *c.Config
-			if len(ids) == topology.ReplicaCount {
+			if len(ids) == topology.DefaultReplicaCount {
 				config.StorageNodes, config.Seeds = nil, []string{addresses[4], addresses[5], addresses[6]}
 			}
 			configPath := c.writeConfig(&config)

@@ -51,13 +51,17 @@ type testCluster struct {
 
 // startCluster starts one storage node per element of zones.
 func startCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
+	return startClusterWithReplicas(t, topology.DefaultReplicaCount, shardCount, zones...)
+}
+
+func startClusterWithReplicas(t *testing.T, replicaCount, shardCount int, zones ...string) *testCluster {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	binaryPath := testbinary.GetPath(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		BinaryPath: binaryPath, StorageNodeCount: len(zones), CoordinatorCount: 1, ShardCount: shardCount,
+		BinaryPath: binaryPath, StorageNodeCount: len(zones), CoordinatorCount: 1, ShardCount: shardCount, ReplicaCount: replicaCount,
 		EnableFaultHooks: true, StorageArguments: []string{"--rebuild-mib-per-second=1"},
 		Initialize: func(_ context.Context, directory string, config *topology.Config) error {
 			for index, zone := range zones {
@@ -213,13 +217,13 @@ func (c *testCluster) waitUntilFinal() (replicaCounts map[topology.NodeID]int) {
 		replicaCounts = map[topology.NodeID]int{}
 		for _, node := range status.Nodes {
 			for _, replica := range node.Status.GetReplicas() {
-				if replicaCounts[node.ID]++; !slices.Contains(status.Shards[replica.Shard].Replicas[:], node.ID) {
+				if replicaCounts[node.ID]++; !slices.Contains(status.Shards[replica.Shard].Replicas, node.ID) {
 					return false
 				}
 			}
 		}
 		return status.Membership.Controller != 0 && status.Membership.PendingWork == "" && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool {
-			return !shard.IsServing || shard.Leader != shard.Replicas[0] || shard.VotingReplicaCount != topology.ReplicaCount
+			return !shard.IsServing || shard.Leader != shard.Replicas[0] || shard.VotingReplicaCount != len(shard.Replicas)
 		})
 	})
 	return replicaCounts

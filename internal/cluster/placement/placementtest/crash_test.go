@@ -110,7 +110,7 @@ func (c *testCluster) crashDuringMoves(roles []role) {
 		c.setMaxMoves(0)
 		c.waitForStatus("every replica votes", func(status *admin.ClusterStatus) bool {
 			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool {
-				return shard.VotingReplicaCount < topology.ReplicaCount
+				return shard.VotingReplicaCount < topology.DefaultReplicaCount
 			})
 		})
 	}
@@ -187,7 +187,7 @@ func TestCrashesDuringRebuild(t *testing.T) {
 func (c *testCluster) crashDuringRebuild(roles []role) []role {
 	require.NoError(c.t, c.getNode(1).Wipe())
 	c.waitForStatus("every replica of the dead node is being copied or has moved", func(status *admin.ClusterStatus) bool {
-		return status.Nodes[0].IsDead && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool { return slices.Contains(shard.Replicas[:], 1) }) &&
+		return status.Nodes[0].IsDead && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool { return slices.Contains(shard.Replicas, 1) }) &&
 			(hasFinishedMoves(status) || slices.ContainsFunc(status.Membership.Moves, func(move admin.Move) bool { return move.SnapshotBytes > 0 }))
 	})
 	for ; len(roles) > 0; roles = roles[1:] {

@@ -74,7 +74,7 @@ func (c *testCluster) injectRandomFault(random *rand.Rand) {
 	case 2:
 		// Two disks of a shard must not be lost together.
 		c.waitForStatus("every shard has three voting replicas", func(status *admin.ClusterStatus) bool {
-			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool { return shard.VotingReplicaCount < topology.ReplicaCount })
+			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool { return shard.VotingReplicaCount < topology.DefaultReplicaCount })
 		})
 		inject = node.Wipe
 	}

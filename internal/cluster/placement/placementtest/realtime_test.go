@@ -27,7 +27,7 @@ func TestContractorSeesNoCardDuringRollingRestart(t *testing.T) {
 			listShard = slices.IndexFunc(status.Shards, func(shard admin.ShardReport) bool { return shard.Leader == node.ID })
 			cardShard = slices.IndexFunc(status.Shards, func(shard admin.ShardReport) bool { return shard.Leader != node.ID })
 			return listShard >= 0 && cardShard >= 0 && !slices.ContainsFunc(status.Shards, func(shard admin.ShardReport) bool {
-				return !shard.IsServing || shard.VotingReplicaCount != topology.ReplicaCount
+				return !shard.IsServing || shard.VotingReplicaCount != topology.DefaultReplicaCount
 			})
 		})
 		listKey, cardKey := findKey(fmt.Sprint("acl/", node.ID), listShard, shardCount), findKey(fmt.Sprint("card/", node.ID), cardShard, shardCount)

@@ -184,7 +184,7 @@ func TestDeferredPositionIsPassedOnAndRestrictsOutcomeQueries(t *testing.T) {
 	c.waitUntilFinal()
 	shards := c.admin.GetClusterStatus(c.ctx, nil).Shards
 	losesQuorum := func(shard admin.ShardReport) bool {
-		return slices.Contains(shard.Replicas[:], 1) && slices.Contains(shard.Replicas[:], 2)
+		return slices.Contains(shard.Replicas, 1) && slices.Contains(shard.Replicas, 2)
 	}
 	var unavailableKey, availableKey string
 	for index := range c.markerCount {

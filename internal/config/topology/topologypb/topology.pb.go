@@ -272,7 +272,7 @@ func (x *Node) GetFormerAddresses() []string {
 
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The three desired replicas, with the preferred leader first.
+	// The three or five desired replicas, with the preferred leader first.
 	Replicas []uint32 `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Not set unless a move is in progress.
 	Move *Move `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
@@ -387,14 +387,15 @@ func (x *ConfigurationHeader) GetGeneration() uint64 {
 	return 0
 }
 
-// Move is the replacement of one replica.
+// Move is the replacement of one replica, or a change of the replica count.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node that held the replica before the move.
+	// The node that held the replica before the move, or 0 if the replica count changes.
 	Source uint32 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
 	// The member of Shard.replicas that receives it. It is the source if the move is being undone.
+	// It is 0 while a change of the replica count has replaced no replica.
 	Target uint32 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
-	// Earlier targets of this move, which may still have a replica.
+	// Earlier targets of this move, and the replicas that it removes, which may still have a replica.
 	AbandonedTargets []uint32 `protobuf:"varint,3,rep,packed,name=abandoned_targets,json=abandonedTargets,proto3" json:"abandoned_targets,omitempty"`
 	// The version of the table that chose the target.
 	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
@@ -521,8 +522,10 @@ type Settings struct {
 	MaxMoves uint32 `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3" json:"max_moves,omitempty"`
 	// No node ever starts on an earlier state of its disk, so any intact majority of a shard may serve.
 	AssumesNoDiskRollback bool `protobuf:"varint,20,opt,name=assumes_no_disk_rollback,json=assumesNoDiskRollback,proto3" json:"assumes_no_disk_rollback,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// 5, or 0 for three. Release 0.4.0 refuses a table in which a shard has five replicas.
+	ReplicaCount  uint32 `protobuf:"varint,21,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -574,6 +577,13 @@ func (x *Settings) GetAssumesNoDiskRollback() bool {
 		return x.AssumesNoDiskRollback
 	}
 	return false
+}
+
+func (x *Settings) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
 }
 
 // Message is the payload of the placement channel. Each may be lost, repeated, delayed or reordered.
@@ -1141,8 +1151,10 @@ type Change_SetSettings struct {
 	DeadNodeTimeoutMs     *uint64                `protobuf:"varint,1,opt,name=dead_node_timeout_ms,json=deadNodeTimeoutMs,proto3,oneof" json:"dead_node_timeout_ms,omitempty"`
 	MaxMoves              *uint32                `protobuf:"varint,2,opt,name=max_moves,json=maxMoves,proto3,oneof" json:"max_moves,omitempty"`
 	AssumesNoDiskRollback *bool                  `protobuf:"varint,20,opt,name=assumes_no_disk_rollback,json=assumesNoDiskRollback,proto3,oneof" json:"assumes_no_disk_rollback,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// 3 or 5.
+	ReplicaCount  *uint32 `protobuf:"varint,21,opt,name=replica_count,json=replicaCount,proto3,oneof" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change_SetSettings) Reset() {
@@ -1194,6 +1206,13 @@ func (x *Change_SetSettings) GetAssumesNoDiskRollback() bool {
 		return *x.AssumesNoDiskRollback
 	}
 	return false
+}
+
+func (x *Change_SetSettings) GetReplicaCount() uint32 {
+	if x != nil && x.ReplicaCount != nil {
+		return *x.ReplicaCount
+	}
+	return 0
 }
 
 type Change_SetLeaderPolicy struct {
@@ -1285,11 +1304,12 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"E\n" +
 	"\fLeaderPolicy\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12!\n" +
-	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\"\x91\x01\n" +
+	"\fis_preferred\x18\x02 \x01(\bR\visPreferred\"\xb6\x01\n" +
 	"\bSettings\x12/\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\x127\n" +
-	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bR\x15assumesNoDiskRollback\"\xfa\x03\n" +
+	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bR\x15assumesNoDiskRollback\x12#\n" +
+	"\rreplica_count\x18\x15 \x01(\rR\freplicaCount\"\xfa\x03\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
@@ -1324,7 +1344,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"shardBytes\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd0\a\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8c\b\n" +
 	"\x06Change\x12@\n" +
 	"\badd_node\x18\x01 \x01(\v2#.jubilee.topology.v1.Change.AddNodeH\x00R\aaddNode\x12C\n" +
 	"\tset_state\x18\x02 \x01(\v2$.jubilee.topology.v1.Change.SetStateH\x00R\bsetState\x12I\n" +
@@ -1344,15 +1364,17 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"SetAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
-	"\x0elisten_address\x18\x03 \x01(\tR\rlistenAddress\x1a\xe7\x01\n" +
+	"\x0elisten_address\x18\x03 \x01(\tR\rlistenAddress\x1a\xa3\x02\n" +
 	"\vSetSettings\x124\n" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04H\x00R\x11deadNodeTimeoutMs\x88\x01\x01\x12 \n" +
 	"\tmax_moves\x18\x02 \x01(\rH\x01R\bmaxMoves\x88\x01\x01\x12<\n" +
-	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bH\x02R\x15assumesNoDiskRollback\x88\x01\x01B\x17\n" +
+	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bH\x02R\x15assumesNoDiskRollback\x88\x01\x01\x12(\n" +
+	"\rreplica_count\x18\x15 \x01(\rH\x03R\freplicaCount\x88\x01\x01B\x17\n" +
 	"\x15_dead_node_timeout_msB\f\n" +
 	"\n" +
 	"_max_movesB\x1b\n" +
-	"\x19_assumes_no_disk_rollback\x1aL\n" +
+	"\x19_assumes_no_disk_rollbackB\x10\n" +
+	"\x0e_replica_count\x1aL\n" +
 	"\x0fSetLeaderPolicy\x129\n" +
 	"\x06policy\x18\x01 \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\x06policyB\x06\n" +
 	"\x04bodyB=Z;jubilee.example/jubilee/internal/config/topology/topologypbb\x06proto3"

@@ -471,6 +471,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AssumesNoDiskRollback {
 		i--
 		if m.AssumesNoDiskRollback {
@@ -967,6 +974,13 @@ func (m *Change_SetSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReplicaCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AssumesNoDiskRollback != nil {
 		i--
 		if *m.AssumesNoDiskRollback {
@@ -1371,6 +1385,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.AssumesNoDiskRollback {
 		n += 3
 	}
+	if m.ReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1558,6 +1575,9 @@ func (m *Change_SetSettings) SizeVT() (n int) {
 	}
 	if m.AssumesNoDiskRollback != nil {
 		n += 3
+	}
+	if m.ReplicaCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2853,6 +2873,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AssumesNoDiskRollback = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4303,6 +4342,26 @@ func (m *Change_SetSettings) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AssumesNoDiskRollback = &b
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplicaCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
