@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/router"
@@ -60,13 +61,21 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context, env *environment) error {
-	switch isOffline := len(c.FromDataDir) > 0; {
-	case isOffline && c.Resume:
-		return withExitCode(exitUsage, errors.New("an export with --from-data-dir cannot be resumed: repeat it without --resume"))
-	case isOffline:
+	switch hasDirectories, hasBackup := len(c.FromDataDir) > 0, c.FromBackup != nil; {
+	case hasDirectories && hasBackup:
+		return withExitCode(exitUsage, errors.New("--from-data-dir and --from-backup exclude each other"))
+	case (hasDirectories || hasBackup) && c.Resume:
+		return withExitCode(exitUsage, errors.New("an export with --from-data-dir or --from-backup cannot be resumed: repeat it without --resume"))
+	case slices.Contains(c.Prefix, ""):
+		return withExitCode(exitUsage, errors.New("--prefix is empty: omit it to export every key"))
+	case hasDirectories:
 		return c.exportDirectories(ctx, env)
 	case len(c.Shards)+len(c.AssumeCommitted)+len(c.MoreDirectories) > 0:
 		return withExitCode(exitUsage, errors.New("--shards, --assume-committed and further arguments need --from-data-dir"))
+	case hasBackup:
+		return c.exportBackup(ctx, env)
+	case len(c.Prefix) > 0:
+		return withExitCode(exitUsage, errors.New("--prefix needs --from-backup or --from-data-dir"))
 	case c.File == "-" && c.Resume:
 		return withExitCode(exitUsage, errors.New("--resume needs a file instead of standard output"))
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -20,16 +21,18 @@ import (
 
 // offlineExportFlags ignore JUBILEE_SHARDS, which is the shard count of `init`.
 type offlineExportFlags struct {
+	FromBackup      *string  `env:"-" placeholder:"DIRECTORY" help:"Read this backup instead of the cluster. --config is not needed."`
+	Prefix          []string `env:"-" sep:"none" placeholder:"PREFIX" help:"With --from-backup or --from-data-dir: export only the keys that begin with this text. Repeatable."`
 	FromDataDir     []string `env:"-" sep:"none" placeholder:"DIR" help:"Read this data directory of a stopped node, or retained-N, instead of the cluster. It is not modified, and --config is not needed."`
 	Shards          []int    `env:"-" placeholder:"SHARD" help:"With --from-data-dir: export only these shards."`
 	AssumeCommitted []string `env:"-" placeholder:"ID/NONCE" help:"With --from-data-dir: apply the writes of these undecided attempts."`
 	MoreDirectories []string `arg:"" optional:"" name:"dir" help:"Further directories for --from-data-dir."`
 }
 
-// BeforeApply makes --config optional beside --from-data-dir.
+// BeforeApply makes --config optional beside --from-data-dir and --from-backup.
 func (*exportCommand) BeforeApply(parsed *kong.Context) error { //nolint:unparam // kong requires this signature.
 	isOffline := slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
-		return element.Flag != nil && element.Flag.Name == "from-data-dir"
+		return element.Flag != nil && (element.Flag.Name == "from-data-dir" || element.Flag.Name == "from-backup")
 	})
 	for _, flag := range parsed.Flags() {
 		if flag.Name == "config" {
@@ -37,6 +40,38 @@ func (*exportCommand) BeforeApply(parsed *kong.Context) error { //nolint:unparam
 		}
 	}
 	return nil
+}
+
+// writeItems writes c.File. If that is standard output, it redirects the command's result to standard error.
+func (c *exportCommand) writeItems(env *environment, export backup.ItemExport) (result backup.Result, err error) {
+	if c.File == "-" {
+		result, err = export.WriteStream(env.Stdout)
+		env.Stdout = env.Stderr
+	} else {
+		result, err = export.WriteFile(c.File)
+	}
+	if err == nil && result.ItemCount == 0 && len(c.Prefix) > 0 {
+		env.Logger.Warn("no key begins with a prefix, so the export is empty", "prefixes", c.Prefix)
+	}
+	return result, classifyTransferError(err)
+}
+
+type backupExportResult struct {
+	backup.Result
+	Snapshot backup.Snapshot `json:"snapshot"`
+}
+
+func (c *exportCommand) exportBackup(ctx context.Context, env *environment) error {
+	source, err := backup.OpenDirectory(*c.FromBackup)
+	if err != nil {
+		return classifyTransferError(err)
+	}
+	result, err := c.writeItems(env, source.NewExport(ctx, c.Prefix, runtime.GOMAXPROCS(0), env.Logger))
+	if err != nil {
+		return err
+	}
+	text := formatTransfer("exported", result) + ", as of " + source.Time.Format(time.RFC3339)
+	return env.printResult(backupExportResult{result, source.Snapshot}, text)
 }
 
 type offlineExportResult struct {
@@ -61,21 +96,15 @@ func (c *exportCommand) exportDirectories(ctx context.Context, env *environment)
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
 	var result offlineExportResult
-	export := backup.ItemExport{VisitItems: func(consume func(*record.Item) error) (err error) {
+	export := backup.ItemExport{Prefixes: c.Prefix, VisitItems: func(consume func(*record.Item) error) (_ time.Time, err error) {
 		result.Report, err = source.VisitItems(ctx, consume)
-		return err
+		return time.Time{}, err
 	}}
 	if export.IDHorizon, err = source.FindIDHorizon(ctx); err != nil {
 		return err
 	}
-	if c.File == "-" {
-		result.Result, err = export.WriteStream(env.Stdout)
-		env.Stdout = env.Stderr
-	} else {
-		result.Result, err = export.WriteFile(c.File)
-	}
-	if err != nil {
-		return classifyTransferError(err)
+	if result.Result, err = c.writeItems(env, export); err != nil {
+		return err
 	}
 	result.HasIDHorizon, result.ElapsedSeconds = !export.IDHorizon.IsZero(), time.Since(startTime).Seconds()
 	if err := env.printResult(result, result.formatText()); err != nil || result.IsComplete() {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -75,20 +76,38 @@ func (d *Directory) Verify(ctx context.Context, concurrency int, logger *slog.Lo
 
 // verifyBlocks is Verify. It also returns the time from which the backup lists every ID that it holds (S9).
 func (d *Directory) verifyBlocks(ctx context.Context, concurrency int, logger *slog.Logger) (_ Result, idHorizonMs int64, _ error) {
-	meter, horizonsMs := startMeter("verify", Options{Logger: logger}), make([]int64, d.ShardCount)
+	return d.readShards(ctx, startMeter("verify", Options{Logger: logger}), concurrency,
+		func(*record.Item) error { return nil }, (*record.ItemBlock).GetIdHorizonMs)
+}
+
+// NewExport returns the export of the items with prefixes. It reads and verifies the whole backup once.
+func (d *Directory) NewExport(ctx context.Context, prefixes []string, concurrency int, logger *slog.Logger) ItemExport {
+	return ItemExport{Prefixes: prefixes, VisitItems: func(consume func(*record.Item) error) (time.Time, error) {
+		//mutation:export.listedIDs replace getHighestIDTimeMs => (*record.ItemBlock).GetIdHorizonMs
+		_, timeMs, err := d.readShards(ctx, startMeter("export", Options{Logger: logger}), concurrency, consume, getHighestIDTimeMs)
+		return time.UnixMilli(timeMs + 1).UTC(), err
+	}}
+}
+
+// readShards passes all items to visit, concurrently, and returns the highest result of getIDTimeMs.
+// For a backup of format 1, which lists no IDs, it returns their bound instead.
+func (d *Directory) readShards(
+	ctx context.Context, meter *meter, concurrency int, visit func(*record.Item) error, getIDTimeMs func(*record.ItemBlock) int64,
+) (_ Result, idTimeMs int64, _ error) {
+	timesMs := make([]int64, d.ShardCount)
 	if d.FormatVersion == 1 {
-		horizonsMs[0] = d.Time.Add(unlistedIDLookahead).UnixMilli()
+		timesMs[0] = d.Time.Add(unlistedIDLookahead).UnixMilli()
 	}
 	meter.totalSteps.Store(int64(d.ShardCount))
 	err := visitShards(ctx, listShards(0, d.ShardCount), concurrency, func(ctx context.Context, shard int) error {
 		defer meter.completedSteps.Add(1)
 		return d.visitBlocks(ctx, shard, func(item *record.Item) error {
 			meter.countItems(1, item.SizeVT())
-			return nil
+			return visit(item)
 		}, func(block *record.ItemBlock) error {
-			horizonsMs[shard] = max(horizonsMs[shard], block.IdHorizonMs)
+			timesMs[shard] = max(timesMs[shard], getIDTimeMs(block))
 			return nil
 		})
 	})
-	return meter.finishRun(), slices.Max(horizonsMs), err
+	return meter.finishRun(), slices.Max(timesMs), err
 }

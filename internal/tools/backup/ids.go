@@ -52,15 +52,21 @@ func (c *Cluster) restoreIDs(ctx context.Context, decidedIDs []*record.DecidedId
 	})
 }
 
+// getHighestIDTimeMs bounds the times of the IDs that block lists, and of those that it omits as past.
+func getHighestIDTimeMs(block *record.ItemBlock) int64 {
+	timeMs := block.IdHorizonMs
+	for _, decided := range block.DecidedIds {
+		timeMs = max(timeMs, decided.Attempt.Decode().ID.GetTimeMs())
+	}
+	return timeMs
+}
+
 // findIDHorizon returns a time above that of every ID that is decided in the snapshot (S10).
 func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
 	timesMs := make([]int64, r.shardCount)
 	err := visitShards(ctx, listShards(0, r.shardCount), r.options.Concurrency, func(ctx context.Context, shard int) error {
 		return r.scanIDs(ctx, shard, func(block *record.ItemBlock) error {
-			timesMs[shard] = max(timesMs[shard], block.IdHorizonMs)
-			for _, decided := range block.DecidedIds {
-				timesMs[shard] = max(timesMs[shard], decided.Attempt.Decode().ID.GetTimeMs())
-			}
+			timesMs[shard] = max(timesMs[shard], getHighestIDTimeMs(block))
 			return nil
 		})
 	})

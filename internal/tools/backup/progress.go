@@ -37,8 +37,10 @@ func isProgressItem(put jubilee.Write) bool {
 	return err == nil && len(put.Value)+len(put.Counters) == 0 && progressKeyPattern.MatchString(put.Key)
 }
 
+func isProgressRecord(item *record.Item) bool {
+	return strings.HasPrefix(item.Key, progressKeyPrefix) && isProgressItem(newPut(item))
+}
+
 func removeProgressItems(items []*record.Item) []*record.Item {
-	return slices.DeleteFunc(items, func(item *record.Item) bool {
-		return strings.HasPrefix(item.Key, progressKeyPrefix) && isProgressItem(newPut(item))
-	})
+	return slices.DeleteFunc(items, isProgressRecord)
 }
