@@ -18,8 +18,6 @@ const (
 	// defaultReplicaCount is also the least number of replicas of a shard that can move, and a quorum of maxReplicaCount.
 	defaultReplicaCount = 3
 	maxReplicaCount     = commitgossip.MaxVoterCount
-	// absentVoterID is a fourth voter that only Raft knows, and that never answers. Three voters then need each other.
-	absentVoterID NodeID = 1 << 62
 	// maxExtraMemberCount bounds the members of a shard beyond its replica count.
 	maxExtraMemberCount = 3
 )
@@ -71,22 +69,6 @@ func splitMembers(c *configuration) (voters, learners []NodeID) {
 
 func subtractNodes(nodes, excluded []NodeID) []NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(id NodeID) bool { return slices.Contains(excluded, id) })
-}
-
-func listRaftVoters(nodes []NodeID, isUnanimous bool) []NodeID {
-	//mutation:five.absentVoter false
-	if isUnanimous {
-		return append(slices.Clip(nodes), absentVoterID)
-	}
-	return nodes
-}
-
-func newConfState(c *configuration) *raftpb.ConfState {
-	_, learners := splitMembers(c)
-	return &raftpb.ConfState{
-		Voters: listRaftVoters(c.Voters, c.IsUnanimous), VotersOutgoing: listRaftVoters(c.OutgoingVoters, c.IsOutgoingUnanimous),
-		Learners: learners, LearnersNext: subtractNodes(c.OutgoingVoters, c.Voters),
-	}
 }
 
 func describeConfiguration(c *configuration) Configuration {

@@ -21,6 +21,9 @@ import (
 //
 // journal/bug-accept-loss-original-disk.md has the argument.
 
+// historyGuard starts the histories of one replica, and keeps its log out of a history that it may contradict.
+type historyGuard struct{ replica *replica }
+
 // ForcedConfiguration is the argument of Node.ForceConfiguration.
 type ForcedConfiguration struct {
 	Shard int
@@ -96,7 +99,7 @@ func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
 	}
 	//mutation:five.forcedQuorum skip
 	next.IsUnanimous = request.ThirdVoter != 0
-	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
+	return r.history.startHistory(next, request.ExpectedGeneration, request.RequestTime)
 }
 
 func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
@@ -109,14 +112,15 @@ func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
 	}
 	if request.IsNewCluster && r.configuration.Generation == 0 {
 		next.Generation, next.Members = 1, r.configuration.Members
-		r.spreadConfiguration(next)
+		r.history.spreadConfiguration(next)
 		return nil
 	}
-	return r.startHistory(next, request.ExpectedGeneration, request.RequestTime)
+	return r.history.startHistory(next, request.ExpectedGeneration, request.RequestTime)
 }
 
 // startHistory completes next and spreads it.
-func (r *replica) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time) error {
+func (h *historyGuard) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time) error {
+	r := h.replica
 	inc, previous, knownGeneration := r.incarnation, r.configuration, r.hosted.configuration.Generation
 	if knownGeneration != expectedGeneration {
 		return fmt.Errorf("generation is %d, expected %d", knownGeneration, expectedGeneration)
@@ -133,12 +137,13 @@ func (r *replica) startHistory(next *configuration, expectedGeneration uint64, r
 	inc.config.Logger.Warn("forced a configuration; writes that only the other replicas held are lost",
 		"shard_id", r.shard, "generation", next.Generation, "voters", next.Voters, "previous_voters", r.description.Voters)
 	r.recovery.RebuildFloor = position{} // This log is now complete by definition. It is stored with next.
-	r.spreadConfiguration(next)
+	h.spreadConfiguration(next)
 	return nil
 }
 
 // spreadConfiguration adopts next, and sends it to the previous and the next members.
-func (r *replica) spreadConfiguration(next *configuration) {
+func (h *historyGuard) spreadConfiguration(next *configuration) {
+	r := h.replica
 	inc, previous := r.incarnation, r.configuration
 	inc.learnConfiguration(r.hosted, next)
 	inc.confirmHistory(r.hosted, next.HistoryId)
@@ -151,8 +156,8 @@ func (r *replica) spreadConfiguration(next *configuration) {
 
 // discardInheritedVotes ends a candidacy after the restart of a peer. One of three voters could otherwise win with the vote
 // of that peer's previous disk, after the present one has verified its log.
-func (d *recoveryDriver) discardInheritedVotes() {
-	r := d.replica
+func (h *historyGuard) discardInheritedVotes() {
+	r := h.replica
 	if r.raft == nil || !r.describeLog().IsInherited() {
 		return
 	}
@@ -164,14 +169,16 @@ func (d *recoveryDriver) discardInheritedVotes() {
 
 // isLogUnverified reports whether peer may have started the history with another disk of this node. Until verifyLog
 // excludes that, the replica accepts no Raft message, so peer has no acknowledgment from a replica that is then deleted.
-func (r *replica) isLogUnverified(peer *replicaPeer) bool {
+func (h *historyGuard) isLogUnverified(peer *replicaPeer) bool {
+	r := h.replica
 	return r.describeLog().IsInherited() && peer.verifiedHistoryID != r.configuration.HistoryId
 }
 
 // verifyLog deletes the replica if peer has an entry of the history, and lacks the last committed entry of this log.
 // Raft resolves every other difference between the two logs. After a restart that entry is the last flushed one, which peer
 // may have truncated. It then reports the start of its log, and a match there implies one at every earlier index.
-func (r *replica) verifyLog(peer *replicaPeer, report *storagepb.StateReport) {
+func (h *historyGuard) verifyLog(peer *replicaPeer, report *storagepb.StateReport) {
+	r := h.replica
 	historyID, commitIndex, entry := r.configuration.HistoryId, r.getCommitIndex(), report.RequestedEntry.DecodePosition()
 	switch term, err := r.log.Term(entry.Index); {
 	case entry.Index < commitIndex || (err != nil && entry.Index <= r.log.last.Index):

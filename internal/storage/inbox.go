@@ -144,8 +144,8 @@ func (inc *incarnation) findReplicaPeer(s *peerSession, shard uint32) (*replica,
 // the cause is a difference in configuration, it starts an exchange of them.
 func (inc *incarnation) admitMessage(s *peerSession, shard uint32, generation uint64, requiresVoter bool) (*replica, *replicaPeer) {
 	switch r, peer := inc.findReplicaPeer(s, shard); {
-	case peer != nil && (peer.isLost || r.isLogUnverified(peer)):
-	case peer != nil && !r.isSuperseded() && r.acceptsGeneration(peer, generation) && (peer.isVoter || !requiresVoter):
+	case peer != nil && (peer.isLost || r.history.isLogUnverified(peer)):
+	case peer != nil && !r.history.isSuperseded() && r.membership.acceptsGeneration(peer, generation) && (peer.isVoter || !requiresVoter):
 		return r, peer
 	case int(shard) < len(inc.node.shards):
 		inc.runExclusively(func() { s.sendNotice(inc.node.shards[shard]) })
@@ -167,7 +167,7 @@ func (inc *incarnation) dispatchPayload(s *peerSession, frame *storagepb.Frame) 
 		}
 	}
 	for _, report := range frame.Reports {
-		if r := inc.replicas[report.Shard]; r != nil && !r.isSuperseded() {
+		if r := inc.replicas[report.Shard]; r != nil && !r.history.isSuperseded() {
 			r.recovery.handleReport(s.peer, report)
 		}
 	}

@@ -56,6 +56,7 @@ func newForeignShardError(shard uint64, self NodeID) error {
 func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, cacheBytes int) (r *replica, latest *configuration, err error) {
 	r = &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, cacheBytes: cacheBytes}
 	r.recovery.replica, r.conflicts.replica, r.knownCommits.replica, r.moves.replica = r, r, r, r
+	r.membership.replica, r.history.replica = r, r
 	group, metadata := uint64(r.shard), &storagepb.ReplicaMetadata{}
 	logState, isStored := inc.log.GetState(group)
 	if err := metadata.UnmarshalVT(logState.Metadata); err != nil {
@@ -65,7 +66,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if err != nil {
 		return nil, nil, err
 	}
-	r.configuration, r.proposed, r.conflicts.authoredTerm = metadata.Committed, metadata.Proposed, metadata.AuthoredTerm
+	r.configuration, r.membership.proposed, r.conflicts.authoredTerm = metadata.Committed, metadata.Proposed, metadata.AuthoredTerm
 	latest = selectLatest(known, selectLatest(metadata.Committed, state.Configuration))
 	initial := newInitialConfiguration(inc.config.Replicas[r.shard])
 	switch {
@@ -133,7 +134,7 @@ func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
 	case r == nil && self != nil:
 		inc.startCreation(hosted)
 	case r == nil:
-	case r.isSuperseded():
+	case r.history.isSuperseded():
 		if r.raft != nil {
 			r.stepDown()
 		}
@@ -143,7 +144,7 @@ func (inc *incarnation) reconcileReplica(hosted *hostedShard) {
 	case self == nil || self.JoinGeneration != r.joinGeneration || r.describeLog().IsAbandonedBy(hosted.configuration, inc.id):
 		r.startDeletion()
 	case hosted.configuration.Generation > r.configuration.Generation:
-		r.switchConfiguration(hosted.configuration)
+		r.membership.switchConfiguration(hosted.configuration)
 	}
 }
 

@@ -35,7 +35,8 @@ func (inc *incarnation) hasLostReplica(id NodeID) bool {
 }
 
 // readmitLostPeer handles the end of the log that a lost peer reports.
-func (r *replica) readmitLostPeer(peer *replicaPeer, lastIndex uint64) {
+func (d *recoveryDriver) readmitLostPeer(peer *replicaPeer, lastIndex uint64) {
+	r := d.replica
 	inc, id := r.incarnation, peer.session.peer
 	if lastIndex != 0 {
 		if peer.session.refusedIncarnation != peer.session.peerIncarnation {

@@ -14,6 +14,13 @@ import (
 // if its log has not reached that entry. To Raft such entries are ordinary ones.
 // journal/storage-membership.md has the rules and the argument.
 
+// membershipDriver takes one replica from each configuration to the next, and fences the messages of other generations.
+type membershipDriver struct {
+	replica *replica
+	// proposed is the last configuration that was appended to the log. That entry may have been overwritten since.
+	proposed *configuration
+}
+
 // learnConfiguration adopts committed if it is later than what the node knows.
 func (inc *incarnation) learnConfiguration(hosted *hostedShard, committed *configuration) {
 	if committed.GetGeneration() > hosted.configuration.Generation {
@@ -44,7 +51,7 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 		r.findPeer(notice.LiveNode).indirectReceiveTick = inc.tickCount
 	case notice.Configuration.Generation < hosted.configuration.Generation:
 		s.sendNotice(hosted)
-	case !notice.IsReportRequest || (peer != nil && r.isSuperseded()):
+	case !notice.IsReportRequest || (peer != nil && r.history.isSuperseded()):
 	case peer != nil && !peer.isLost:
 		r.moves.recordAwaitedNode(peer, notice.AwaitedNode)
 		r.recovery.sendReport(peer, notice)
@@ -56,7 +63,8 @@ func (inc *incarnation) handleNotice(s *peerSession, hosted *hostedShard, notice
 
 // acceptsGeneration reports whether a message that peer sent in generation may be used. An earlier one
 // than either joined in is from or for a replica that has been deleted, and one before HistoryId is from another history.
-func (r *replica) acceptsGeneration(peer *replicaPeer, generation uint64) bool {
+func (m *membershipDriver) acceptsGeneration(peer *replicaPeer, generation uint64) bool {
+	r := m.replica
 	return generation <= r.configuration.Generation && generation >= max(r.joinGeneration, peer.joinGeneration, r.configuration.HistoryId)
 }
 
@@ -72,7 +80,8 @@ func isVoterOnly(messageType raftpb.MessageType) bool {
 
 // searchForGroup lets a replica that hears no leader find out that it has been removed, or that the
 // other members have changed.
-func (r *replica) searchForGroup() {
+func (m *membershipDriver) searchForGroup() {
+	r := m.replica
 	inc := r.incarnation
 	leader := r.findPeer(r.leader)
 	if inc.tickCount%electionTicks != 0 || r.leadership != nil || (leader != nil && inc.tickCount <= leader.receiveTick+electionTicks) {
@@ -87,23 +96,25 @@ func (r *replica) searchForGroup() {
 }
 
 // getProposedConfiguration returns the next configuration if the log holds one, which may be committed.
-func (r *replica) getProposedConfiguration() *configuration {
-	if r.proposed.GetGeneration() != r.configuration.Generation+1 {
+func (m *membershipDriver) getProposedConfiguration() *configuration {
+	r := m.replica
+	if m.proposed.GetGeneration() != r.configuration.Generation+1 {
 		return nil
 	}
-	if term, err := r.log.Term(r.proposed.Position.GetIndex()); err != nil || term != r.proposed.Position.GetTerm() {
+	if term, err := r.log.Term(m.proposed.Position.GetIndex()); err != nil || term != m.proposed.Position.GetTerm() {
 		return nil
 	}
-	return r.proposed
+	return m.proposed
 }
 
 // recordProposedConfiguration adds metadata to an update that appends a configuration.
-func (r *replica) recordProposedConfiguration(update *raftlog.Update) {
+func (m *membershipDriver) recordProposedConfiguration(update *raftlog.Update) {
+	r := m.replica
 	for _, entry := range update.Entries {
 		if isConfigurationEntry(entry) {
 			// The applier reports an entry that cannot be decoded.
 			if proposed, err := decodeConfiguration(entry.Data); err == nil {
-				r.proposed = proposed
+				m.proposed = proposed
 				update.Metadata = r.encodeMetadata()
 			}
 		}
@@ -112,7 +123,7 @@ func (r *replica) recordProposedConfiguration(update *raftlog.Update) {
 
 func (r *replica) encodeMetadata() []byte {
 	metadata := r.recovery.EncodeMetadata(r.describeLog())
-	metadata.Proposed, metadata.AuthoredTerm, metadata.TruncatedSample = r.proposed, r.conflicts.authoredTerm, r.log.truncatedSample
+	metadata.Proposed, metadata.AuthoredTerm, metadata.TruncatedSample = r.membership.proposed, r.conflicts.authoredTerm, r.log.truncatedSample
 	return encodeMessage(metadata)
 }
 
@@ -120,8 +131,9 @@ func (r *replica) writeMetadata() { r.writeUpdate(raftlog.Update{Metadata: r.enc
 
 // adoptProposedConfiguration switches to a configuration that Raft has handed out as committed. It returns false if
 // the replica has been deleted, or must wait for the control task to do so.
-func (r *replica) adoptProposedConfiguration() bool {
-	proposed, inc := r.getProposedConfiguration(), r.incarnation
+func (m *membershipDriver) adoptProposedConfiguration() bool {
+	r := m.replica
+	proposed, inc := m.getProposedConfiguration(), r.incarnation
 	if proposed == nil || proposed.Position.GetIndex() > r.dispatchedIndex {
 		return true
 	}
@@ -133,7 +145,8 @@ func (r *replica) adoptProposedConfiguration() bool {
 }
 
 // switchConfiguration requires that next has this replica as a member.
-func (r *replica) switchConfiguration(next *configuration) {
+func (m *membershipDriver) switchConfiguration(next *configuration) {
+	r := m.replica
 	previous, previousPeers := r.configuration, r.peers
 	if r.raft != nil {
 		status := r.raft.BasicStatus()
@@ -142,7 +155,7 @@ func (r *replica) switchConfiguration(next *configuration) {
 			r.stepDown()
 			r.raiseTerm(next.HistoryId)
 		}
-		r.reconfigureRaft(previous, next)
+		reconfigureRaft(r.raft, previous, next)
 	}
 	r.setConfiguration(next)
 	r.publishServedPosition(nil)
@@ -184,50 +197,6 @@ func (r *replica) setConfiguration(next *configuration) {
 	r.peers, r.isVoter = peers, next.IsVoter(inc.config.NodeID)
 }
 
-// reconfigureRaft passes through other configurations unless next directly follows previous. That is
-// harmless on a follower.
-func (r *replica) reconfigureRaft(previous, next *configuration) {
-	if previous.IsJoint() {
-		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
-	}
-	base := next.GetOutgoingVoterSet()
-	baseVoters := listRaftVoters(base.Nodes, base.IsUnanimous)
-	for _, id := range subtractNodes(baseVoters, listRaftVoters(previous.Voters, previous.IsUnanimous)) {
-		r.changeRaftMember(raftpb.ConfChangeAddNode, id)
-	}
-	if previous.IsUnanimous && !base.IsUnanimous {
-		r.changeRaftMember(raftpb.ConfChangeRemoveNode, absentVoterID)
-	}
-	for _, member := range next.Members {
-		if !slices.Contains(baseVoters, member.Node) {
-			r.changeRaftMember(raftpb.ConfChangeAddLearnerNode, member.Node)
-		}
-	}
-	for _, member := range previous.Members {
-		if findMember(next, member.Node) == nil {
-			r.changeRaftMember(raftpb.ConfChangeRemoveNode, member.Node)
-		}
-	}
-	if !next.IsJoint() {
-		return
-	}
-	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
-	for _, id := range listRaftVoters(next.Voters, next.IsUnanimous) {
-		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
-	}
-	if base.IsUnanimous && !next.IsUnanimous {
-		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(absentVoterID)})
-	}
-	for _, id := range subtractNodes(base.Nodes, next.Voters) {
-		joint.Changes = append(joint.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &id})
-	}
-	r.raft.ApplyConfChange(joint)
-}
-
-func (r *replica) changeRaftMember(change raftpb.ConfChangeType, id NodeID) {
-	r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
-}
-
 // stepDown makes a leader a follower. Raft does that only on hearing of a later term.
 func (r *replica) stepDown() {
 	if status := r.raft.BasicStatus(); status.RaftState == raft.StateLeader {
@@ -246,17 +215,18 @@ func (r *replica) raiseTerm(term uint64) {
 // resetProgress makes a leader forget what peer has acknowledged, which Raft never does by itself.
 // Removing the peer and adding it again, on this leader only, has that effect. In between, a quorum
 // keeps its size if no voter was demoted. Otherwise it would be smaller.
-func (r *replica) resetProgress(peer *replicaPeer) {
+func (m *membershipDriver) resetProgress(peer *replicaPeer) {
+	r := m.replica
 	c, id := r.configuration, peer.session.peer
 	//mutation:five.resetProgress replace !c.GetVoterSet().IsComplete() => len(c.Voters)%2 == 0
 	if c.IsJoint() || (peer.isVoter && !c.GetVoterSet().IsComplete()) {
 		r.stepDown()
 		return
 	}
-	r.changeRaftMember(raftpb.ConfChangeRemoveNode, id)
+	changeRaftMember(r.raft, raftpb.ConfChangeRemoveNode, id)
 	if peer.isVoter {
-		r.changeRaftMember(raftpb.ConfChangeAddNode, id)
+		changeRaftMember(r.raft, raftpb.ConfChangeAddNode, id)
 	} else {
-		r.changeRaftMember(raftpb.ConfChangeAddLearnerNode, id)
+		changeRaftMember(r.raft, raftpb.ConfChangeAddLearnerNode, id)
 	}
 }

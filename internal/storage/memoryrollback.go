@@ -119,8 +119,8 @@ func (d *conflictDetector) newRollbackUpdate() (update raftlog.Update, err error
 		default: // An append replaces all later entries.
 			update.Entries, err = r.log.disk.ReadEntries(update.Group, keptIndex, keptIndex+1, 0)
 		}
-		if d.authoredTerm = 0; r.proposed.GetPosition().GetIndex() > keptIndex {
-			r.proposed = nil // Another entry will have its position.
+		if d.authoredTerm = 0; r.membership.proposed.GetPosition().GetIndex() > keptIndex {
+			r.membership.proposed = nil // Another entry will have its position.
 		}
 	}
 	update.Metadata = r.encodeMetadata()

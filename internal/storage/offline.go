@@ -152,7 +152,7 @@ func (d *OfflineDirectory) loadReplicas(path string, nodeID NodeID) error {
 			return err
 		}
 		r.configuration = cmp.Or(metadata.Committed, &configuration{})
-		r.proposed, r.isVoter = metadata.Proposed, r.configuration.IsVoter(nodeID)
+		r.membership.proposed, r.isVoter = metadata.Proposed, r.configuration.IsVoter(nodeID)
 		r.recovery.State = recovery.DecodeState(metadata, r.configuration.HistoryId)
 		if r.log.last.Index > 0 {
 			d.Replicas = append(d.Replicas, &OfflineReplica{
@@ -186,7 +186,7 @@ func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica,
 	}
 	isComplete = intersectsEveryQuorum(replicas, latest)
 	for _, r := range replicas { // A proposed configuration may have committed after r stopped.
-		switch proposed := r.stored.proposed; {
+		switch proposed := r.stored.membership.proposed; {
 		//mutation:offline.unknownConfiguration false
 		case proposed.GetGeneration() > latest.Generation+1:
 			isComplete = false

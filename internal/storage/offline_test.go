@@ -59,7 +59,7 @@ func TestOfflineSelectionIsIncompleteIfAnotherConfigurationMayHaveCommitted(t *t
 		var replicas []*OfflineReplica
 		for _, nodeID := range test.nodes {
 			log := &replicaLog{last: position{Term: 1, Index: 5}}
-			stored := &replica{log: log, configuration: test.committed, proposed: test.proposed}
+			stored := &replica{log: log, configuration: test.committed, membership: membershipDriver{proposed: test.proposed}}
 			replicas = append(replicas, &OfflineReplica{nodeID: nodeID, stored: stored})
 		}
 		_, isComplete := SelectOfflineReplica(replicas)

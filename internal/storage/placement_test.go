@@ -78,6 +78,8 @@ func drawConfiguration(random *rand.Rand) *configuration {
 		if c.Voters, c.OutgoingVoters = drawSubset(c.Voters), drawSubset(c.Voters); random.IntN(2) == 0 {
 			c.OutgoingVoters = nil
 		}
+		c.IsUnanimous = len(c.Voters) == 3 && random.IntN(2) == 0
+		c.IsOutgoingUnanimous = len(c.OutgoingVoters) == 3 && random.IntN(2) == 0
 		if len(c.Voters) > 0 {
 			return c
 		}
@@ -95,7 +97,7 @@ func TestFollowerSwitchesBetweenAnyTwoConfigurations(t *testing.T) {
 	for range 2000 {
 		previous, next := drawConfiguration(random), drawConfiguration(random)
 		r := startReplica(previous)
-		r.reconfigureRaft(previous, next)
+		reconfigureRaft(r.raft, previous, next)
 		require.Equal(t, describe(startReplica(next).raft), describe(r.raft), "from %v", previous)
 	}
 }

@@ -155,7 +155,7 @@ func (d *recoveryDriver) sendReport(peer *replicaPeer, request *storagepb.Config
 	}
 	requested := position{Index: max(request.CommitIndex, r.log.truncated.Index)}
 	requested.Term, _ = r.log.Term(requested.Index) // It is 0 beyond the log.
-	report.Shard, report.ProposedVoters = r.shard, r.getProposedConfiguration().GetVoters()
+	report.Shard, report.ProposedVoters = r.shard, r.membership.getProposedConfiguration().GetVoters()
 	report.Applied, report.AnnouncedCommit = storagepb.EncodePosition(r.log.applied), storagepb.EncodePosition(d.announcedCommit)
 	report.RequestedEntry = storagepb.EncodePosition(requested)
 	r.conflicts.completeReport(report, request)
@@ -167,14 +167,14 @@ func (d *recoveryDriver) sendReport(peer *replicaPeer, request *storagepb.Config
 func (d *recoveryDriver) handleReport(from NodeID, report *recovery.Report) {
 	r, peer := d.replica, d.replica.findPeer(from)
 	if peer != nil && peer.isLost {
-		r.readmitLostPeer(peer, report.GetLast().GetIndex())
+		d.readmitLostPeer(peer, report.GetLast().GetIndex())
 	}
 	if report.Generation != r.configuration.Generation {
 		return
 	}
-	if peer != nil && r.isLogUnverified(peer) {
-		r.verifyLog(peer, report)
-		if r.isDeleted || r.isLogUnverified(peer) {
+	if peer != nil && r.history.isLogUnverified(peer) {
+		r.history.verifyLog(peer, report)
+		if r.isDeleted || r.history.isLogUnverified(peer) {
 			return
 		}
 	}
@@ -305,11 +305,12 @@ func (d *recoveryDriver) updateCaughtUp() {
 }
 
 // newSyncRecord describes the log with all updates so far.
-func (r *replica) newSyncRecord() recovery.SyncRecord {
+func (d *recoveryDriver) newSyncRecord() recovery.SyncRecord {
+	r := d.replica
 	if r.isDeleted || len(r.peers) == 0 {
 		return recovery.SyncRecord{}
 	}
-	return r.recovery.NewSyncRecord(r.describeLog(), r.getCommitIndex(), r.raft != nil)
+	return d.NewSyncRecord(r.describeLog(), r.getCommitIndex(), r.raft != nil)
 }
 
 // handlePeerRestart discards everything that this replica knows of the peer's earlier incarnation.
@@ -324,11 +325,11 @@ func (r *replica) handlePeerRestart(id NodeID) {
 		startTick: r.incarnation.tickCount,
 	}
 	if r.leadership != nil {
-		r.resetProgress(peer)
+		r.membership.resetProgress(peer)
 	} else if r.leader == id {
 		_ = r.raft.ForgetLeader()
 	}
-	r.recovery.discardInheritedVotes()
+	r.history.discardInheritedVotes()
 	if !r.recovery.IsCaughtUp {
 		r.recovery.advanceRecovery()
 	}

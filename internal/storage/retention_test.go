@@ -91,7 +91,7 @@ func TestSurvivorIsKeptIfTheLeaderHasTruncatedItsFlushedEntry(t *testing.T) {
 		})
 		s.restartNodes(voters[1])
 		second := voters[1].getReplica()
-		require.True(s.t, second.isLogUnverified(second.peers[0]))
+		require.True(s.t, second.history.isLogUnverified(second.peers[0]))
 		require.Less(s.t, second.getCommitIndex(), voters[0].getReplica().log.truncated.Index)
 		s.register.isClientPaused = false
 		s.waitForWrite(progressTimeout)

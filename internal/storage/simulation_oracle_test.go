@@ -159,7 +159,7 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	if expected := loadOrStore(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {
 		s.failRun("node %d has configuration %v, expected %v", node.id, r.configuration, expected)
 	}
-	if r.leadership == nil && slices.ContainsFunc(r.peers, r.isLogUnverified) {
+	if r.leadership == nil && slices.ContainsFunc(r.peers, r.history.isLogUnverified) {
 		return // A given-up disk may have adopted the configuration.
 	}
 	if applied := r.log.applied; loadOrStore(h.appliedTerms, applied.Index, applied.Term) != applied.Term {

@@ -12,7 +12,8 @@ import (
 // a still later history, which can start from this log.
 
 // isSuperseded is true from the moment at which the node learns of the later history, before any reconciliation.
-func (r *replica) isSuperseded() bool {
+func (h *historyGuard) isSuperseded() bool {
+	r := h.replica
 	laterID := r.hosted.configuration.HistoryId
 	return laterID > max(r.configuration.HistoryId, r.hosted.confirmedHistoryID, r.log.last.Term) && r.log.last.Index > 0
 }
@@ -33,7 +34,8 @@ func (inc *incarnation) confirmHistory(hosted *hostedShard, historyID uint64) {
 }
 
 // searchForLaterHistory sends the replica's own configuration to the members of the later one, who answer with a notice.
-func (r *replica) searchForLaterHistory() {
+func (h *historyGuard) searchForLaterHistory() {
+	r := h.replica
 	inc := r.incarnation
 	for _, member := range r.hosted.configuration.Members {
 		if member.Node != inc.config.NodeID {
@@ -46,7 +48,8 @@ func (r *replica) searchForLaterHistory() {
 }
 
 // newSupersededStatus describes a replica that has lost all data of the later history.
-func (r *replica) newSupersededStatus() ShardStatus {
+func (h *historyGuard) newSupersededStatus() ShardStatus {
+	r := h.replica
 	return ShardStatus{
 		Shard: int(r.shard), Role: RoleRecovering, Term: r.log.term, LastTerm: r.log.last.Term, LastIndex: r.log.last.Index, IsIncomplete: true, IsQuorumIncomplete: true,
 		Configuration: r.description, SupersedingConfiguration: new(describeConfiguration(r.hosted.configuration)),
