@@ -112,7 +112,7 @@ linters:
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
             - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
-            - "**/internal/protocol/{continuity,hlc,message,record,token,watch,writer}/*"
+            - "**/internal/protocol/{continuity,feed,hlc,message,record,token,watch,writer}/*"
             - "!$test"
           list-mode: strict
           allow:
@@ -146,6 +146,7 @@ linters:
             - jubilee.example/jubilee/internal/network/relay$
             - jubilee.example/jubilee/internal/network/transport$
             - jubilee.example/jubilee/internal/base/continuity$
+            - jubilee.example/jubilee/internal/protocol/feed$
             - jubilee.example/jubilee/internal/protocol/hlc$
             - jubilee.example/jubilee/internal/protocol/message$
             - jubilee.example/jubilee/internal/protocol/record$

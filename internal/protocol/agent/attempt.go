@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/prefetch"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -29,6 +30,8 @@ type attemptState struct {
 	// firstVersion is the memory of the first version that a Prepare adds.
 	firstVersion  addedVersion
 	inlinePrepare [1]*prepareRequest
+	// feedAttempt is nil unless a feed has logged the attempt, which then stays tracked until its outcome is known (F4).
+	feedAttempt *feedlog.Attempt
 	// acceptedPrepareCount counts prepares, and the Prepares whose task has not run yet.
 	acceptedPrepareCount int
 	// reviewNumber is the serial number of the entry in reviewQueue.
@@ -125,7 +128,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp, boun
 		v.setTickets(a.tickets, bounds)
 		a.resolveVersion(v, commitTs)
 	}
-	a.endAttempt(attempt)
+	a.endAttempt(attempt, commitTs)
 }
 
 // learnExpiry handles an attempt whose status record is gone or never existed. It may have committed.
@@ -140,10 +143,14 @@ func (a *Agent) learnExpiry(attempt *attemptState) {
 	for range attempt.guards { // C3: the Status reply has moved the clock to any commitTs of the attempt.
 		a.countPath(pathGuardOfExpiredAttempt)
 	}
-	a.endAttempt(attempt)
+	a.endAttempt(attempt, 0)
 }
 
-func (a *Agent) endAttempt(attempt *attemptState) {
+// endAttempt forgets attempt. commitTs is 0 unless it is known to have committed.
+func (a *Agent) endAttempt(attempt *attemptState, commitTs hlc.Timestamp) {
+	if attempt.feedAttempt != nil {
+		a.feeds.ResolveAttempt(attempt.feedAttempt, commitTs)
+	}
 	a.removeGuards(attempt, func(*guard) bool { return true })
 	for _, r := range attempt.prepares {
 		a.wakeTask(&r.task)
@@ -159,8 +166,9 @@ func (a *Agent) reviewAttempts() time.Duration {
 	return a.reviewQueue.popDue(a.now, a.config.OrphanTimeout/reviewsPerTimeout, func(attempt *attemptState) {
 		//mutation:C3.guardUntilMax replace g.maxCommitTs < a.clock.Read() => attempt.hasReplied
 		a.removeGuards(attempt, func(g *guard) bool { return g.maxCommitTs < a.clock.Read() })
-		if len(attempt.versions)+len(attempt.guards)+attempt.acceptedPrepareCount == 0 {
-			a.endAttempt(attempt)
+		//mutation:F4.tracked true 2 of 2
+		if len(attempt.versions)+len(attempt.guards)+attempt.acceptedPrepareCount == 0 && attempt.feedAttempt == nil {
+			a.endAttempt(attempt, 0)
 			return
 		}
 		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)
@@ -172,6 +180,8 @@ func (a *Agent) reviewAttempts() time.Duration {
 			a.countPath(pathOrphanAborted)
 			//mutation:G1.timeout skip
 			a.requestAbort(attempt)
+		} else if attempt.feedAttempt != nil { // It delays the consumers, and only its Resolve may be lost.
+			a.requestRefresh(attempt, a.clock.Read())
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -19,6 +20,7 @@ type collector struct {
 	intentLog  *intentLog
 	pins       *pinSet
 	forwarder  *outcomeForwarder
+	feeds      *feedlog.Log
 	maintainer keyMaintainer
 
 	statuses  statusCollector
@@ -34,6 +36,7 @@ func (c *collector) isScanned() bool {
 }
 
 func (c *collector) startCollector() {
+	c.feeds.Start()
 	c.intentLog.rotateIntents()
 	c.preImages.collectPreImages()
 	c.records.startPeriodicScans()
@@ -46,13 +49,15 @@ func (c *collector) collectGarbage() {
 	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
 	c.scheduleAfter(c.config.CollectInterval-c.now%c.config.CollectInterval, c.collectGarbage)
 	c.shard.isShardDirty = true // The shard record also stores the progress of the scans.
-	if c.isScanned() {
+	//mutation:F5.resolvedTs true 2 of 2
+	if c.isScanned() && c.feeds.IsRecovered() {
 		c.proposeResolvedState()
 	}
 	//mutation:G12.forward skip
 	c.forwarder.forwardOutcomes()
 	c.horizon.proposeHorizon()
 	c.pins.expirePins()
+	c.feeds.SetLowOnSpace(c.store.refusalDuration >= maxPinnedRefusalDuration)
 	c.preImages.reclaimSpace()
 	c.intentLog.unlistDeletedKeys()
 	for k := range c.cache.activeKeys.iterateValues() {
@@ -96,6 +101,7 @@ func (c *collector) proposeResolvedState() {
 		resolvedTs = max(previousTs, unresolvedVersions[c.config.MaxUnresolvedVersions].PrepareTs-1)
 		unresolvedVersions = slices.DeleteFunc(unresolvedVersions, func(unresolved *record.UnresolvedVersion) bool { return unresolved.PrepareTs > resolvedTs })
 	}
+	resolvedTs = marked.listFeedEntries(c.feeds, previousTs, resolvedTs, c.config.MaxMarkedAttempts)
 	unresolvedVersions = append(unresolvedVersions, marked.entries...)
 	if len(unresolvedVersions) > 0 {
 		c.countPath(pathUnresolvedVersionsListed)

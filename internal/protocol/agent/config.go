@@ -5,6 +5,7 @@ import (
 	"time"
 
 	clusterversion "jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/sequencer"
 	"jubilee.example/jubilee/internal/protocol/watch"
 )
@@ -49,6 +50,7 @@ type Config struct {
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
 	RequestTimeout time.Duration
 	Watches        watch.TableConfig
+	Feeds          feedlog.Config
 	// RetryInterval is the delay before a failed store request or an unanswered query is repeated.
 	RetryInterval time.Duration
 	// MinBlockerTimeout is the least time that a waiter gives a blocker before it asks for its outcome (Q7).
@@ -128,6 +130,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		MaxValidityLookahead:     25 * time.Millisecond,
 		RequestTimeout:           2 * time.Second,
 		Watches:                  watch.NewTableConfig(),
+		Feeds:                    feedlog.NewConfig(),
 		RetryInterval:            100 * time.Millisecond,
 		MinBlockerTimeout:        10 * time.Millisecond,
 		MaxHoldTime:              5 * time.Second,

@@ -107,6 +107,7 @@ func copyShard(shard *record.Shard) *record.Shard {
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
+		FeedState: shard.FeedState,
 	}
 }
 
@@ -203,6 +204,7 @@ func (a *Agent) writeShard() {
 		previousPins := a.storedShard.SnapshotPins
 		a.storedShard, a.shardVersion, a.writingShard = shard, version, nil
 		a.collector.preImages.collectReleasedPins(previousPins)
+		a.feeds.HandleStoredShard()
 		a.wakeTasks(&a.shardWaiters)
 	})
 }

@@ -42,7 +42,7 @@ func (p *pinSet) copyPinsWithout(snapshotTs hlc.Timestamp) []*record.SnapshotPin
 
 func (p *pinSet) proposePin(body *message.SnapshotRequest, barrierTimeoutMs uint32) {
 	expiryTs := p.clock.Read() + hlc.ConvertDuration(time.Duration(body.LeaseMs)*time.Millisecond)
-	p.replacePin(&record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs, BarrierTimeoutMs: barrierTimeoutMs})
+	p.replacePin(&record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs, BarrierTimeoutMs: barrierTimeoutMs, FeedId: body.FeedId})
 }
 
 func (p *pinSet) replacePin(pin *record.SnapshotPin) {

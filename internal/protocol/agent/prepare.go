@@ -244,6 +244,9 @@ func (r *prepareRequest) executeKeys() {
 		// C4: a repeated Prepare also writes, which fences the CASes of earlier owners.
 		key.requiredWrite, r.isCheckedByWrite = a.requestWrite(key.key), true
 	}
+	if a.feeds.IsLogging() {
+		a.feeds.LogPrepare(r.body, r.attempt.getFeedAttempt)
+	}
 }
 
 // findRefusal returns the reply for the first false condition or exceeded limit, or nil.
@@ -302,7 +305,8 @@ func (r *prepareRequest) waitForWrites() bool {
 			return false
 		}
 	}
-	return true
+	//mutation:F3.stored true
+	return r.attempt.feedAttempt.IsStored()
 }
 
 // confirmReply replies once the ceiling covers the guards (O2) and an ownership check has passed (O3).

@@ -66,6 +66,8 @@ func (p *purger) startPurge(purgeTs hlc.Timestamp) {
 			p.waitForIntentScan()
 		},
 		func() { p.waitUntil(p.collector.isScanned) },
+		//mutation:F8.purge replace p.collector.feeds.PurgeChanges(purgeTs) => p.collector.feeds.IsRecovered()
+		func() { p.waitUntil(func() bool { return p.collector.feeds.PurgeChanges(purgeTs) }) },
 		p.rewriteShardRecord,
 		func() { p.isPurging, p.purgedTs = false, purgeTs },
 	}

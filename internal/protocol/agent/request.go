@@ -75,7 +75,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	}
 	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
 	//mutation:S8.closed false
-	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || isSettleRequest(m)) { // S8
+	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || m.GetFeed() != nil || isSettleRequest(m)) { // S8
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
 		return
 	}
@@ -97,7 +97,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	a.requestsByAge.pushBack(&r.position, r)
 	a.requests.addValue(key.getHash(), r)
 	a.pendingBytes.AddItem(sizeBytes)
-	if m.GetWatch() == nil { // Renewals must not keep an idle shard writing its ceiling.
+	if m.GetWatch() == nil && m.GetFeed() == nil { // Renewals and polls must not keep an idle shard writing its ceiling.
 		a.lastRequestAt = a.now
 	}
 	a.wakeTask(&r.task)
@@ -127,9 +127,14 @@ func (a *Agent) createRequest(m *message.Message) *request {
 	case *message.Message_Commit:
 		return newCommitRequest(body.Commit, m.TrafficClass)
 	case *message.Message_Snapshot:
+		if failure := checkFeedSnapshot(body.Snapshot, a.proposedShard, a.feeds); failure != nil {
+			return newCheckedRefusal(failure)
+		}
 		return newSnapshotRequest(body.Snapshot)
 	case *message.Message_Watch:
 		return newWatchRequest(body.Watch)
+	case *message.Message_Feed:
+		return newFeedRead(body.Feed)
 	default:
 		return newStatusRequest(m.GetStatus())
 	}

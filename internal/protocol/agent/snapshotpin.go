@@ -38,6 +38,10 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		r := &purgeRequest{purgeTs: body.SnapshotTs}
 		r.handler = r
 		return &r.request
+	case message.SnapshotRequest_UPDATE_FEEDS:
+		r := &feedUpdate{body: body}
+		r.handler = r
+		return &r.request
 	case message.SnapshotRequest_AWAIT_OUTCOMES:
 		r := &outcomeWait{snapshotTs: body.SnapshotTs}
 		r.handler = r
@@ -164,6 +168,6 @@ func (r *request) requirePin(shard *record.Shard, snapshotTs hlc.Timestamp) bool
 
 func (a *Agent) wrapSnapshotReply(reply *message.SnapshotReply) *message.Message {
 	reply.ClockTs, reply.ClusterTimeMs, reply.RestoreTimeMs = a.clock.Read(), a.environment.GetClusterTimeMs(), a.proposedShard.RestoreTimeMs
-	reply.Pins = a.storedShard.SnapshotPins
+	reply.Pins, reply.FeedCatalog = a.storedShard.SnapshotPins, a.storedShard.FeedState.GetCatalog()
 	return &message.Message{Body: &message.Message_SnapshotReply{SnapshotReply: reply}}
 }

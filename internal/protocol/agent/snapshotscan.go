@@ -22,12 +22,11 @@ const (
 
 // snapshotScan implements S5 for one page.
 type snapshotScan struct {
-	keyRequest
-	body       *message.SnapshotRequest
-	phase      snapshotScanPhase
-	isScanning bool
-	rows       []snapshotRow
-	hasMore    bool
+	scanningRequest
+	body    *message.SnapshotRequest
+	phase   snapshotScanPhase
+	rows    []snapshotRow
+	hasMore bool
 }
 
 // snapshotRow is one key of a page. Its item comes from the scanned record, or else from the loaded
@@ -47,12 +46,18 @@ func (r *snapshotScan) makeProgress() {
 		return
 	}
 	if r.phase == snapshotListing {
+		definition := a.feeds.FindFeed(r.body.FeedId)
+		if definition == nil && r.body.FeedId != 0 {
+			r.finishWithFailure(&message.Failure{Reason: message.Failure_FEED_NOT_FOUND})
+			return
+		}
 		// From here on, each version that can commit at or below snapshotTs is in the store.
 		//mutation:S5.clock skip init
 		//mutation:S5.ceiling true
 		if a.clock.Observe(snapshotTs); a.waitForCeiling(&r.task, snapshotTs) {
-			start := record.GetDataKey(r.body.StartAfter) + "\x00"
-			r.scanStore(kv.ScanRequest{Start: start, End: record.DataKeyEnd, Limit: int(r.body.Limit)}, r.addRows)
+			start, end := record.GetDataKeyRange(definition.GetKeyPrefix())
+			start = max(start, record.GetDataKey(r.body.StartAfter)+"\x00")
+			r.scanStore(kv.ScanRequest{Start: min(start, end), End: end, Limit: int(r.body.Limit)}, r.addRows)
 		}
 		return
 	}
@@ -73,8 +78,14 @@ func (r *snapshotScan) makeProgress() {
 	}
 }
 
+// scanningRequest is a request that scans the store.
+type scanningRequest struct {
+	keyRequest
+	isScanning bool
+}
+
 // scanStore reads one page. After an error the same phase runs again, unless the request has ended.
-func (r *snapshotScan) scanStore(request kv.ScanRequest, consume func(kv.ScanResult)) {
+func (r *scanningRequest) scanStore(request kv.ScanRequest, consume func(kv.ScanResult)) {
 	resume := func() {
 		r.isScanning = false
 		r.agent.wakeTask(&r.task)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/watch"
 )
@@ -29,6 +30,7 @@ type Statistics struct {
 	// IsRestoring reports that the shard is closed (S8).
 	IsRestoring bool
 	Watches     watch.Statistics
+	Feeds       feedlog.Statistics
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
 	// ran. Paths that never ran are present with the count 0, except those of tickets.
 	PathCounts map[string]uint64
@@ -50,6 +52,7 @@ func (a *Agent) GetStatistics() Statistics {
 		CachedKeys:      a.keys.length,
 		CachedStatuses:  a.statuses.length,
 		Watches:         a.watches.GetStatistics(),
+		Feeds:           a.feeds.GetStatistics(),
 		PathCounts:      make(map[string]uint64, pathCount),
 	}
 	for _, pin := range a.storedShard.GetSnapshotPins() {

@@ -24,7 +24,9 @@ func (v *requestValidator) validateRequest(m *message.Message) error {
 	case *message.Message_Begin:
 		return v.validateBegin(body.Begin)
 	case *message.Message_Snapshot:
-		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot))
+		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot), validateFeedFields(body.Snapshot))
+	case *message.Message_Feed:
+		return validateTimestamp(max(body.Feed.GetAfterTs(), body.Feed.GetClockTs()))
 	case *message.Message_Commit:
 		return errors.Join(v.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
 	default:

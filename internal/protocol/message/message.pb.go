@@ -323,6 +323,8 @@ const (
 	SnapshotRequest_AWAIT_OUTCOMES SnapshotRequest_Action = 12
 	// Replies once no record has data that was deleted or overwritten at or below snapshot_ts (S11).
 	SnapshotRequest_PURGE SnapshotRequest_Action = 13
+	// Stores feed_catalog unless the shard has a later one, and replies with the stored catalog once it is in effect (F1, F2).
+	SnapshotRequest_UPDATE_FEEDS SnapshotRequest_Action = 14
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -342,6 +344,7 @@ var (
 		11: "EXPIRE_IDS",
 		12: "AWAIT_OUTCOMES",
 		13: "PURGE",
+		14: "UPDATE_FEEDS",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
 		"PROBE":          0,
@@ -358,6 +361,7 @@ var (
 		"EXPIRE_IDS":     11,
 		"AWAIT_OUTCOMES": 12,
 		"PURGE":          13,
+		"UPDATE_FEEDS":   14,
 	}
 )
 
@@ -385,7 +389,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type Failure_Reason int32
@@ -416,6 +420,10 @@ const (
 	Failure_LOCK_QUEUE_FULL Failure_Reason = 10
 	// Prepare of a closure: what it read of `key` has changed, or an older transaction is changing it (Q3).
 	Failure_CONFLICT Failure_Reason = 11
+	// The shard does not have the whole feed: it was deleted, or the shard has lost it.
+	Failure_FEED_NOT_FOUND Failure_Reason = 20
+	// A transaction above after_ts may have been deleted (F7).
+	Failure_FEED_TRIMMED Failure_Reason = 21
 )
 
 // Enum value maps for Failure_Reason.
@@ -433,6 +441,8 @@ var (
 		9:  "RESTORING",
 		10: "LOCK_QUEUE_FULL",
 		11: "CONFLICT",
+		20: "FEED_NOT_FOUND",
+		21: "FEED_TRIMMED",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -447,6 +457,8 @@ var (
 		"RESTORING":          9,
 		"LOCK_QUEUE_FULL":    10,
 		"CONFLICT":           11,
+		"FEED_NOT_FOUND":     20,
+		"FEED_TRIMMED":       21,
 	}
 )
 
@@ -474,7 +486,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -538,6 +550,8 @@ type Message struct {
 	//	*Message_Watch
 	//	*Message_WatchReply
 	//	*Message_Invalidation
+	//	*Message_Feed
+	//	*Message_FeedReply
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -904,6 +918,24 @@ func (x *Message) GetInvalidation() *Invalidation {
 	return nil
 }
 
+func (x *Message) GetFeed() *FeedRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFeedReply() *FeedReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FeedReply); ok {
+			return x.FeedReply
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -998,6 +1030,14 @@ type Message_Invalidation struct {
 	Invalidation *Invalidation `protobuf:"bytes,82,opt,name=invalidation,proto3,oneof"`
 }
 
+type Message_Feed struct {
+	Feed *FeedRequest `protobuf:"bytes,90,opt,name=feed,proto3,oneof"`
+}
+
+type Message_FeedReply struct {
+	FeedReply *FeedReply `protobuf:"bytes,91,opt,name=feed_reply,json=feedReply,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -1041,6 +1081,10 @@ func (*Message_Watch) isMessage_Body() {}
 func (*Message_WatchReply) isMessage_Body() {}
 
 func (*Message_Invalidation) isMessage_Body() {}
+
+func (*Message_Feed) isMessage_Body() {}
+
+func (*Message_FeedReply) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -3291,7 +3335,193 @@ func (x *Invalidation) GetIsAgentStopped() bool {
 	return false
 }
 
-// SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it.
+// FeedRequest reads one page of a feed (F6). If feed_id is 0, it asks for the shard's FeedState instead.
+type FeedRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	FeedId uint64                 `protobuf:"fixed64,1,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// The page has the transactions above this.
+	AfterTs uint64 `protobuf:"fixed64,2,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
+	// The page ends with the first transaction that reaches this size.
+	MaxBytes uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Those of an earlier reply, up to after_ts. Only the agent scan_owner uses scan_start_ts.
+	ScanStartTs uint64 `protobuf:"fixed64,4,opt,name=scan_start_ts,json=scanStartTs,proto3" json:"scan_start_ts,omitempty"`
+	ScanOwner   uint64 `protobuf:"fixed64,5,opt,name=scan_owner,json=scanOwner,proto3" json:"scan_owner,omitempty"`
+	// The agent moves its clock to this, so that no shard holds the others back. It affects only progress.
+	ClockTs       uint64 `protobuf:"fixed64,6,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FeedRequest) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetAfterTs() uint64 {
+	if x != nil {
+		return x.AfterTs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetScanStartTs() uint64 {
+	if x != nil {
+		return x.ScanStartTs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetScanOwner() uint64 {
+	if x != nil {
+		return x.ScanOwner
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetClockTs() uint64 {
+	if x != nil {
+		return x.ClockTs
+	}
+	return 0
+}
+
+type FeedReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stored state, if feed_id is 0.
+	State *record.FeedState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The shard's part of every transaction of the feed above after_ts and up to through_ts, in that order.
+	Changes   []*record.Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	ThroughTs uint64           `protobuf:"fixed64,3,opt,name=through_ts,json=throughTs,proto3" json:"through_ts,omitempty"`
+	// max_bytes has ended the page.
+	HasMore bool `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// No segment that begins below this is needed for the transactions above through_ts. It may be 0.
+	ScanStartTs uint64 `protobuf:"fixed64,5,opt,name=scan_start_ts,json=scanStartTs,proto3" json:"scan_start_ts,omitempty"`
+	// The status shard of the oldest attempt that holds through_ts back, or else this shard.
+	BlockingShard uint32 `protobuf:"varint,6,opt,name=blocking_shard,json=blockingShard,proto3" json:"blocking_shard,omitempty"`
+	ClockTs       uint64 `protobuf:"fixed64,7,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedReply) Reset() {
+	*x = FeedReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedReply) ProtoMessage() {}
+
+func (x *FeedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedReply.ProtoReflect.Descriptor instead.
+func (*FeedReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FeedReply) GetState() *record.FeedState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *FeedReply) GetChanges() []*record.Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FeedReply) GetThroughTs() uint64 {
+	if x != nil {
+		return x.ThroughTs
+	}
+	return 0
+}
+
+func (x *FeedReply) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *FeedReply) GetScanStartTs() uint64 {
+	if x != nil {
+		return x.ScanStartTs
+	}
+	return 0
+}
+
+func (x *FeedReply) GetBlockingShard() uint32 {
+	if x != nil {
+		return x.BlockingShard
+	}
+	return 0
+}
+
+func (x *FeedReply) GetClockTs() uint64 {
+	if x != nil {
+		return x.ClockTs
+	}
+	return 0
+}
+
+// SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it without feed_id.
 type SnapshotRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Action      SnapshotRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=jubilee.message.v1.SnapshotRequest_Action" json:"action,omitempty"`
@@ -3303,13 +3533,18 @@ type SnapshotRequest struct {
 	DecidedIds  []*record.DecidedId    `protobuf:"bytes,7,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	// For PIN: the barrier_timeout_ms of the pin.
 	BarrierTimeoutMs uint32 `protobuf:"varint,8,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Restricts PIN, RENEW, SCAN or RELEASE to the pins and keys of that feed (F9).
+	FeedId      uint64              `protobuf:"fixed64,20,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	FeedCatalog *record.FeedCatalog `protobuf:"bytes,21,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	// For UPDATE_FEEDS: shard 0 replaces only the catalog with this version.
+	PreviousCatalogVersion uint64 `protobuf:"varint,22,opt,name=previous_catalog_version,json=previousCatalogVersion,proto3" json:"previous_catalog_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3556,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3569,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -3393,6 +3628,27 @@ func (x *SnapshotRequest) GetBarrierTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *SnapshotRequest) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetFeedCatalog() *record.FeedCatalog {
+	if x != nil {
+		return x.FeedCatalog
+	}
+	return nil
+}
+
+func (x *SnapshotRequest) GetPreviousCatalogVersion() uint64 {
+	if x != nil {
+		return x.PreviousCatalogVersion
+	}
+	return 0
+}
+
 type SnapshotReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockTs uint64                 `protobuf:"fixed64,1,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
@@ -3408,14 +3664,16 @@ type SnapshotReply struct {
 	DecidedIds  []*record.DecidedId `protobuf:"bytes,6,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	IdHorizonMs int64               `protobuf:"varint,7,opt,name=id_horizon_ms,json=idHorizonMs,proto3" json:"id_horizon_ms,omitempty"`
 	// The pins of the shard.
-	Pins          []*record.SnapshotPin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins []*record.SnapshotPin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
+	// For PROBE and UPDATE_FEEDS: the stored catalog.
+	FeedCatalog   *record.FeedCatalog `protobuf:"bytes,20,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3685,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3698,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -3499,6 +3757,13 @@ func (x *SnapshotReply) GetPins() []*record.SnapshotPin {
 	return nil
 }
 
+func (x *SnapshotReply) GetFeedCatalog() *record.FeedCatalog {
+	if x != nil {
+		return x.FeedCatalog
+	}
+	return nil
+}
+
 // Failure says that this copy of a request has no result. An earlier copy may have taken effect.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3524,7 +3789,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3801,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3814,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -3633,7 +3898,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x81\x10\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xf8\x10\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3685,7 +3950,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05watch\x18P \x01(\v2 .jubilee.message.v1.WatchRequestH\x00R\x05watch\x12A\n" +
 	"\vwatch_reply\x18Q \x01(\v2\x1e.jubilee.message.v1.WatchReplyH\x00R\n" +
 	"watchReply\x12F\n" +
-	"\finvalidation\x18R \x01(\v2 .jubilee.message.v1.InvalidationH\x00R\finvalidationB\x06\n" +
+	"\finvalidation\x18R \x01(\v2 .jubilee.message.v1.InvalidationH\x00R\finvalidation\x125\n" +
+	"\x04feed\x18Z \x01(\v2\x1f.jubilee.message.v1.FeedRequestH\x00R\x04feed\x12>\n" +
+	"\n" +
+	"feed_reply\x18[ \x01(\v2\x1d.jubilee.message.v1.FeedReplyH\x00R\tfeedReplyB\x06\n" +
 	"\x04body\"\xa2\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -3895,7 +4163,24 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12)\n" +
 	"\x10registration_ids\x18\x03 \x03(\x04R\x0fregistrationIds\x12(\n" +
-	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xaa\x04\n" +
+	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xbc\x01\n" +
+	"\vFeedRequest\x12\x17\n" +
+	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x19\n" +
+	"\bafter_ts\x18\x02 \x01(\x06R\aafterTs\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12\"\n" +
+	"\rscan_start_ts\x18\x04 \x01(\x06R\vscanStartTs\x12\x1d\n" +
+	"\n" +
+	"scan_owner\x18\x05 \x01(\x06R\tscanOwner\x12\x19\n" +
+	"\bclock_ts\x18\x06 \x01(\x06R\aclockTs\"\x94\x02\n" +
+	"\tFeedReply\x122\n" +
+	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x123\n" +
+	"\achanges\x18\x02 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x1d\n" +
+	"\n" +
+	"through_ts\x18\x03 \x01(\x06R\tthroughTs\x12\x19\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\"\n" +
+	"\rscan_start_ts\x18\x05 \x01(\x06R\vscanStartTs\x12%\n" +
+	"\x0eblocking_shard\x18\x06 \x01(\rR\rblockingShard\x12\x19\n" +
+	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"\xd2\x05\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -3907,7 +4192,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\x12=\n" +
 	"\vdecided_ids\x18\a \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12,\n" +
-	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\"\xce\x01\n" +
+	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\x12\x17\n" +
+	"\afeed_id\x18\x14 \x01(\x06R\x06feedId\x12A\n" +
+	"\ffeed_catalog\x18\x15 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\x128\n" +
+	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\"\xe0\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -3924,7 +4212,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"EXPIRE_IDS\x10\v\x12\x12\n" +
 	"\x0eAWAIT_OUTCOMES\x10\f\x12\t\n" +
-	"\x05PURGE\x10\r\"\xea\x02\n" +
+	"\x05PURGE\x10\r\x12\x10\n" +
+	"\fUPDATE_FEEDS\x10\x0e\"\xad\x03\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
@@ -3934,7 +4223,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vdecided_ids\x18\x06 \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
-	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\"\x85\x05\n" +
+	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xab\x05\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -3949,7 +4239,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fwaits_for_older\x18\v \x01(\bR\rwaitsForOlder\x12!\n" +
 	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\x12$\n" +
 	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\x125\n" +
-	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\"\xdb\x01\n" +
+	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\"\x81\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -3964,7 +4254,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\tRESTORING\x10\t\x12\x13\n" +
 	"\x0fLOCK_QUEUE_FULL\x10\n" +
 	"\x12\f\n" +
-	"\bCONFLICT\x10\v*;\n" +
+	"\bCONFLICT\x10\v\x12\x12\n" +
+	"\x0eFEED_NOT_FOUND\x10\x14\x12\x10\n" +
+	"\fFEED_TRIMMED\x10\x15*;\n" +
 	"\fTrafficClass\x12\x0e\n" +
 	"\n" +
 	"FOREGROUND\x10\x00\x12\x0e\n" +
@@ -3992,7 +4284,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
@@ -4031,16 +4323,21 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*WatchRegistration)(nil),   // 34: jubilee.message.v1.WatchRegistration
 	(*WatchReply)(nil),          // 35: jubilee.message.v1.WatchReply
 	(*Invalidation)(nil),        // 36: jubilee.message.v1.Invalidation
-	(*SnapshotRequest)(nil),     // 37: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 38: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 39: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 40: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 41: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 42: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 43: jubilee.record.v1.Operation
-	(*record.DecidedId)(nil),    // 44: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 45: jubilee.record.v1.Item
-	(*record.SnapshotPin)(nil),  // 46: jubilee.record.v1.SnapshotPin
+	(*FeedRequest)(nil),         // 37: jubilee.message.v1.FeedRequest
+	(*FeedReply)(nil),           // 38: jubilee.message.v1.FeedReply
+	(*SnapshotRequest)(nil),     // 39: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 40: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 41: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 42: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 43: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 44: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 45: jubilee.record.v1.Operation
+	(*record.FeedState)(nil),    // 46: jubilee.record.v1.FeedState
+	(*record.Change)(nil),       // 47: jubilee.record.v1.Change
+	(*record.DecidedId)(nil),    // 48: jubilee.record.v1.DecidedId
+	(*record.FeedCatalog)(nil),  // 49: jubilee.record.v1.FeedCatalog
+	(*record.Item)(nil),         // 50: jubilee.record.v1.Item
+	(*record.SnapshotPin)(nil),  // 51: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -4054,9 +4351,9 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
 	29, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
 	30, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	39, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	37, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	38, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	41, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	39, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	40, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	32, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
@@ -4066,49 +4363,55 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	33, // 20: jubilee.message.v1.Message.watch:type_name -> jubilee.message.v1.WatchRequest
 	35, // 21: jubilee.message.v1.Message.watch_reply:type_name -> jubilee.message.v1.WatchReply
 	36, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
-	2,  // 23: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	3,  // 24: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	40, // 25: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	8,  // 26: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	9,  // 27: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	11, // 28: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
-	11, // 29: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
-	1,  // 30: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
-	1,  // 31: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	41, // 32: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	17, // 33: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	16, // 34: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	42, // 35: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	43, // 36: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	40, // 37: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	19, // 38: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	21, // 39: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	40, // 40: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	23, // 41: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	40, // 42: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	40, // 43: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	40, // 44: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	27, // 45: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	4,  // 46: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	16, // 47: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	29, // 48: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	40, // 49: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 50: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	40, // 51: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	34, // 52: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
-	8,  // 53: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
-	36, // 54: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
-	5,  // 55: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	44, // 56: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	45, // 57: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	44, // 58: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	46, // 59: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	6,  // 60: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	37, // 23: jubilee.message.v1.Message.feed:type_name -> jubilee.message.v1.FeedRequest
+	38, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
+	2,  // 25: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	3,  // 26: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	42, // 27: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	8,  // 28: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	9,  // 29: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	11, // 30: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
+	11, // 31: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
+	1,  // 32: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
+	1,  // 33: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
+	43, // 34: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	17, // 35: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	16, // 36: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	44, // 37: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	45, // 38: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	42, // 39: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	19, // 40: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	21, // 41: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	42, // 42: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 43: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	42, // 44: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	42, // 45: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	42, // 46: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	27, // 47: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	4,  // 48: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	16, // 49: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	29, // 50: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	42, // 51: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 52: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	42, // 53: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	34, // 54: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
+	8,  // 55: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
+	36, // 56: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
+	46, // 57: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
+	47, // 58: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
+	5,  // 59: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	48, // 60: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	49, // 61: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	50, // 62: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	48, // 63: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	51, // 64: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	49, // 65: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 66: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -4139,6 +4442,8 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_Watch)(nil),
 		(*Message_WatchReply)(nil),
 		(*Message_Invalidation)(nil),
+		(*Message_Feed)(nil),
+		(*Message_FeedReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4146,7 +4451,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

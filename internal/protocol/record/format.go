@@ -4,6 +4,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 )
 
 // The first byte of every stored value is its format version. FormatVersion is the highest.
@@ -68,6 +69,11 @@ func DecodeShared(value []byte, data *Data) error {
 	return decodeValue(value, data, data.UnmarshalVTUnsafe)
 }
 
+// DecodeSharedBlock is DecodeShared for a ChangeBlock.
+func DecodeSharedBlock(value []byte, block *ChangeBlock) error {
+	return decodeValue(value, block, block.UnmarshalVTUnsafe)
+}
+
 func decodeValue(value []byte, r Record, unmarshal func([]byte) error) error {
 	if len(value) == 0 {
 		return fmt.Errorf("decode %T: value is empty", r)
@@ -83,6 +89,17 @@ func decodeValue(value []byte, r Record, unmarshal func([]byte) error) error {
 
 // GetDataKey returns the store key of the data record of key.
 func GetDataKey(key string) string { return DataKeyPrefix + key }
+
+// GetDataKeyRange returns the store keys [start, end) of the data records whose keys begin with keyPrefix.
+func GetDataKeyRange(keyPrefix string) (start, end string) {
+	start = GetDataKey(keyPrefix)
+	endBytes := []byte(start)
+	for endBytes[len(endBytes)-1] == math.MaxUint8 {
+		endBytes = endBytes[:len(endBytes)-1]
+	}
+	endBytes[len(endBytes)-1]++
+	return start, string(endBytes)
+}
 
 // GetStatusKey returns the store key of the status record of id. Status keys sort by ID age.
 func GetStatusKey(id ID) string {

@@ -1,5 +1,10 @@
 package record
 
+import "errors"
+
+// ErrInvalidArgument is jubilee.ErrInvalidArgument.
+var ErrInvalidArgument = errors.New("invalid argument")
+
 // Limits of the data model. The size of an item is that of its value, plus the name and field of
 // each entry, plus CounterBytes per counter.
 const (

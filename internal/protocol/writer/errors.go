@@ -21,7 +21,7 @@ var (
 	ErrAborted          = errors.New("transaction ID is permanently aborted")
 	ErrIDReused         = errors.New("transaction ID was committed with different conditions or writes, or other after IDs")
 	ErrIDOutOfRange     = errors.New("transaction ID is out of range")
-	ErrInvalidArgument  = errors.New("invalid argument")
+	ErrInvalidArgument  = record.ErrInvalidArgument
 	ErrOverloaded       = errors.New("overloaded")
 	ErrShardUnavailable = errors.New("shard is unavailable")
 	ErrConflict         = errors.New("conflict with a concurrent transaction")

@@ -23,6 +23,10 @@ func isValidReply(request, reply *message.Message) bool {
 		return isValidPrepareReply(body.Prepare, reply.GetPrepareReply())
 	case *message.Message_Watch:
 		return reply.GetWatchReply() != nil
+	case *message.Message_Feed:
+		return reply.GetFeedReply() != nil && reply.GetFeedReply().ClockTs <= hlc.MaxValid
+	case *message.Message_Snapshot:
+		return reply.GetSnapshotReply() != nil
 	case *message.Message_Begin:
 		return isValidOutcome(reply.GetOutcome(), false)
 	case *message.Message_Commit:

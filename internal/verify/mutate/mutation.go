@@ -51,6 +51,7 @@ func listMutations() []mutation {
 		realTimeMutations,
 		ticketMutations,
 		watchMutations,
+		feedMutations,
 		recoveryMutations,
 		offlineMutations,
 		dataLossMutations,

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -77,6 +78,10 @@ func formatStoreKey(key string) string {
 	case record.PreImageKeyPrefix:
 		snapshotTs, itemKey, _ := record.ParsePreImageKey(key)
 		return fmt.Sprintf("preImage(%s %s)", itemKey, formatTimestamp(snapshotTs))
+	case feedlog.SegmentKeyPrefix:
+		return fmt.Sprintf("segment(%x)", key[1:])
+	case feedlog.PrepareKeyPrefix:
+		return fmt.Sprintf("prepares(%x)", key[1:])
 	default:
 		return "shard"
 	}
@@ -101,6 +106,8 @@ func formatStoredValue(key string, value []byte) string {
 		decoded = &record.Item{}
 	case record.IntentKeyPrefix:
 		decoded = &record.Intent{}
+	case feedlog.SegmentKeyPrefix, feedlog.PrepareKeyPrefix:
+		decoded = &record.ChangeBlock{}
 	default:
 		decoded = &record.Shard{}
 	}

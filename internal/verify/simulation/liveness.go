@@ -68,6 +68,7 @@ func (s *simulation) checkLiveness() {
 		s.healPartition()
 		s.checkWatches()
 	}
+	s.checkFeeds()
 	s.checkSnapshotProgress()
 	s.checkCollection()
 	if s.drawChance(0.3) && s.store.releaseAllLateCreates() > 0 {

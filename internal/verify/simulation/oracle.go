@@ -111,6 +111,7 @@ type oracle struct {
 	observations []observation
 	views        []view
 	ticketLog
+	feedHistory
 }
 
 func newOracle(s *scheduler) *oracle {
@@ -278,4 +279,5 @@ func (o *oracle) checkHistory() {
 		o.checkCommit(t)
 	}
 	o.checkRealTimeOrder()
+	o.checkFeedHistory()
 }

@@ -32,6 +32,7 @@ type simulation struct {
 	writers   []*writerHost
 	clients   []*client
 	watches   []*watchClient
+	feedState
 
 	partition partition
 	isCut     [maxShardCount]bool
@@ -98,6 +99,8 @@ func (s *simulation) observeWrite(key *storedKey, value []byte) {
 	case prefix == record.StatusKeyPrefix && value != nil:
 		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
 		s.trackCommittedVersions(s.oracle.getTransaction(parseStatusKey(key.key)))
+	case prefix == record.ShardKey && len(s.feedSettings) > 0:
+		s.checkLoggedTs(decodeValue[record.Shard](s, value))
 	case prefix == record.DataKeyPrefix:
 		s.checkChunks(key.key[1:], key.shard)
 	case prefix == record.PreImageKeyPrefix && value != nil:
@@ -167,6 +170,7 @@ func (w *worker) runSeed(seed uint64, selected *profile, trace io.Writer) *Viola
 }
 
 func (s *simulation) runPhases() {
+	s.startFeeds()
 	s.startWorkload()
 	s.startSnapshotReaders()
 	s.maintainWatches()

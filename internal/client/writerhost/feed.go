@@ -1,0 +1,254 @@
+package writerhost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/protocol/feed"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/writer"
+)
+
+const (
+	// releaseTimeout is short because the lease releases a pin anyway.
+	releaseTimeout = 2 * time.Second
+	// emptyBatchInterval is the least time between a batch and a following one that has only a cursor.
+	emptyBatchInterval = time.Second
+)
+
+// feedLoop implements feed.Environment. One goroutine at a time runs its callbacks.
+type feedLoop struct {
+	host *Host
+	// calls holds the time at which each call in progress has started.
+	calls map[*writer.FeedCall]time.Time
+	// err is set when the Host has canceled a call.
+	err error
+
+	mutex     sync.Mutex
+	callbacks []func()
+	// hasCallbacks has an element after each addition to callbacks.
+	hasCallbacks chan struct{}
+}
+
+// newFeedLoop fails if the cluster version does not permit feeds.
+func (h *Host) newFeedLoop(ctx context.Context) (*feedLoop, error) {
+	if err := h.WaitForFeature(ctx, feed.Feature); err != nil {
+		return nil, err
+	}
+	return &feedLoop{host: h, calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1)}, nil
+}
+
+// WaitForFeature returns the result of CheckFeature once the Host knows the cluster version. That takes a connection,
+// and a node announces a finalization on an open one only within 250 ms.
+func (h *Host) WaitForFeature(ctx context.Context, feature version.Feature) error {
+	const pollInterval, maxPollCount = 50 * time.Millisecond, 40
+	gate := h.GetVersionGate()
+	if gate.PermitsFeature(feature) {
+		return nil
+	}
+	call := Call{stripe: h.chooseStripe()}
+	err := call.probeShard(ctx, feed.CatalogShard, h.getElapsed()+h.options.DefaultTimeout)
+	for count := 0; count < maxPollCount && err == nil && !gate.PermitsFeature(feature); count++ {
+		err = wait.ForDuration(ctx, pollInterval)
+	}
+	if err != nil {
+		return h.ExplainError(err)
+	}
+	return gate.CheckFeature(feature)
+}
+
+func (l *feedLoop) postCallback(callback func()) {
+	l.mutex.Lock()
+	l.callbacks = append(l.callbacks, callback)
+	l.mutex.Unlock()
+	select {
+	case l.hasCallbacks <- struct{}{}:
+	default:
+	}
+}
+
+func (l *feedLoop) runCallbacks() {
+	l.mutex.Lock()
+	callbacks := l.callbacks
+	l.callbacks = nil
+	l.mutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (l *feedLoop) getStripe(call *writer.FeedCall) *stripe {
+	return l.host.stripes[int(call.Request.Shard)%len(l.host.stripes)]
+}
+
+func (l *feedLoop) CallShard(request *message.Message, done func(*message.Message)) {
+	call := &writer.FeedCall{Request: request}
+	l.calls[call] = time.Now()
+	finishCall := func() {
+		delete(l.calls, call)
+		if call.Err != nil {
+			l.err = call.Err
+		} else {
+			done(call.Reply)
+		}
+	}
+	l.getStripe(call).startOperation(call, writer.Call{Deadline: writer.Never, Done: func() { l.postCallback(finishCall) }})
+}
+
+func (l *feedLoop) ScheduleAfter(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { l.postCallback(callback) })
+}
+
+func (l *feedLoop) GetRandom() uint64 { return rand.Uint64() }
+
+// runUntil returns nil once isDone is true.
+func (l *feedLoop) runUntil(ctx context.Context, isDone func() bool) error {
+	for !isDone() && l.err == nil {
+		select {
+		case <-l.hasCallbacks:
+			l.runCallbacks()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return l.err
+}
+
+// cancelCalls first lets the releases of a snapshot complete, since the process may exit next.
+func (l *feedLoop) cancelCalls() {
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	_ = l.runUntil(ctx, func() bool {
+		for call := range l.calls {
+			if call.Request.GetSnapshot().GetAction() == message.SnapshotRequest_RELEASE {
+				return false
+			}
+		}
+		return true
+	})
+	for call := range l.calls {
+		l.getStripe(call).cancelOperation(call, context.Canceled)
+	}
+}
+
+// findOldestCall returns the shard of the call that has waited longest, and its start. That is zero if there is none.
+func (l *feedLoop) findOldestCall() (shard int, startTime time.Time) {
+	for call, startedAt := range l.calls {
+		if startTime.IsZero() || startedAt.Before(startTime) {
+			shard, startTime = int(call.Request.Shard), startedAt
+		}
+	}
+	return shard, startTime
+}
+
+func (l *feedLoop) newTimeoutError(shard int) error {
+	return l.host.ExplainError(fmt.Errorf("%w: %w", &writer.ShardError{Shard: shard}, context.DeadlineExceeded))
+}
+
+// AdministerFeeds runs the operation that start starts, until it calls done or ctx ends. All but ListFeeds need the admin role.
+func (h *Host) AdministerFeeds(ctx context.Context, start func(admin feed.Admin, done func(error))) error {
+	loop, err := h.newFeedLoop(ctx)
+	if err != nil {
+		return err
+	}
+	defer loop.cancelCalls()
+	var result error
+	isDone := false
+	start(feed.Admin{Environment: loop, ShardCount: h.cluster.ShardCount}, func(err error) { result, isDone = err, true })
+	err = loop.runUntil(ctx, func() bool { return isDone })
+	if errors.Is(err, context.DeadlineExceeded) {
+		shard, _ := loop.findOldestCall()
+		return loop.newTimeoutError(shard)
+	}
+	return errors.Join(err, result)
+}
+
+// ErrFeedDelayed is documented in package jubilee.
+var ErrFeedDelayed = errors.New("feed is delayed")
+
+// FeedResult is a batch, or an error. Only ErrFeedDelayed has a successor.
+type FeedResult struct {
+	Batch feed.Batch
+	Err   error
+}
+
+// ReadFeed sends the results of request to results, and returns after the last, or when ctx ends. It keeps reading
+// ahead, and renews the lease of a snapshot, while the receiver is busy.
+func (h *Host) ReadFeed(ctx context.Context, request feed.Request, results chan<- FeedResult) error {
+	loop, err := h.newFeedLoop(ctx)
+	if err != nil {
+		return err
+	}
+	defer loop.cancelCalls()
+	consumer := feedConsumer{feedLoop: loop, delayTimer: time.NewTimer(h.options.DefaultTimeout)}
+	consumer.reader = feed.StartReader(feed.NewReaderConfig(h.cluster.ShardCount, request.Partition), request, loop)
+	defer consumer.reader.Close()
+	return consumer.sendResults(ctx, results)
+}
+
+// feedConsumer is one call of ReadFeed.
+type feedConsumer struct {
+	*feedLoop
+	reader *feed.Reader
+	// delayTimer fires once the Reader has had no batch for the default timeout.
+	delayTimer *time.Timer
+	// pending is the result that waits for the receiver, or nil.
+	pending     *FeedResult
+	lastBatchAt time.Time
+}
+
+func (c *feedConsumer) sendResults(ctx context.Context, results chan<- FeedResult) error {
+	for {
+		c.takeBatch()
+		output, delay, next := results, (<-chan time.Time)(nil), FeedResult{}
+		if c.pending != nil {
+			next = *c.pending
+		} else if err := errors.Join(c.err, c.reader.Err()); err != nil || c.reader.IsDone() {
+			return err
+		} else {
+			output, delay = nil, c.delayTimer.C
+		}
+		select {
+		case output <- next:
+			c.pending = nil
+			c.delayTimer.Reset(c.host.options.DefaultTimeout)
+		case <-c.hasCallbacks:
+			c.runCallbacks()
+		case <-delay:
+			c.pending = &FeedResult{Err: fmt.Errorf("%w: %w", ErrFeedDelayed, c.newTimeoutError(c.findBlockingShard()))}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// takeBatch fills pending if it can. It omits most of the batches that have only a cursor.
+func (c *feedConsumer) takeBatch() {
+	for c.pending == nil {
+		batch, isTaken := c.reader.TakeBatch()
+		if !isTaken {
+			return
+		}
+		c.delayTimer.Reset(c.host.options.DefaultTimeout)
+		isSnapshotEnd := batch.IsSnapshot && !batch.Cursor.IsInSnapshot
+		if len(batch.Items)+len(batch.Transactions) > 0 || isSnapshotEnd || c.reader.IsDone() || time.Since(c.lastBatchAt) >= emptyBatchInterval {
+			c.pending, c.lastBatchAt = &FeedResult{Batch: batch}, time.Now()
+		}
+	}
+}
+
+// findBlockingShard prefers a shard that does not answer this consumer to one that others wait for.
+func (c *feedConsumer) findBlockingShard() int {
+	shard, startTime := c.findOldestCall()
+	blocking, isKnown := c.reader.FindBlockingShard()
+	if isKnown && (startTime.IsZero() || time.Since(startTime) < c.host.options.DefaultTimeout/2) {
+		return blocking
+	}
+	return shard
+}

@@ -1,0 +1,83 @@
+package feed
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+)
+
+// Partition selects the shards whose number modulo Count is Index. The zero value selects all.
+type Partition struct{ Index, Count uint16 }
+
+func (p Partition) getCount() uint16 { return max(p.Count, 1) }
+
+func (p Partition) String() string { return fmt.Sprintf("%d/%d", p.Index, p.getCount()) }
+
+func (p Partition) listShards(shardCount int) (shards []int) {
+	for shard := int(p.Index); shard < shardCount; shard += int(p.getCount()) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// includes reports whether p has every shard of other, with any shard count.
+func (p Partition) includes(other Partition) bool {
+	return other.getCount()%p.getCount() == 0 && other.Index%p.getCount() == p.Index
+}
+
+// Cursor is a position in a feed (F10).
+type Cursor struct {
+	CursorHeader
+	// SnapshotKey is the last key of SnapshotShard that is before the position.
+	SnapshotKey string
+}
+
+// CursorHeader holds the fields of a Cursor that have a fixed size.
+type CursorHeader struct {
+	FeedID uint64
+	// HistoryDigest is a hash of the history IDs of all shards.
+	HistoryDigest uint64
+	// Timestamp is that of the last transaction before the position, or of the snapshot.
+	Timestamp hlc.Timestamp
+	Partition Partition
+	// IsInSnapshot means that the position precedes the rest of the snapshot, from SnapshotShard on.
+	IsInSnapshot  bool
+	SnapshotShard uint16
+}
+
+const (
+	cursorFormatVersion = 1
+	cursorHeaderBytes   = 1 + 3*8 + 2*2 + 1 + 2
+)
+
+// String returns the text that ParseCursor accepts. It begins with a letter.
+func (c Cursor) String() string {
+	var buffer [64]byte
+	encoded := append(buffer[:0], cursorFormatVersion)
+	for _, number := range [...]uint64{c.FeedID, c.HistoryDigest, c.Timestamp} {
+		encoded = binary.BigEndian.AppendUint64(encoded, number)
+	}
+	encoded = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(encoded, c.Partition.Index), c.Partition.Count)
+	encoded = append(encoded, 0)
+	if c.IsInSnapshot {
+		encoded[len(encoded)-1] = 1
+	}
+	encoded = append(binary.BigEndian.AppendUint16(encoded, c.SnapshotShard), c.SnapshotKey...)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
+}
+
+// ParseCursor is the inverse of Cursor.String.
+func ParseCursor(text string) (cursor Cursor, err error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if err == nil && len(encoded) >= cursorHeaderBytes+crc32.Size {
+		_, err = binary.Decode(encoded[1:], binary.BigEndian, &cursor.CursorHeader)
+		cursor.SnapshotKey = string(encoded[cursorHeaderBytes : len(encoded)-crc32.Size])
+	}
+	if err != nil || cursor.String() != text { // This compares the format version and the checksum.
+		return Cursor{}, fmt.Errorf("%w: cursor %.100q is malformed or truncated", ErrInvalidArgument, text)
+	}
+	return cursor, nil
+}

@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+const (
+	maxSnapshotLookahead = 32 * time.Second
+	// prefetchedShardCount is the number of shards that have a page in flight or in memory.
+	prefetchedShardCount = 8
+	renewalsPerLease     = 4
+)
+
+// snapshotReader reads the items of a feed and partition at the timestamp at which its transactions start (F9).
+type snapshotReader struct {
+	*Reader
+	lookahead time.Duration
+	// pinnedTs is 0 unless some shard may have the pin.
+	pinnedTs hlc.Timestamp
+	// scans holds the shards that are not completely delivered, in order.
+	scans []*shardScan
+}
+
+type shardScan struct {
+	shard       int
+	isRequested bool
+	page        *message.SnapshotReply
+}
+
+func (s *snapshotReader) newRequest(action message.SnapshotRequest_Action) *message.SnapshotRequest {
+	return &message.SnapshotRequest{
+		Action: action, SnapshotTs: s.pinnedTs, FeedId: s.position.FeedID, LeaseMs: uint32((s.lookahead + s.config.SnapshotLease).Milliseconds()),
+	}
+}
+
+// pinShards implements S1 on the shards of the partition.
+func (s *snapshotReader) pinShards() {
+	// The random part keeps two consumers from sharing a pin.
+	s.pinnedTs = s.clockTs + hlc.ConvertDuration(s.lookahead) + s.environment.GetRandom()%hlc.ConvertDuration(s.lookahead/16)
+	generation, pin := s.generation, wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_PIN))
+	callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), pin, func(_ []*message.Message, err error) {
+		switch {
+		case generation != s.generation:
+		case err == nil:
+			s.position.Timestamp, s.position.IsInSnapshot, s.position.SnapshotShard = s.pinnedTs, true, s.request.Partition.Index
+			s.startScans()
+		case errors.Is(err, ErrCursorExpired): // A clock has passed pinnedTs.
+			s.releasePins()
+			s.lookahead = min(2*s.lookahead, maxSnapshotLookahead)
+			s.probeCluster()
+		default:
+			s.failWithError(err)
+		}
+	})
+}
+
+func (s *snapshotReader) releasePins() {
+	if s.pinnedTs != 0 {
+		release := wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_RELEASE))
+		callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), release, func([]*message.Message, error) {})
+	}
+	s.pinnedTs, s.scans = 0, nil
+}
+
+func (s *snapshotReader) startScans() {
+	s.pinnedTs = s.position.Timestamp
+	for _, shard := range s.request.Partition.listShards(s.config.ShardCount) {
+		if shard >= int(s.position.SnapshotShard) {
+			s.scans = append(s.scans, &shardScan{shard: shard})
+			s.renewLease(shard)
+		}
+	}
+	if len(s.scans) == 0 || s.scans[0].shard != int(s.position.SnapshotShard) {
+		s.failWithError(fmt.Errorf("%w: the cursor names shard %d, which is not in its partition", ErrInvalidArgument, s.position.SnapshotShard))
+		return
+	}
+	s.requestScans()
+}
+
+// renewLease keeps the pin of shard until the snapshot ends, so that its earlier cursors stay valid. A scan reports a loss.
+func (s *snapshotReader) renewLease(shard int) {
+	if s.pinnedTs == 0 {
+		return
+	}
+	request := wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_RENEW))()
+	request.Shard = uint32(shard)
+	renewLater := s.bindCallback(func() {
+		s.environment.ScheduleAfter(s.config.SnapshotLease/renewalsPerLease, s.bindCallback(func() { s.renewLease(shard) }))
+	})
+	s.environment.CallShard(request, func(*message.Message) { renewLater() })
+}
+
+func (s *snapshotReader) requestScans() {
+	for index, scan := range s.scans[:min(len(s.scans), prefetchedShardCount)] {
+		if scan.isRequested {
+			continue
+		}
+		body := s.newRequest(message.SnapshotRequest_SCAN)
+		body.Limit, scan.isRequested = uint32(s.config.SnapshotPageSize), true
+		if index == 0 {
+			body.StartAfter = s.position.SnapshotKey
+		}
+		request := &message.Message{Shard: uint32(scan.shard), Body: &message.Message_Snapshot{Snapshot: body}}
+		s.callShard(request, func(reply *message.Message) { scan.page = reply.GetSnapshotReply() })
+	}
+}
+
+func (s *snapshotReader) takePage() (Batch, bool) {
+	scan, position := s.scans[0], &s.position
+	page := scan.page
+	if page == nil {
+		return Batch{}, false
+	}
+	scan.page, scan.isRequested, position.SnapshotKey = nil, false, page.NextStartAfter
+	if page.NextStartAfter == "" {
+		s.scans = slices.Delete(s.scans, 0, 1)
+	}
+	if len(s.scans) > 0 {
+		position.SnapshotShard = uint16(s.scans[0].shard)
+		s.requestScans()
+	} else {
+		position.IsInSnapshot, position.SnapshotShard = false, 0
+		s.releasePins()
+		if position.Timestamp < s.endTs {
+			s.startStreams()
+		}
+	}
+	return Batch{Items: page.Items, IsSnapshot: true, Cursor: *position}, true
+}

@@ -1,0 +1,150 @@
+package feedlog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+const (
+	// maxPageBytes bounds the time for which one page occupies the agent.
+	maxPageBytes = 1 << 20
+	// minSegmentBytes is the least that a segment counts toward the size of a page, which bounds the scans of one request.
+	minSegmentBytes = 256
+	firstScanLimit  = 4
+)
+
+// Page answers one FeedRequest (F6). The caller executes its scans, passes an ownership check, and then calls BuildReply.
+type Page struct {
+	log     *Log
+	request *message.FeedRequest
+	// throughTs only decreases.
+	throughTs hlc.Timestamp
+	// The scans have covered the segments that begin from startTs to below endTs. endTs is 0 if there is no scan.
+	startTs, endTs hlc.Timestamp
+	// nextScan has a Limit of 0 once all segments are read.
+	nextScan kv.ScanRequest
+	// segments holds those with a change above AfterTs.
+	segments  []*record.ChangeBlock
+	sizeBytes int
+	hasMore   bool
+}
+
+// NewPage starts the answer to request. owner is the ID of the agent.
+func (l *Log) NewPage(request *message.FeedRequest, owner uint64) *Page {
+	p := &Page{log: l, request: request, throughTs: request.AfterTs}
+	if p.findFailure() != nil || l.getLoggedTs() <= request.AfterTs {
+		return p
+	}
+	p.throughTs, p.endTs = l.getLoggedTs(), l.getLoggedTs()+1
+	//mutation:F6.lookback replace maxSegmentSpan => 0
+	p.startTs = request.AfterTs - min(request.AfterTs, maxSegmentSpan)
+	//mutation:F6.scanOwner true
+	if request.ScanOwner == owner {
+		p.startTs = max(p.startTs, request.ScanStartTs)
+	}
+	p.nextScan = kv.ScanRequest{
+		Start: formatKey(SegmentKeyPrefix, request.FeedId, p.startTs), End: formatKey(SegmentKeyPrefix, request.FeedId, p.endTs),
+		Limit: min(firstScanLimit, l.config.MaxScanLimit), IsRelaxed: true,
+	}
+	return p
+}
+
+// GetNextScan returns the scan whose result AddSegments needs, if there is one.
+func (p *Page) GetNextScan() (kv.ScanRequest, bool) {
+	return p.nextScan, p.nextScan.Limit > 0 && p.nextScan.Start < p.nextScan.End
+}
+
+func (p *Page) getMaxBytes() int { return min(int(p.request.MaxBytes), maxPageBytes) }
+
+// AddSegments consumes the result of the scan of GetNextScan. If isLate is set, the page ends as soon as the consumer
+// has made progress, so that a slow store does not make every request time out.
+func (p *Page) AddSegments(result kv.ScanResult, isLate bool) {
+	limit := min(4*p.nextScan.Limit, p.log.config.MaxScanLimit)
+	p.nextScan.Limit = 0
+	for _, stored := range result.Entries {
+		key, err := parseSegmentKey(stored.Key)
+		hasProgress := key.firstTs > p.request.AfterTs+1 || len(p.segments) == 0 && key.firstTs > p.startTs
+		//mutation:F6.slowStore false 3 of 3
+		if hasProgress && (p.sizeBytes >= p.getMaxBytes() || isLate) {
+			//mutation:F6.pageEnd replace key.firstTs-1 => key.firstTs
+			p.throughTs, p.endTs, p.hasMore = max(key.firstTs-1, p.request.AfterTs), key.firstTs, true
+			return
+		}
+		block := p.log.decodeBlock(stored, err)
+		if block == nil {
+			return
+		}
+		if getLastTs(block) > p.request.AfterTs {
+			p.segments, p.sizeBytes = append(p.segments, block), p.sizeBytes+max(len(stored.Value), minSegmentBytes)
+		}
+	}
+	if result.HasMore {
+		segmentBytes := max(len(result.Entries[0].Value), minSegmentBytes)
+		p.nextScan.Start, p.nextScan.Limit = getNextKey(result.Entries), min(limit, maxPageBytes/segmentBytes+1)
+	}
+}
+
+func (p *Page) findFailure() *message.Failure {
+	_, log := findFeed(p.log.stored, p.request.FeedId)
+	switch {
+	case log == nil || log.IsIncomplete:
+		return &message.Failure{Reason: message.Failure_FEED_NOT_FOUND}
+	case log.TrimmedTs > p.request.AfterTs:
+		detail := fmt.Sprintf("the changes up to %s after it are deleted", hlc.SubtractTimestamps(log.TrimmedTs, p.request.AfterTs))
+		return &message.Failure{Reason: message.Failure_FEED_TRIMMED, Detail: detail}
+	}
+	return nil
+}
+
+// BuildReply returns either a reply or a failure.
+func (p *Page) BuildReply() (*message.FeedReply, *message.Failure) {
+	//mutation:F7.checkAfterScan and p.endTs == 0
+	if failure := p.findFailure(); failure != nil {
+		return nil, failure
+	}
+	reply := &message.FeedReply{Changes: p.selectChanges(), ThroughTs: p.throughTs, HasMore: p.hasMore}
+	reply.ScanStartTs = p.endTs
+	for _, block := range p.segments {
+		//mutation:F6.scanStart false
+		if getLastTs(block) > p.throughTs {
+			reply.ScanStartTs = min(reply.ScanStartTs, block.Changes[0].Timestamp)
+		}
+	}
+	return reply, nil
+}
+
+// selectChanges returns the changes of the page in order. It lowers throughTs if they exceed its size.
+func (p *Page) selectChanges() (changes []*record.Change) {
+	for _, block := range p.segments {
+		for _, change := range block.Changes {
+			if change.Timestamp > p.request.AfterTs && change.Timestamp <= p.throughTs {
+				changes = append(changes, change)
+			}
+		}
+	}
+	slices.SortFunc(changes, func(x, y *record.Change) int { return cmp.Compare(x.Timestamp, y.Timestamp) })
+	sizeBytes := 0
+	for index, change := range changes {
+		//mutation:F6.wholeTransaction true 3 of 3
+		if index > 0 && sizeBytes >= p.getMaxBytes() && change.Timestamp > changes[index-1].Timestamp {
+			p.throughTs, p.hasMore = changes[index-1].Timestamp, true
+			return changes[:index]
+		}
+		sizeBytes += change.SizeVT()
+	}
+	return changes
+}
+
+// FindBlockingAttempt returns the attempt of the oldest unfinished entry if that is undecided, or nil.
+func (l *Log) FindBlockingAttempt() *record.AttemptRef {
+	if oldest := l.findOldestUnfinished(); oldest != nil && oldest.commitTs == 0 {
+		return oldest.change.Attempt
+	}
+	return nil
+}

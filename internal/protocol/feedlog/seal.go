@@ -1,0 +1,96 @@
+package feedlog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// sealer copies the committed entries to the segments of their feeds (F4), in one round of writes at a time.
+type sealer struct {
+	committed []*entry
+	// isSealing reports that a round is scheduled or in progress.
+	isSealing bool
+	// segmentCount counts the writes in flight.
+	segmentCount int
+}
+
+func (l *Log) addCommittedEntry(e *entry) {
+	l.committed = append(l.committed, e)
+	l.scheduleSeal()
+}
+
+func (l *Log) scheduleSeal() {
+	if !l.isSealing && len(l.committed) > 0 {
+		l.isSealing = true
+		l.environment.ScheduleAfter(l.config.SealDelay, l.sealEntries)
+	}
+}
+
+func (l *Log) sealEntries() {
+	sealed := l.committed
+	l.committed, l.segmentCount = make([]*entry, 0, len(sealed)), 1
+	slices.SortFunc(sealed, func(x, y *entry) int { return cmp.Compare(x.commitTs, y.commitTs) })
+	countSegment := func() {
+		l.segmentCount--
+		if l.segmentCount == 0 {
+			l.finishSeal(sealed)
+		}
+	}
+	for _, feed := range l.stored.Catalog.Feeds {
+		l.writeSegments(feed, sealed, countSegment)
+	}
+	countSegment()
+}
+
+func (l *Log) finishSeal(sealed []*entry) {
+	for _, e := range sealed {
+		l.finishEntry(e)
+	}
+	l.unfinished = slices.DeleteFunc(l.unfinished, func(e *entry) bool { return e.isFinished })
+	l.proposeLoggedTs()
+	l.isSealing = false
+	l.scheduleSeal()
+}
+
+// writeSegments calls done once for each segment that it adds to segmentCount.
+func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
+	changes, block, sizeBytes := make([]record.Change, len(sealed)), &record.ChangeBlock{}, 0
+	for index, e := range sealed {
+		change := &changes[index]
+		change.Attempt, change.Timestamp, change.Writes = e.change.Attempt, e.commitTs, selectWrites(e.change.Writes, feed.KeyPrefix)
+		if len(change.Writes) == 0 {
+			continue
+		}
+		//mutation:F4.span false 2 of 3
+		if sizeBytes > 0 && (e.commitTs-block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes >= l.config.TargetRecordBytes) {
+			l.writeSegment(feed.Id, block, done)
+			block.Changes, sizeBytes = block.Changes[:0], 0
+		}
+		block.Changes, sizeBytes = append(block.Changes, change), sizeBytes+change.SizeVT()
+	}
+	if sizeBytes > 0 {
+		l.writeSegment(feed.Id, block, done)
+	}
+}
+
+func selectWrites(writes []*record.KeyWrite, keyPrefix string) []*record.KeyWrite {
+	isOutside := func(write *record.KeyWrite) bool { return !strings.HasPrefix(write.Key, keyPrefix) }
+	if !slices.ContainsFunc(writes, isOutside) {
+		return writes
+	}
+	return slices.DeleteFunc(slices.Clone(writes), isOutside)
+}
+
+func (l *Log) writeSegment(feedID uint64, block *record.ChangeBlock, done func()) {
+	_, log := findFeed(l.proposed, feedID)
+	block.Offset = log.GetEndOffset()
+	l.recordCount++
+	storeKey, value := formatKey(SegmentKeyPrefix, feedID, block.Changes[0].Timestamp, l.epoch, l.recordCount), record.Encode(block)
+	l.proposeLog(feedID, false, func(log *record.FeedLog) { log.EndOffset += uint64(len(storeKey) + len(value)) })
+	l.segmentCount++
+	//mutation:F4.durable before l.environment.ScheduleAfter(0, done); done = func() {}
+	l.environment.WriteRecord(storeKey, 0, value, done) // The key is unique, so after a mismatch a duplicate has applied.
+}

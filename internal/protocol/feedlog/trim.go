@@ -1,0 +1,151 @@
+package feedlog
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
+)
+
+// trimmer deletes the segments beyond the retention, and those of deleted feeds (F7), in one pass at a time.
+type trimmer struct {
+	// trimCount counts the passes, and timerNumber identifies the only timer that may start one.
+	trimCount, timerNumber uint64
+	isTrimming             bool
+	// isTrimRequested makes the next pass follow the current one at once.
+	isTrimRequested bool
+	isLowOnSpace    bool
+	// purgeTs is that of the latest purge. No record has a change at or below purgedTs (F8).
+	purgeTs, purgedTs hlc.Timestamp
+	// passPurgeTs is the purgeTs that the current pass completes, or 0.
+	passPurgeTs hlc.Timestamp
+}
+
+// SetLowOnSpace selects LowSpaceRetention.
+func (l *Log) SetLowOnSpace(isLow bool) { l.isLowOnSpace = isLow }
+
+// PurgeChanges implements F8, and reports whether no record has a change at or below purgeTs any more.
+func (l *Log) PurgeChanges(purgeTs hlc.Timestamp) bool {
+	if purgeTs > l.purgeTs && l.stored != nil {
+		l.purgeTs = purgeTs
+		if l.isRecovered {
+			l.scheduleTrim(0)
+		}
+	}
+	return l.stored == nil || l.purgedTs >= purgeTs
+}
+
+func (l *Log) scheduleTrim(delay time.Duration) {
+	if l.isTrimming {
+		l.isTrimRequested = true
+		return
+	}
+	l.timerNumber++
+	number := l.timerNumber
+	l.environment.ScheduleAfter(delay, func() {
+		if number == l.timerNumber {
+			l.startTrim()
+		}
+	})
+}
+
+func (l *Log) startTrim() {
+	l.isTrimming, l.isTrimRequested, l.passPurgeTs = true, false, 0
+	l.trimCount++
+	l.proposeLoggedTs()
+	if l.canPurge() {
+		l.passPurgeTs = l.purgeTs
+	}
+	l.collectPrepareRecords(func() { l.trimSegments(SegmentKeyPrefix, 1) })
+}
+
+// canPurge reports whether no change at or below purgeTs is in a prepare record, or can still be added to a segment.
+func (l *Log) canPurge() bool {
+	hasConsumerTime := !l.IsLogging() || hlc.SubtractTimestamps(l.clock.Read(), l.purgeTs) >= l.config.PurgeDelay
+	if l.purgeTs <= l.purgedTs || l.stored.LoggedTs < l.purgeTs || !hasConsumerTime {
+		return false
+	}
+	for _, candidate := range l.recordsByKey { // The order has no effect.
+		//mutation:F8.prepareRecords false
+		if candidate.firstTs <= l.purgeTs {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Log) finishTrim() {
+	l.isTrimming, l.purgedTs = false, max(l.purgedTs, l.passPurgeTs)
+	switch {
+	case l.isTrimRequested:
+		l.scheduleTrim(0)
+	case l.IsLogging() || l.isSealing || len(l.recordsByKey) > 0 || l.purgeTs > l.purgedTs:
+		l.scheduleTrim(l.config.TrimInterval)
+	default:
+		l.scheduleTrim(l.config.IdleTrimInterval)
+	}
+}
+
+// trimSegments continues the pass at start. The limit of its scans grows only while they find segments to delete.
+func (l *Log) trimSegments(start string, limit int) {
+	request := kv.ScanRequest{Start: start, End: segmentKeyEnd, Limit: limit, IsRelaxed: true}
+	l.environment.ScanPage(request, func(page kv.ScanResult) {
+		for index, stored := range page.Entries {
+			key, err := parseSegmentKey(stored.Key)
+			block := l.decodeBlock(stored, err)
+			if block == nil {
+				return
+			}
+			if !l.isSegmentExpired(key, block) {
+				l.deleteSegments(page.Entries[:index], func() {
+					l.trimSegments(formatKey(SegmentKeyPrefix, key.feedID, hlc.Infinity), 1)
+				})
+				return
+			}
+			l.proposeLog(key.feedID, true, func(log *record.FeedLog) {
+				//mutation:F7.trimmedTs replace getLastTs(block) => key.firstTs
+				log.TrimmedTs = max(log.TrimmedTs, getLastTs(block))
+				log.StartOffset = max(log.StartOffset, block.Offset+uint64(len(stored.Key)+len(stored.Value)))
+			})
+		}
+		l.deleteSegments(page.Entries, func() {
+			if page.HasMore {
+				l.trimSegments(getNextKey(page.Entries), min(4*limit, l.config.MaxScanLimit))
+			} else {
+				l.finishTrim()
+			}
+		})
+	})
+}
+
+func (l *Log) isSegmentExpired(key segmentKey, block *record.ChangeBlock) bool {
+	feed, log := findFeed(l.stored, key.feedID)
+	//mutation:F7.laterSegment false
+	if key.epoch > l.epoch { // Its feed may be unknown to this deposed agent.
+		return false
+	}
+	//mutation:F8.segments false 2 of 3
+	if feed == nil || key.firstTs <= l.passPurgeTs || getLastTs(block) <= log.TrimmedTs {
+		return true
+	}
+	retention := feed.GetRetention()
+	if l.isLowOnSpace {
+		retention = min(retention, l.config.LowSpaceRetention)
+	}
+	laterBytes := max(log.EndOffset, block.Offset) - block.Offset
+	return hlc.SubtractTimestamps(l.clock.Read(), getLastTs(block)) > retention || laterBytes > feed.MaxShardBytes
+}
+
+// deleteSegments first waits until the shard record has every proposed trimmedTs.
+func (l *Log) deleteSegments(entries []kv.Entry, done func()) {
+	for _, log := range l.stored.Logs {
+		_, proposed := findFeed(l.proposed, log.FeedId)
+		//mutation:F7.storeFirst false
+		if len(entries) > 0 && (proposed == nil || proposed.TrimmedTs > log.TrimmedTs) {
+			l.stateWaiters = append(l.stateWaiters, func() { l.deleteSegments(entries, done) })
+			return
+		}
+	}
+	l.deleteRecords(entries, done)
+}

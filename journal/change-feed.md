@@ -1,0 +1,60 @@
+# Change feed
+
+## Problem
+
+A search index could not follow the data. An outbox with a cursor silently skipped 103 of 9,770 events, because a transaction with an earlier key can commit later.
+No history survives in the store: folding discards operations, G9 drops undecided versions that may have committed, and G4 merges committed ones.
+
+The targets: no cost without a feed; at most 15% of `boards` throughput with one; lag p99 at most 3 s; consumers keep up with the peak of `commits`; 2,000 shards.
+Continuous backup and per-prefix permissions are to build on it.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| Option | Assessment |
+|---|---|
+| Begin carries the whole transaction, and its status shard logs it | The simplest reader. But clients of 0.4.0 remain after the finalization, and their Begin has no writes. |
+| Log a version when its outcome is known, and fold it afterwards | It needs changes to G4, G9 and the reload of a key, and a hot key would carry more versions. |
+| Append-only Prepares and outcomes, joined by the consumer | Values are written only once more. But each batch leaves a record to delete, aborted values stay for the whole retention, and a cursor needs a position per shard. After an outage of a status shard, the consumer must buffer everything up to the late outcome. |
+| Segments that cover consecutive intervals | While a status shard is cut off, every other shard must keep its later commits in memory. |
+| **Reusable prepare records, and segments that may overlap** | Values are written twice more, but a batch gains only one CAS, of a record that the store has in memory. A late outcome is just another segment. A cursor is one timestamp for any number of shards. |
+
+The rules are [F1 to F10](../docs/internals/protocol/feeds.md).
+
+**One log per feed.** With a shared log, a narrow feed with a long retention would keep the values of a wide one, and lose its own to the wide one's size. Only the prepare records are shared.
+
+**Division by key.** A partition is a set of shards. Dividing by transaction ID would keep transactions whole, but two consumers could then apply the writes of one key in the wrong order, and each would poll every shard.
+
+**Polling.** A page needs an ownership check and a ceiling, so an idle shard cannot usefully push. A consumer polls each shard every 0.1 s, or less often to stay below 4,000 requests/s.
+
+**No real-time order.** Let A be acknowledged before B is submitted, with a higher commitTs, as P7 permits. A concurrent C can write a key of each, with a commitTs in between.
+The keys require B, C, A, so no order of the three respects real time. The feed promises P3 and P6.
+
+## Safety argument
+
+Let attempt X commit at c, above the feed's start, and write a key of the feed on shard H.
+
+1. **X has an entry on H.** Take the Prepare reply of H that the commit used. Suppose that it was executed without the feed in the stored catalog. Its version was then stored and listed in an intent record,
+   so the agent of H that confirmed the creation waited until X was decided (F2), or until G9 had dropped the version, whose maxCommitTs is below an issued commitTs.
+   The later probe read the clock of X's status shard, so c is at most the start, a contradiction. So the entry was stored before the reply (F3), with a timestamp below minCommitTs.
+2. **The entry stays until a segment has it.** An agent learns of a write only through an ownership check after it. So a record that an agent overwrites or deletes has only entries that are aborted,
+   or were in a segment before the next takeover, or were reported as expired. A successor loads every other entry, since it is above each stored loggedTs.
+3. **"Expired" is harmless.** G7 deletes X's status record only after a resolved state of H that covers c and does not list X. An agent proposes that only after its recovery, when the entry is finished.
+   An entry that a later owner adds is above the ceiling, and so above c. Therefore X is in a segment before anyone hears "expired".
+4. **loggedTs is right.** While the entry is unfinished, the loggedTs of the current owner is below it, and so below c. A Prepare that executes later has an entry above the clock, or, at a later owner, above the ceiling.
+   A deposed agent may finish the entry without a segment, but it can neither store the shard record nor pass the check of a reply.
+5. **A page finds the segment.** It was stored before the takeover or by this agent, so a relaxed scan returns it. It begins at most one span below c. An agent's own later segments begin above its loggedTs,
+   so its hint skips none. Those of a successor can begin lower, which is why a hint applies to one agent only. If the segment was deleted, a stored trimmedTs is at least c, and the reply fails.
+6. **Nothing else is delivered.** Segments have only writes with an outcome "committed". Every copy of a Prepare has the same writes, and commitTs is unique, so the consumer removes duplicates by commitTs and key.
+
+By P3 and P6, the order of commitTs is causal and serial.
+
+An accepted loss can leave the last transactions partial, in the feed as in the data. It changes a history ID, so each earlier cursor expires, and the feed continues for new consumers.
+A restore creates a cluster without feeds, and a new feed has a new random ID.
+
+## Wrong guesses
+
+- The first design let each shard report its own start. A version that an earlier owner has resolved can have a commitTs above the successor's clock, so the start needs a second round, after all confirmations.
+- The simulation found a page that never completed (3 of 3,000 seeds): its scans exceeded the request timeout, and each retransmission started again. A page now ends early on a slow store.
+- It also found a deposed agent that told a consumer "feed not found" for a snapshot (2 of 12,000 seeds). That refusal now follows an ownership check.
