@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
-	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/storage/replication"
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 // Each workload fills most of Raft's window with entries that are not fragmented.
@@ -27,10 +29,85 @@ func TestQueuedEntriesOnASlowLinkCauseNoElection(t *testing.T) {
 					group.Wait()
 					time.Sleep(time.Second)
 				}
-				knownbug.ExpectFailure(t, "queued-entries-cause-election", func(t require.TestingT) {
-					require.Equal(t, c.initialTerm, c.getStatus(2).Shards[0].Term)
-				})
+				require.Equal(t, c.initialTerm, c.getStatus(2).Shards[0].Term)
 			})
 		})
 	}
+}
+
+// Node 1 leads shards 0, 3, 6 and 9, and the last is idle.
+func TestQueuedEntriesOfSeveralShardsCauseNoElection(t *testing.T) {
+	const shardCount = 12
+	for _, entryBytes := range []int{100 << 10, 900 << 10, 2 << 20} {
+		t.Run(fmt.Sprint(entryBytes, " bytes"), func(t *testing.T) {
+			runWithSlowShards(t, shardCount, 0, func(t *testing.T, c *slowCluster) {
+				initialShards := c.getStatus(2).Shards
+				var group sync.WaitGroup
+				for _, shard := range []int{0, 3, 6} {
+					for range maxInflightBytes / entryBytes {
+						group.Go(func() {
+							if _, err := executeOperations(c.getNode(1), shard, newCreation(entryBytes)); err != nil {
+								t.Errorf("write to shard %d: %v", shard, err)
+							}
+						})
+					}
+				}
+				group.Wait()
+				c.requireEqualReplicas()
+				for shard, status := range c.getStatus(2).Shards {
+					require.Equal(t, initialShards[shard].Term, status.Term, "term of shard %d", shard)
+				}
+			})
+		})
+	}
+}
+
+// frameRecorder is a Network that keeps the frames.
+type frameRecorder []*storagepb.Frame
+
+func (r *frameRecorder) Send(_ NodeID, message []byte) {
+	*r = append(*r, &storagepb.Frame{})
+	if err := (*r)[len(*r)-1].UnmarshalVT(message[frameHeaderBytes:]); err != nil {
+		panic(err)
+	}
+}
+
+// newRecordedSession returns a session of incarnation 1, and a function that passes it a frame of another incarnation.
+func newRecordedSession() (*peerSession, *frameRecorder, func(peerIncarnation uint64, sizeBytes int64)) {
+	recorder := &frameRecorder{}
+	inc := &incarnation{id: 1, config: &Config{Network: recorder, TickInterval: testTick}, sessions: map[NodeID]*peerSession{}}
+	s := inc.getSession(2)
+	return s, recorder, func(peerIncarnation uint64, sizeBytes int64) {
+		inc.handleControlFrame(&receivedFrame{from: 2, sizeBytes: sizeBytes, Frame: &storagepb.Frame{
+			Sender: &storagepb.Endpoint{Incarnation: peerIncarnation}, Recipient: &storagepb.Endpoint{Incarnation: 1, Epoch: s.epoch},
+			ReceivedNumber: uint64(len(*recorder)),
+		}})
+		s.flushFrame()
+	}
+}
+
+func TestWaitingAppendsDoNotReachARestartedPeer(t *testing.T) {
+	for _, peerIncarnation := range []uint64{7, 8} {
+		s, recorder, receiveFrame := newRecordedSession()
+		receiveFrame(7, 0)
+		entries := []*storagepb.RaftEntry{{Data: make([]byte, replication.MinWindowBytes)}}
+		for range 2 {
+			s.addMessage(&storagepb.RaftMessage{Type: int32(raftpb.MsgApp), Index: 1, Entries: entries}, true)
+		}
+		s.flushFrame()
+		require.Len(t, (*recorder)[len(*recorder)-1].RaftMessages, 1)
+		receiveFrame(peerIncarnation, 0)
+		last := (*recorder)[len(*recorder)-1]
+		require.Equal(t, peerIncarnation, last.Recipient.Incarnation)
+		require.Equal(t, peerIncarnation == 7, len(last.RaftMessages) > 0)
+	}
+}
+
+func TestHalfAWindowIsAcknowledgedBeforeItsSync(t *testing.T) {
+	_, recorder, receiveFrame := newRecordedSession()
+	receiveFrame(7, 0)
+	receiveFrame(7, replication.MinWindowBytes/4)
+	require.Len(t, *recorder, 1)
+	receiveFrame(7, replication.MinWindowBytes/4)
+	require.Len(t, *recorder, 2)
 }

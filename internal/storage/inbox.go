@@ -99,7 +99,7 @@ func (inc *incarnation) handleControlFrame(frame *receivedFrame) {
 	if !s.acceptFrame(frame.Frame) {
 		return
 	}
-	s.observeHeader(frame.Frame)
+	s.observeHeader(frame)
 	for _, fragment := range frame.Fragments {
 		s.handleFragment(fragment)
 	}
@@ -116,7 +116,7 @@ func (p *partition) handleMessage(received receivedMessage) {
 	isAccepted := s.peerIncarnation == frame.Sender.Incarnation
 	if received.handlesHeader {
 		if inc.inboxBytes.Add(-frame.sizeBytes); isAccepted {
-			s.observeHeader(frame.Frame)
+			s.observeHeader(frame)
 		}
 	}
 	if isAccepted && inc.findPartition(received.message) == p {
@@ -125,11 +125,12 @@ func (p *partition) handleMessage(received receivedMessage) {
 }
 
 // observeHeader is safe for concurrent use by partitions.
-func (s *peerSession) observeHeader(frame *storagepb.Frame) {
+func (s *peerSession) observeHeader(frame *receivedFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peerEpoch, s.receiveTick = max(s.peerEpoch, frame.Sender.Epoch), s.incarnation.tickCount
-	s.observeLoad(frame)
+	s.observeLoad(frame.Frame)
+	s.advanceWindow(frame)
 }
 
 // findReplicaPeer returns a nil peer unless both nodes have a replica of shard.

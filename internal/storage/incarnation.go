@@ -231,6 +231,7 @@ func (inc *incarnation) handleTick() {
 	inc.resizeCaches()
 	for _, s := range inc.sessions {
 		s.advanceFragments()
+		s.window.ExpireAppends(fragmentTimeoutTicks * inc.config.TickInterval)
 		s.updateHealth()
 	}
 	inc.balancer.handleTick()

@@ -5,7 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"jubilee.example/jubilee/internal/storage/linkquality"
+	"jubilee.example/jubilee/internal/storage/replication"
 	"jubilee.example/jubilee/internal/storage/rollback"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
@@ -17,6 +20,8 @@ const (
 	maxRetainedFrameBytes = 1 << 20
 	// maxFrameIntervalTicks keeps the frame numbers between two followers advancing. Those frames coincide with heartbeats.
 	maxFrameIntervalTicks = 6 * heartbeatTicks
+	// maxQueueTicks is the time for which appends may delay a heartbeat. See replication.SendWindow.
+	maxQueueTicks = 4
 	// clockVerificationTicks allows for a round trip between two followers.
 	clockVerificationTicks = 3 * maxFrameIntervalTicks
 )
@@ -58,6 +63,9 @@ type peerSession struct {
 	frame       *storagepb.Frame
 	frameBytes  int
 	frameBuffer []byte
+	window      replication.SendWindow
+	// unacknowledgedBytes is the size of the peer's frames since the last frame to it.
+	unacknowledgedBytes int64
 	// Unless isFrameUrgent, frame may outlast the iteration. See lazyfollower.go.
 	isFrameUrgent bool
 	delayedSince  time.Time
@@ -85,8 +93,44 @@ func (s *peerSession) addMessage(message *storagepb.RaftMessage, isUrgent bool) 
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// dropAppendsBeforePurge takes the departure of a frame for the time at which its appends to an empty log were made.
+	if raftpb.MessageType(message.Type) == raftpb.MsgApp && message.Index > 0 {
+		if isAdmitted := s.window.OfferAppend(message, sizeBytes); !isAdmitted {
+			s.isFrameUrgent = s.frame != nil // Its acknowledgment may be what opens the window.
+			return
+		}
+	}
+	s.appendMessage(message, sizeBytes, isUrgent)
+}
+
+func (s *peerSession) appendMessage(message *storagepb.RaftMessage, sizeBytes int, isUrgent bool) {
 	frame := s.growFrame(sizeBytes, isUrgent)
 	frame.RaftMessages = append(frame.RaftMessages, message)
+}
+
+// advanceWindow runs under the mutex for each accepted frame. It sends the appends for which that makes room, and
+// acknowledges the peer's appends before they fill its window, even if the disk is slow.
+func (s *peerSession) advanceWindow(frame *receivedFrame) {
+	s.window.AcknowledgeFrames(frame.ReceivedNumber, s.link.GetShortestRoundTrip()+maxQueueTicks*s.incarnation.config.TickInterval)
+	for message, sizeBytes := s.window.TakeAppend(); message != nil; message, sizeBytes = s.window.TakeAppend() {
+		s.appendMessage(message, sizeBytes, true)
+	}
+	//mutation:sendWindow.earlyAcknowledgment false
+	if s.unacknowledgedBytes += frame.sizeBytes; s.unacknowledgedBytes >= replication.MinWindowBytes/2 {
+		s.getFrame(0)
+	}
+}
+
+// needsFragments reports whether an append with entries would delay heartbeats even if it were alone on the link.
+// It is safe for concurrent use by partitions.
+func (s *peerSession) needsFragments(entries []*raftpb.Entry) bool {
+	sizeBytes := getEntriesBytes(entries)
+	if sizeBytes <= maxAppendBytes || len(entries) > 1 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return sizeBytes > s.window.GetSize()
 }
 
 func (s *peerSession) growFrame(payloadBytes int, isUrgent bool) *storagepb.Frame {
@@ -105,6 +149,8 @@ func (s *peerSession) flushFrame() {
 		if s.counter != nil {
 			s.counter.NumberFrame(s.frame)
 		}
+		s.window.RecordFrame(s.frame.Number, s.frameBytes)
+		s.unacknowledgedBytes = 0
 		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
 		s.frame, s.frameBytes, s.isFrameUrgent, s.delayedSince = nil, 0, false, time.Time{}
 	}
@@ -144,6 +190,8 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 			p.processReplicas()
 		}
 		s.flushFrame()
+		//mutation:sendWindow.peerRestart skip
+		s.window = replication.SendWindow{}
 		s.resetFragments()
 		s.link.ForgetStalls()
 		s.epoch++

@@ -30,9 +30,13 @@ type slowCluster struct {
 }
 
 func runWithSlowCluster(t *testing.T, logRetentionBytes int64, test func(*testing.T, *slowCluster)) {
+	runWithSlowShards(t, 1, logRetentionBytes, test)
+}
+
+func runWithSlowShards(t *testing.T, shardCount int, logRetentionBytes int64, test func(*testing.T, *slowCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &slowCluster{cluster: newCluster(t, clusterOptions{adjustConfig: func(config *Config) {
+		c := &slowCluster{cluster: newCluster(t, clusterOptions{shardCount: shardCount, adjustConfig: func(config *Config) {
 			*config = Config{
 				ClusterID: config.ClusterID, NodeID: config.NodeID, Replicas: config.Replicas, Network: config.Network, FS: config.FS,
 				DataDirectory: testDirectory, LogSegmentBytes: 8 << 10, LogRetentionBytes: logRetentionBytes,

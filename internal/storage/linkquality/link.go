@@ -86,6 +86,9 @@ func (l *Link) ForgetStalls() { l.stallState, l.receiveTick = stallState{}, 0 }
 // discards them. With too few, it repeats its last result, and then returns zero.
 func (l *Link) TakeDelay() time.Duration { return l.delays.takeDelay() }
 
+// GetShortestRoundTrip returns the shortest recent round trip, or zero.
+func (l *Link) GetShortestRoundTrip() time.Duration { return l.floor }
+
 // IsUnstable reports whether the link stalls repeatedly, and much more often than another link of this node. If all
 // stall alike, the fault may be this node's, and none is unstable.
 func (l *Link) IsUnstable() bool { return l.isUnstable }

@@ -9,5 +9,8 @@ var linkMutations = []mutation{
 	{name: "linkQuality.peerReport", detector: "TestUniformLossRarelyDegradesANode", testPackage: linkQualityPackage},
 	{name: "linkQuality.majority", detector: "TestOneLossyLinkIsUnstableButDegradesNoNode", testPackage: linkQualityPackage},
 	{name: "linkQuality.loss", detector: "TestSegmentLossFromOnePercentMakesALinkUnstable", testPackage: linkQualityPackage},
+	{name: "sendWindow.limit", detector: "TestQueuedEntriesOfSeveralShardsCauseNoElection", testPackage: storagePackage},
+	{name: "sendWindow.peerRestart", detector: "TestWaitingAppendsDoNotReachARestartedPeer", testPackage: storagePackage},
+	{name: "sendWindow.earlyAcknowledgment", detector: "TestHalfAWindowIsAcknowledgedBeforeItsSync", testPackage: storagePackage},
 	{name: "leaders.degradedNode", detector: "TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter", testPackage: storagePackage},
 }
