@@ -34,9 +34,10 @@ func TestLeadershipReturnsOnlyAfterRepeatedStallsEnd(t *testing.T) {
 	}
 }
 
-// stallLinks delays the frames to and from the selected nodes for the first 4 ticks of every 30, as a retransmission by TCP does.
+// stallLinks delays the frames to and from the selected nodes periodically, as a retransmission by TCP does.
+// The period is no multiple of the heartbeat interval, so the stalls meet every phase of it.
 func (c *cluster) stallLinks(isSelected func(NodeID) bool) {
-	const stallDuration, period = 4 * testTick, 30 * testTick
+	const stallDuration, period = 3 * testTick, 87 * testTick / 10
 	var mutex sync.Mutex
 	queues, startTime := map[link][]sentMessage{}, time.Now()
 	c.network.setFilter(func(sent sentMessage) bool {
@@ -81,7 +82,7 @@ func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
 		advanceClock(t, observationTicks*testTick)
 		var isUniform atomic.Bool
 		c.stallLinks(func(id NodeID) bool { return id == lossyNode || isUniform.Load() })
-		advanceClock(t, 100*testTick)
+		advanceClock(t, 200*testTick)
 		require.Equal(t, []int{3, 3, 0}, []int{countLeaders(1), countLeaders(2), countLeaders(lossyNode)})
 		require.True(t, c.getNode(lossyNode).IsSlow())
 		terms := listTerms()
@@ -90,6 +91,7 @@ func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
 
 		isUniform.Store(true)
 		c.waitUntilBalanced()
+		advanceClock(t, electionTimeout) // Node 1 learns the terms.
 		terms = listTerms()
 		advanceClock(t, observationTicks*testTick)
 		require.Equal(t, terms, listTerms(), "terms during the loss of all nodes")
