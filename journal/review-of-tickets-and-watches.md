@@ -5,7 +5,7 @@ Each run ran once, on four cores of a busy machine.
 
 | Change | Verdict |
 |---|---|
-| [Tickets](tickets.md) | No wrong answer. No call on healthy shards failed without the sequencer. Distant readers of hot keys [became slower](#distant-readers); that is open. |
+| [Tickets](tickets.md) | No wrong answer. No call on healthy shards failed without the sequencer. Distant readers of hot keys [became slower](#distant-readers); that is [fixed](#the-fix-for-distant-readers). |
 | [Hot keys](hot-key-ceiling.md) and [R3's lookahead](validity-lookahead.md) | No defect found by reading. Not checked at the limits on real processes. |
 | [Watches](watches.md) | None stayed stale, and none carried a card to a removed member. |
 
@@ -97,3 +97,10 @@ One watch over HTTP/JSON ended at the removal, without the later card.
 - A sequencer that resumes from a snapshot of its memory. The fault model excludes that, but it could now affect reads of all shards.
 - Scripted races of N7, Settle, delegation, closures and pins with tickets. Random seeds and unit tests cover them.
 - Watches through relays, gRPC or TypeScript, on outside stores, or at their limits.
+
+## The fix for distant readers
+
+Further ordinary rounds pay in two cases: they are fast, or commits are ordered, so that a ReadAt ends the read at any distance. A reply now says whether its agent orders commits.
+Without that, a round after the third is ordinary only within 400 ms of the start of the read. A reader with rounds of 300 ms thus needs four, as in 0.4.0, and one with rounds of 40 ms keeps all nine.
+I did not use the duration alone, because in a large cluster the reads of slow nodes would then pause the writers of hot keys.
+`TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets` took ten rounds before.

@@ -17,8 +17,7 @@ func (k *keyState) selectDifference(selected *message.KeyState, state item.State
 	if read.KnownTs == 0 {
 		return false
 	}
-	names, isKnown := k.base.ListWrittenNames(read.KnownTs, snapshotTs, appendWrites(nil, k.committed))
-	names = slices.DeleteFunc(names, func(name string) bool { return !footprint.Contains(name) })
+	names, isKnown := k.base.ListWrittenNames(read.KnownTs, snapshotTs, appendWrites(nil, k.committed), footprint)
 	var nextName string
 	if read.Selection == message.KeyRead_RANGE {
 		names, nextName = listPageDifference(state.Item, read, names)

@@ -91,9 +91,9 @@ func (p *prepareKey) chargeEscrows() {
 func (p *prepareKey) findOriginTs(minTs hlc.Timestamp) hlc.Timestamp {
 	if e := p.escrow; e != nil {
 		if e.originTs == 0 {
-			e.originTs = p.key.findOriginTs(hlc.Infinity, p.readPart, 1)
+			e.originTs = p.key.findOriginTs(p.readPart, 1)
 		}
 		minTs = max(minTs, e.originTs)
 	}
-	return p.key.findOriginTs(hlc.Infinity, p.getExactReadPart(), minTs)
+	return p.key.findOriginTs(p.getExactReadPart(), minTs)
 }

@@ -17,21 +17,26 @@ const slowShardWaitDivisor = 4
 type optionalWait struct {
 	// optionalDeadline is 0 until the first wait.
 	optionalDeadline time.Duration
-	// skippedVersions may have committed, although the reply omits them.
-	skippedVersions []*version
+	// skippedRefreshes await versions that may have committed, although the reply omits them.
+	skippedRefreshes []*refresh
 }
 
 // awaitOtherNames refreshes every undecided version of k.
 func (r *readRequest) awaitOtherNames(k *keyState, isReadAt bool) {
-	var shared **refresh
-	if !isReadAt {
-		shared = &k.versionRefresh
-	} else if r.snapshotTs == 0 { // The Reads that have shared a refresh raise their timestamps to the same value (R3).
-		//mutation:R3.sharedRaise skip
-		shared = &k.raisedRefresh
-	}
 	if r.body.Reserver != nil { // A commit with a condition on the version follows.
 		r.optionalDeadline = never
+	}
+	shared := &k.versionRefresh
+	//mutation:R3.sharedRaise false
+	if isReadAt {
+		shared = &k.readAtRefresh
+	}
+	// A refresh at a later timestamp also awaits versions that do not matter, so only a key with many versions shares it.
+	//mutation:R4.sharedLaterRefresh false
+	//mutation:R4.sharedEarlierRefresh true 4 of 4
+	if f := *shared; isReadAt && f != nil && k.undecidedIndex != nil && f.timestamp >= r.refreshTs {
+		r.refreshes = append(r.refreshes, f)
+		return
 	}
 	requiredCount := len(r.refreshes)
 	r.awaitVersions(k, &wholeFootprint, nil, shared)
@@ -55,8 +60,11 @@ func (r *keyRequest) skipOptionalRefresh(f *refresh) bool {
 		r.optionalDeadline = a.now + timeout
 	}
 	if v.attempt.hasLateQuery() || a.now >= r.optionalDeadline {
+		if f.skipped == nil {
+			f.skipped = slices.Clone(f.awaited)
+		}
 		//mutation:R1.unknownVersion skip
-		r.skippedVersions = append(r.skippedVersions, f.awaited...)
+		r.skippedRefreshes = append(r.skippedRefreshes, f)
 		r.newestAwaitedTs = max(r.newestAwaitedTs, f.newestCommitTs)
 		return true
 	}
@@ -68,8 +76,9 @@ func (r *keyRequest) skipOptionalRefresh(f *refresh) bool {
 
 // isVersionUnknown reports whether a skipped write of k may commit above itemVersion.
 func (w *optionalWait) isVersionUnknown(k *keyState, itemVersion hlc.Timestamp) bool {
-	return slices.ContainsFunc(w.skippedVersions, func(v *version) bool {
+	mayCommitAbove := func(v *version) bool {
 		isIncluded := v.CommitTs != 0 && v.CommitTs <= itemVersion
-		return v.key == k && !isIncluded && !v.commitsBelow(itemVersion)
-	})
+		return !isIncluded && !v.commitsBelow(itemVersion)
+	}
+	return slices.ContainsFunc(w.skippedRefreshes, func(f *refresh) bool { return f.key == k && slices.ContainsFunc(f.skipped, mayCommitAbove) })
 }

@@ -73,8 +73,8 @@ type keyState struct {
 	readRefresh, writeRefresh *refresh
 	// versionRefresh is the latest refresh for the item's version in reads of named fields.
 	versionRefresh *refresh
-	// raisedRefresh is the latest such refresh at a raised read timestamp (R3).
-	raisedRefresh  *refresh
+	// readAtRefresh is the latest such refresh of a ReadAt, or at a raised read timestamp (R3).
+	readAtRefresh  *refresh
 	undecidedBound undecidedBound
 	// orderingRefresh is the latest one for writes of entries.
 	orderingRefresh  *refresh

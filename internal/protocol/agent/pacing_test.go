@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -71,4 +72,29 @@ func TestSharedUndecidedBoundCoversAllVersions(t *testing.T) {
 	flushTs = h.agent.clock.Tick()
 	k.findUndecidedTs(&emptyFootprint, flushTs)
 	require.Equal(t, acknowledgedTs, k.findUndecidedTs(&wholeFootprint, flushTs))
+}
+
+func TestReadAtOfManyVersionsSharesOnlyLaterRefresh(t *testing.T) {
+	h := newHarness(nil)
+	h.prepareBacklog(transaction(h.agent.config.MinIndexedVersions), func(t transaction) string { return fmt.Sprint(t) })
+	startRefresh := func(snapshotTs uint64) *refresh {
+		r := &readRequest{body: t1.newRead(noLock, "a").GetRead(), snapshotTs: snapshotTs}
+		r.agent, r.refreshTs = h.agent, snapshotTs
+		r.awaitOtherNames(h.agent.findKey(testKey), true)
+		return r.refreshes[0]
+	}
+	earlierTs := h.agent.clock.Tick()
+	first := startRefresh(h.agent.clock.Tick())
+	require.Same(t, first, startRefresh(earlierTs))
+	require.NotSame(t, first, startRefresh(h.agent.clock.Tick()))
+}
+
+func TestTaskWaitIsAgeOfOldestRunnableTask(t *testing.T) {
+	h := newHarness(func(c *Config) { c.MaxTasksPerFlush = 1 })
+	h.queueMessage(t1, t1.newRead(noLock))
+	h.queueMessage(t2, t2.newRead(noLock))
+	h.agent.Flush()
+	require.Equal(t, time.Second, h.agent.GetTaskWait(h.agent.now+time.Second))
+	h.runUntilIdle()
+	require.Zero(t, h.agent.GetTaskWait(h.agent.now+time.Second))
 }

@@ -348,8 +348,8 @@ func (r *readRequest) buildReply() *message.Message {
 			selected.IsVersionUnknown = r.isVersionUnknown(pin.key, state.Version)
 		}
 		reply.States[index], reply.MinSnapshotTs = selected, max(reply.MinSnapshotTs, state.Ts)
-		//mutation:V1.otherNames replace &wholeFootprint => footprint
-		reply.OriginTs = pin.key.findOriginTs(r.refreshTs, &wholeFootprint, reply.OriginTs) // The version reveals writes to any name.
+		//mutation:V1.otherNames replace pin.key.findOrigin(r.refreshTs).OriginTs => pin.key.findOriginTs(footprint, 0)
+		reply.OriginTs = max(reply.OriginTs, pin.key.findOrigin(r.refreshTs).OriginTs) // The version reveals writes to any name.
 		if len(r.pins) <= maxUnmeasuredKeys {
 			continue
 		}
@@ -360,7 +360,7 @@ func (r *readRequest) buildReply() *message.Message {
 			})
 		}
 	}
-	r.stateTickets = r.findStateTickets(reply.OriginTs)
+	r.stateTickets = r.findStateTickets()
 	return &parts.message
 }
 

@@ -9,9 +9,8 @@ import (
 
 // This file computes the ticket bounds of a ReadReply (N5).
 
-// findStateTickets returns the bounds that follow from the writes in memory. It must run in one step with the selection of
-// the states, whose largest originTs is originTs.
-func (r *readRequest) findStateTickets(originTs hlc.Timestamp) (bounds sequencer.Bounds) {
+// findStateTickets returns the bounds that follow from the writes in memory. It must run in one step with the selection of the states.
+func (r *readRequest) findStateTickets() (bounds sequencer.Bounds) {
 	if bounds.Sequencer = r.agent.tickets.GetSequencer(); bounds.Sequencer == 0 || !r.body.RequestsTickets {
 		return sequencer.Bounds{}
 	}
@@ -19,7 +18,7 @@ func (r *readRequest) findStateTickets(originTs hlc.Timestamp) (bounds sequencer
 		bounds.KnownTicket = r.findKnownTicket()
 	}
 	if r.agent.tickets.IsOrdering() {
-		bounds.OriginTicket = r.findOriginTicket(originTs)
+		bounds.OriginTicket = r.findOriginTicket()
 	}
 	return bounds
 }
@@ -38,46 +37,18 @@ func (r *readRequest) addTicketBounds() {
 	//mutation:N5.readTs replace reply.ReadTs => hlc.Infinity
 	bounds.KnownTicket = tickets.FindTicketBefore(reply.ReadTs)
 	bounds.KnownTicket = max(bounds.KnownTicket, min(checkedTicket, r.stateTickets.GetKnownTicket(bounds.Sequencer)))
-	reply.TicketBounds = bounds.EncodeBounds()
-}
-
-// visitWritesAbove calls visit for each committed write of k above timestamp and the floor of its history.
-func (k *keyState) visitWritesAbove(timestamp hlc.Timestamp, visit func(item.WriteOrder)) {
-	for _, v := range k.committed {
-		if v.CommitTs > timestamp {
-			//mutation:N5.unfolded skip
-			visit(v.GetOrder())
-		}
-	}
-	for write := range k.base.IterateWritesBackward() {
-		if write.CommitTs <= timestamp {
-			return
-		}
-		//mutation:N5.folded skip
-		visit(write)
-	}
+	reply.TicketBounds, reply.IsOrdering = bounds.EncodeBounds(), tickets.IsOrdering()
 }
 
 // findOriginTicket uses the origin tickets of the commits that have one, which are usually lower than those of their originTs.
-// It returns 0 if there is no ticket yet. newestTs is the largest originTs in the states.
-func (r *readRequest) findOriginTicket(newestTs hlc.Timestamp) sequencer.Ticket {
+// It returns 0 if there is no ticket yet.
+func (r *readRequest) findOriginTicket() sequencer.Ticket {
 	tickets := r.agent.tickets
-	// Older writes are not visited. originTs covers them, since it starts at or above their commitTs.
-	originTs, originTicket := newestTs-min(newestTs, hlc.ConvertDuration(tickets.GetLead())), sequencer.Ticket(0)
+	originTs, originTicket := hlc.Timestamp(0), sequencer.Ticket(0)
 	for _, pin := range r.pins {
-		//mutation:N5.originOfBase skip
-		originTs = max(originTs, pin.key.base.GetFloorTs())
-		pin.key.visitWritesAbove(originTs, func(write item.WriteOrder) {
-			switch ticket := write.Tickets.GetOriginTicket(tickets.GetSequencer()); {
-			case write.CommitTs > r.refreshTs:
-			case ticket != hlc.Infinity:
-				//mutation:N5.originTicket skip
-				originTicket = max(originTicket, ticket)
-			default:
-				//mutation:N5.originTs skip
-				originTs = max(originTs, write.OriginTs)
-			}
-		})
+		origin := pin.key.findOrigin(r.refreshTs)
+		ticket, unboundedTs := origin.GetBounds(tickets.GetSequencer())
+		originTs, originTicket = max(originTs, unboundedTs), max(originTicket, ticket)
 	}
 	//mutation:N5.pendingOrigin true
 	if ticket := tickets.FindTicketAfter(originTs); ticket != 0 {
@@ -100,13 +71,15 @@ func (r *readRequest) findKnownTicket() sequencer.Ticket {
 		}
 		//mutation:N5.undecided skip
 		undecidedTs = min(undecidedTs, k.findUndecidedTs(footprint, r.agent.flushTs))
-		k.visitWritesAbove(r.refreshTs, func(write item.WriteOrder) {
-			//mutation:N5.emptySelection false 1 of 2
-			if write.Footprint.IsWhole() || write.Footprint.Overlaps(footprint) { // A selection of no names still reads the existence.
-				//mutation:N5.committed skip
-				knownTicket = min(knownTicket, write.Tickets.GetKnownTicket(tickets.GetSequencer()))
+		//mutation:N5.folded skip
+		knownTicket = min(knownTicket, k.base.FindKnownTicket(r.refreshTs, footprint, tickets.GetSequencer()))
+		for _, v := range k.committed {
+			// A selection of no names still reads the existence.
+			if v.CommitTs > r.refreshTs && (v.Footprint.IsWhole() || v.Footprint.Overlaps(footprint)) {
+				//mutation:N5.unfolded skip
+				knownTicket = min(knownTicket, v.Tickets.GetKnownTicket(tickets.GetSequencer()))
 			}
-		})
+		}
 	}
 	return min(knownTicket, tickets.FindTicketBefore(undecidedTs))
 }

@@ -17,15 +17,27 @@ func (o *ownership) getWatermark() hlc.Timestamp {
 	return min(o.clock.Read(), o.storedShard.GetCeilingTs())
 }
 
-// findOriginTs is item.Base.FindOriginTs, including the committed versions that are not folded.
-func (k *keyState) findOriginTs(snapshotTs hlc.Timestamp, footprint *item.Footprint, minTs hlc.Timestamp) hlc.Timestamp {
+// findOrigin is item.Base.FindOrigin, including the committed versions that are not folded.
+func (k *keyState) findOrigin(snapshotTs hlc.Timestamp) item.Origin {
+	origin := k.base.FindOrigin(snapshotTs)
 	for _, v := range k.committed {
-		if v.CommitTs <= snapshotTs && v.Footprint.Overlaps(footprint) {
+		if v.CommitTs <= snapshotTs {
 			//mutation:V1.unfolded skip
+			origin.AddWrite(v.OriginTs, v.Tickets)
+		}
+	}
+	return origin
+}
+
+// findOriginTs is item.Base.FindOriginTs, including the committed versions that are not folded.
+func (k *keyState) findOriginTs(footprint *item.Footprint, minTs hlc.Timestamp) hlc.Timestamp {
+	for _, v := range k.committed {
+		if v.Footprint.Overlaps(footprint) {
+			//mutation:V4.unfolded skip
 			minTs = max(minTs, v.OriginTs)
 		}
 	}
-	return k.base.FindOriginTs(snapshotTs, footprint, minTs)
+	return k.base.FindOriginTs(footprint, minTs)
 }
 
 // mayOmitAcknowledgedWrite reports whether one of the request's unsynchronized shards has committed a write of its keys above snapshotTs (V3).

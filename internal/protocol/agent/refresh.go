@@ -23,6 +23,8 @@ type refresh struct {
 	isForOrdering bool
 	// isOptional reports that the requests need the outcomes only for the item's version, and may proceed without them (R1).
 	isOptional bool
+	// skipped is a copy of awaited from when the first request proceeded without it.
+	skipped []*version
 	// newestCommitTs is the largest commit timestamp among the versions that were awaited, and that may
 	// have committed before the requests arrived.
 	newestCommitTs hlc.Timestamp

@@ -18,6 +18,7 @@ type task struct {
 	isRunnable, isEnded  bool
 	isChecking, isPassed bool          // The progress of the task's ownership check (O3).
 	timerAt              time.Duration // The time of a scheduled wake-up, if above now.
+	wokenAt              time.Duration
 }
 
 type runner interface {
@@ -52,7 +53,7 @@ type scheduler struct {
 
 func (c *executionContext) wakeTask(t *task) {
 	if !t.isRunnable && !t.isEnded {
-		t.isRunnable = true
+		t.isRunnable, t.wokenAt = true, c.now
 		t.runner.prefetchState()
 		c.runnableTasks = append(c.runnableTasks, t)
 	}
@@ -72,6 +73,14 @@ func (c *executionContext) wakeTaskAt(t *task, dueAt time.Duration) {
 		t.timerAt = dueAt
 		c.scheduleAfter(dueAt-c.now, func() { c.wakeTask(t) })
 	}
+}
+
+// GetTaskWait returns how long the oldest runnable task has waited. It is 0 after a Flush that has run all.
+func (s *scheduler) GetTaskWait(now time.Duration) time.Duration {
+	if len(s.runnableTasks) == 0 {
+		return 0
+	}
+	return now - s.runnableTasks[0].wokenAt
 }
 
 // runTasks runs until no task is runnable and no key has an unprocessed change, or for MaxTasksPerFlush tasks.

@@ -17,19 +17,9 @@ type Base struct {
 	ts   hlc.Timestamp // The largest commit timestamp folded, or passed to DiscardHistory.
 	// floorTs is the oldest snapshot that the undo log reaches, and floorVersion is ts in it.
 	floorTs, floorVersion hlc.Timestamp
-	undoLog               []undoRecord // In commit timestamp order.
+	undoLog               undoLog
 	// resident, unless it is nil, is the only part in which the states are known to be exact (L4).
 	resident *Subset
-}
-
-// undoRecord reverts one folded version.
-type undoRecord struct {
-	commitTs, originTs hlc.Timestamp
-	tickets            sequencer.Bounds
-	footprint          Footprint
-	foldedAt           time.Duration
-	item               *Item           // If footprint is whole: the previous item.
-	entries            []*record.Entry // Otherwise: the previous entries.
 }
 
 // NewBase returns a base without history. A blank base, whose ts is 0, has no state below
@@ -65,77 +55,101 @@ func (b *Base) Fold(write *Write, now time.Duration) {
 	}
 	//mutation:G4.largestTs drop 1 of 2
 	b.ts = max(b.ts, write.CommitTs)
-	index := len(b.undoLog)
-	for index > 0 && b.undoLog[index-1].commitTs > write.CommitTs {
-		index--
-	}
-	b.undoLog = slices.Insert(b.undoLog, index, undo)
+	b.undoLog.insertRecord(&undo)
 }
 
 // TrimHistory forgets the states that were replaced at or before cutoff. It reports whether any
 // history remains.
 func (b *Base) TrimHistory(cutoff time.Duration) bool {
-	for len(b.undoLog) > 0 && b.undoLog[0].foldedAt <= cutoff {
-		b.floorVersion = max(b.floorVersion, b.undoLog[0].commitTs)
+	log := &b.undoLog
+	for len(log.records) > 0 && log.records[0].foldedAt <= cutoff {
+		b.floorVersion = max(b.floorVersion, log.records[0].commitTs)
 		b.floorTs = max(b.floorTs, b.floorVersion)
-		b.undoLog[0] = undoRecord{}
-		b.undoLog = b.undoLog[1:]
+		log.removeFirstRecord()
 	}
-	if len(b.undoLog) == 0 {
-		b.undoLog = nil
-	}
-	return b.undoLog != nil
+	return len(log.records) > 0
 }
 
 // DiscardHistory forgets all states below commitTs or GetTs, which becomes the larger of the two. commitTs is that of a
 // committed write of the key, which need not be folded.
 func (b *Base) DiscardHistory(commitTs hlc.Timestamp) {
 	b.ts = max(b.ts, commitTs)
-	b.floorTs, b.floorVersion, b.undoLog = max(b.floorTs, b.ts), b.ts, nil
+	b.floorTs, b.floorVersion, b.undoLog = max(b.floorTs, b.ts), b.ts, undoLog{}
 }
 
-// FindOriginTs returns the largest of minTs and the originTs of each folded write that committed at or below
-// snapshotTs and overlaps footprint (V1). floorTs stands for the writes that have left the undo log.
-func (b *Base) FindOriginTs(snapshotTs hlc.Timestamp, footprint *Footprint, minTs hlc.Timestamp) hlc.Timestamp {
-	//mutation:V1.evicted drop 2 of 2
+// FindOrigin covers the folded writes that committed at or below snapshotTs (V1). floorTs stands for those that have left the undo log.
+func (b *Base) FindOrigin(snapshotTs hlc.Timestamp) (origin Origin) {
+	//mutation:V1.folded false
+	if count := b.undoLog.countRecordsUpTo(snapshotTs); count > 0 {
+		origin = b.undoLog.records[count-1].origin
+	}
+	//mutation:V1.evicted skip
 	//mutation:V1.deleted replace floorTs => floorVersion
+	origin.AddWrite(b.floorTs, sequencer.Bounds{})
+	return origin
+}
+
+// FindOriginTs returns the largest of minTs, GetFloorTs and the originTs of each folded write that overlaps footprint (V1).
+func (b *Base) FindOriginTs(footprint *Footprint, minTs hlc.Timestamp) hlc.Timestamp {
+	if footprint.IsWhole() {
+		return max(minTs, b.FindOrigin(hlc.Infinity).OriginTs)
+	}
+	//mutation:V4.evicted drop 2 of 2
 	originTs := max(minTs, b.floorTs)
-	for index := len(b.undoLog) - 1; index >= 0 && b.undoLog[index].commitTs > originTs; index-- {
-		if undo := &b.undoLog[index]; undo.commitTs <= snapshotTs && undo.footprint.Overlaps(footprint) {
-			//mutation:V1.folded skip
-			originTs = max(originTs, undo.originTs)
+	for undo := range b.undoLog.iterateBackward(originTs, hlc.Infinity, footprint) {
+		if undo.commitTs <= originTs {
+			break
 		}
+		//mutation:V4.folded skip
+		originTs = max(originTs, undo.originTs)
 	}
 	return originTs
 }
 
+// FindKnownTicket returns the least known ticket of issuer (N4) of the folded writes above snapshotTs that put or delete the item,
+// or overlap footprint. It returns hlc.Infinity if there are none.
+func (b *Base) FindKnownTicket(snapshotTs hlc.Timestamp, footprint *Footprint, issuer uint64) sequencer.Ticket {
+	if footprint.IsWhole() {
+		return b.undoLog.getKnownTicket(b.undoLog.countRecordsUpTo(snapshotTs), issuer)
+	}
+	knownTicket := hlc.Infinity
+	for undo := range b.undoLog.iterateBackward(snapshotTs, hlc.Infinity, footprint) {
+		knownTicket = min(knownTicket, undo.tickets.GetKnownTicket(issuer))
+	}
+	return knownTicket
+}
+
 // HasWriteAbove reports whether a folded write has a commitTs above snapshotTs that matches. snapshotTs must be at least GetFloorTs.
 func (b *Base) HasWriteAbove(snapshotTs hlc.Timestamp, matches func(commitTs hlc.Timestamp) bool) bool {
-	for index := len(b.undoLog) - 1; index >= 0 && b.undoLog[index].commitTs > snapshotTs; index-- {
-		if matches(b.undoLog[index].commitTs) {
+	for index := b.undoLog.countRecordsUpTo(snapshotTs); index < len(b.undoLog.records); index++ {
+		if matches(b.undoLog.records[index].commitTs) {
 			return true
 		}
 	}
 	return false
 }
 
-// ListWrittenNames returns the sorted names that the writes above startTs and up to endTs have changed. unfolded is as for GetStateAt.
+// ListWrittenNames returns the sorted names in footprint that the writes above startTs and up to endTs have changed. unfolded is as for GetStateAt.
 // isKnown is false if one of them replaced the item, or if the undo log does not reach startTs.
-func (b *Base) ListWrittenNames(startTs, endTs hlc.Timestamp, unfolded []*Write) (names []string, isKnown bool) {
-	isKnown = b.floorTs <= startTs && startTs <= endTs
-	addWrite := func(commitTs hlc.Timestamp, footprint *Footprint) {
-		if commitTs > startTs && commitTs <= endTs {
-			names, isKnown = append(names, footprint.ListNames()...), isKnown && !footprint.IsWhole()
-		}
+func (b *Base) ListWrittenNames(startTs, endTs hlc.Timestamp, unfolded []*Write, footprint *Footprint) (names []string, isKnown bool) {
+	if startTs < b.floorTs || startTs > endTs || b.undoLog.findNextWholeTs(startTs) <= endTs {
+		return nil, false
 	}
-	for index := len(b.undoLog) - 1; isKnown && index >= 0 && b.undoLog[index].commitTs > startTs; index-- {
-		addWrite(b.undoLog[index].commitTs, &b.undoLog[index].footprint)
+	for undo := range b.undoLog.iterateBackward(startTs, endTs, footprint) {
+		names = append(names, undo.footprint.ListNames()...)
 	}
 	for _, write := range unfolded {
-		addWrite(write.CommitTs, &write.Footprint)
+		if write.CommitTs <= startTs || write.CommitTs > endTs {
+			continue
+		}
+		if write.Footprint.IsWhole() {
+			return nil, false
+		}
+		names = append(names, write.Footprint.ListNames()...)
 	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !footprint.Contains(name) })
 	slices.Sort(names)
-	return slices.Compact(names), isKnown
+	return slices.Compact(names), true
 }
 
 // State is the state of a key in one snapshot.
@@ -164,12 +178,11 @@ func (s *State) SatisfiesCondition(condition *record.Condition) bool {
 func (b *Base) GetStateAt(snapshotTs hlc.Timestamp, unfolded []*Write, footprint *Footprint) State {
 	view := itemView{item: b.item, footprint: footprint}
 	version := b.floorVersion
-	for index := len(b.undoLog) - 1; index >= 0; index-- {
-		undo := &b.undoLog[index]
-		if undo.commitTs <= snapshotTs {
-			version = max(version, undo.commitTs)
-			break
-		}
+	if count := b.undoLog.countRecordsUpTo(snapshotTs); count > 0 {
+		version = max(version, b.undoLog.records[count-1].commitTs)
+	}
+	// The record of a put or delete has the previous item, so later records do not matter.
+	for undo := range b.undoLog.iterateBackward(snapshotTs, b.undoLog.findNextWholeTs(snapshotTs), footprint) {
 		//mutation:R3.history skip
 		view.revertWrite(undo)
 	}
@@ -210,9 +223,6 @@ func (v *itemView) makePrivate() {
 func (v *itemView) revertWrite(undo *undoRecord) {
 	if undo.footprint.IsWhole() {
 		v.item, v.isPrivate = undo.item, false
-	}
-	if !undo.footprint.mask.MayOverlap(v.footprint.mask) {
-		return
 	}
 	for _, entry := range undo.entries {
 		if v.item != nil && v.footprint.Contains(entry.Name) {

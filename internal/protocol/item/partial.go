@@ -91,9 +91,9 @@ func (b *Base) HasEntries(subset *Subset) bool {
 // partial, and subset must not be whole. Until RestoreEntries, only the names of subset may be written. It has no effect
 // if subset has all entries, so a partial item never becomes empty.
 func (b *Base) OmitEntries(subset *Subset) {
-	for index := range b.undoLog {
+	for index := range b.undoLog.records {
 		//mutation:L4.history skip
-		subset.AddNames(b.undoLog[index].footprint.ListNames()...)
+		subset.AddNames(b.undoLog.records[index].footprint.ListNames()...)
 	}
 	whole, part := b.item, &Item{entries: new(btree.Map[string, *record.Entry])}
 	for name := range subset.names { // The order has no effect.

@@ -1909,8 +1909,10 @@ type ReadReply struct {
 	// The reservation waited behind one with was_parked (Q6).
 	WaitedForBacklog bool          `protobuf:"varint,14,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
 	TicketBounds     *TicketBounds `protobuf:"bytes,15,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The agent orders commits (N6). It affects only progress.
+	IsOrdering    bool `protobuf:"varint,16,opt,name=is_ordering,json=isOrdering,proto3" json:"is_ordering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
@@ -2013,6 +2015,13 @@ func (x *ReadReply) GetTicketBounds() *TicketBounds {
 	return nil
 }
 
+func (x *ReadReply) GetIsOrdering() bool {
+	if x != nil {
+		return x.IsOrdering
+	}
+	return false
+}
+
 // KeyPrepare holds the conditions on one key, and its operations in the order to apply them.
 type KeyPrepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2096,8 +2105,10 @@ type PrepareRequest struct {
 	WaitedForBacklog bool `protobuf:"varint,19,opt,name=waited_for_backlog,json=waitedForBacklog,proto3" json:"waited_for_backlog,omitempty"`
 	// The reply may have a required_sequencer (N7).
 	AcceptsSequencer bool `protobuf:"varint,25,opt,name=accepts_sequencer,json=acceptsSequencer,proto3" json:"accepts_sequencer,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The attempt's Begin, without the field attempt. The agent may ignore it (C12).
+	Begin         *BeginRequest `protobuf:"bytes,6,opt,name=begin,proto3" json:"begin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -2205,6 +2216,13 @@ func (x *PrepareRequest) GetAcceptsSequencer() bool {
 		return x.AcceptsSequencer
 	}
 	return false
+}
+
+func (x *PrepareRequest) GetBegin() *BeginRequest {
+	if x != nil {
+		return x.Begin
+	}
+	return nil
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -2428,7 +2446,9 @@ type PrepareReply struct {
 	// If not 0, the reply is valid only for a commit that is ordered by this sequencer (N7).
 	RequiredSequencer uint64 `protobuf:"fixed64,13,opt,name=required_sequencer,json=requiredSequencer,proto3" json:"required_sequencer,omitempty"`
 	// A written key has a registration (W2). It affects only progress.
-	IsWatched     bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	IsWatched bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	// The request's Begin would have had the reply UNDECIDED (C12).
+	IsBegun       bool `protobuf:"varint,6,opt,name=is_begun,json=isBegun,proto3" json:"is_begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2515,6 +2535,13 @@ func (x *PrepareReply) GetRequiredSequencer() uint64 {
 func (x *PrepareReply) GetIsWatched() bool {
 	if x != nil {
 		return x.IsWatched
+	}
+	return false
+}
+
+func (x *PrepareReply) GetIsBegun() bool {
+	if x != nil {
+		return x.IsBegun
 	}
 	return false
 }
@@ -4033,7 +4060,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bhas_more\x18\x05 \x01(\bR\ahasMore\x12\x1b\n" +
 	"\tnext_name\x18\x06 \x01(\tR\bnextName\x12#\n" +
 	"\ris_difference\x18\a \x01(\bR\fisDifference\x12,\n" +
-	"\x12is_version_unknown\x18\b \x01(\bR\x10isVersionUnknown\"\xb5\x03\n" +
+	"\x12is_version_unknown\x18\b \x01(\bR\x10isVersionUnknown\"\xd6\x03\n" +
 	"\tReadReply\x124\n" +
 	"\x06states\x18\x01 \x03(\v2\x1c.jubilee.message.v1.KeyStateR\x06states\x12$\n" +
 	"\x0evalid_until_ts\x18\x02 \x01(\x06R\fvalidUntilTs\x12&\n" +
@@ -4046,7 +4073,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"isReserved\x12/\n" +
 	"\x13suggests_delegation\x18\v \x01(\bR\x12suggestsDelegation\x12,\n" +
 	"\x12waited_for_backlog\x18\x0e \x01(\bR\x10waitedForBacklog\x12E\n" +
-	"\rticket_bounds\x18\x0f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\"\x9a\x01\n" +
+	"\rticket_bounds\x18\x0f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12\x1f\n" +
+	"\vis_ordering\x18\x10 \x01(\bR\n" +
+	"isOrdering\"\x9a\x01\n" +
 	"\n" +
 	"KeyPrepare\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
@@ -4055,7 +4084,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xe3\x03\n" +
+	"operations\"\x9b\x04\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -4072,7 +4101,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"delegation\x18\f \x01(\v2\x1e.jubilee.message.v1.DelegationR\n" +
 	"delegation\x12,\n" +
 	"\x12waited_for_backlog\x18\x13 \x01(\bR\x10waitedForBacklog\x12+\n" +
-	"\x11accepts_sequencer\x18\x19 \x01(\bR\x10acceptsSequencer\"Q\n" +
+	"\x11accepts_sequencer\x18\x19 \x01(\bR\x10acceptsSequencer\x126\n" +
+	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestR\x05begin\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -4090,7 +4120,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xe3\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xfe\x02\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
@@ -4100,7 +4130,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\torigin_ts\x18\a \x01(\x06R\boriginTs\x12-\n" +
 	"\x12required_sequencer\x18\r \x01(\x06R\x11requiredSequencer\x12\x1d\n" +
 	"\n" +
-	"is_watched\x18\x1e \x01(\bR\tisWatched\"\x86\x01\n" +
+	"is_watched\x18\x1e \x01(\bR\tisWatched\x12\x19\n" +
+	"\bis_begun\x18\x06 \x01(\bR\aisBegun\"\x86\x01\n" +
 	"\fBeginRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12%\n" +
 	"\x0ewritten_shards\x18\x02 \x03(\rR\rwrittenShards\x12\x16\n" +
@@ -4382,36 +4413,37 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	42, // 39: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
 	19, // 40: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
 	21, // 41: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	42, // 42: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	23, // 43: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	42, // 44: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	42, // 45: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	42, // 46: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	27, // 47: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	4,  // 48: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	16, // 49: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	29, // 50: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	42, // 51: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 52: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	42, // 53: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	34, // 54: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
-	8,  // 55: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
-	36, // 56: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
-	46, // 57: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
-	47, // 58: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
-	5,  // 59: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	48, // 60: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	49, // 61: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	50, // 62: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	48, // 63: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	51, // 64: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	49, // 65: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 66: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	25, // 42: jubilee.message.v1.PrepareRequest.begin:type_name -> jubilee.message.v1.BeginRequest
+	42, // 43: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 44: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	42, // 45: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	42, // 46: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	42, // 47: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	27, // 48: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	4,  // 49: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	16, // 50: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	29, // 51: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	42, // 52: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 53: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	42, // 54: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	34, // 55: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
+	8,  // 56: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
+	36, // 57: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
+	46, // 58: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
+	47, // 59: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
+	5,  // 60: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	48, // 61: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	49, // 62: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	50, // 63: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	48, // 64: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	51, // 65: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	49, // 66: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 67: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }

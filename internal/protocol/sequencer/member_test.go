@@ -78,7 +78,7 @@ func TestLeadFollowsLatency(t *testing.T) {
 	for _, latency := range []time.Duration{10 * time.Millisecond, 80 * time.Millisecond, 2 * time.Millisecond} {
 		n.latency = latency
 		n.runFor(3 * time.Second)
-		require.InEpsilon(t, latency+NewConfig(10).Period, n.GetLead(), 0.05)
+		require.InEpsilon(t, latency+NewConfig(10).Period, n.state.lead, 0.05)
 	}
 }
 
@@ -88,7 +88,7 @@ func TestClockJumpHardlyChangesLead(t *testing.T) {
 	n.clock.Observe(n.clock.Read() + hlc.ConvertDuration(time.Hour))
 	n.runFor(200 * time.Millisecond)
 	require.True(t, n.IsOrdering())
-	require.Less(t, n.GetLead(), 100*time.Millisecond)
+	require.Less(t, n.state.lead, 100*time.Millisecond)
 }
 
 func TestOneStalledRequesterDoesNotRaiseLead(t *testing.T) {

@@ -56,6 +56,3 @@ func (m *Member) GetCommitDelay(beginTs, maxCommitTs hlc.Timestamp, waitedDurati
 	}
 	return delay
 }
-
-// GetLead returns how far the latest ticket was above the sequencer's clock.
-func (m *Member) GetLead() time.Duration { return m.state.lead }

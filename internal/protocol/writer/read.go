@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -45,6 +46,9 @@ type Read struct {
 	isCheckingToken bool
 	// ticketRound is the number of the latest round of selectUncoveredLookups (N5).
 	ticketRound int
+	// hasOrderingShard is that of any reply, and startedAt precedes the first round (N5).
+	hasOrderingShard bool
+	startedAt        time.Duration
 }
 
 // ReadResult has one state per key, in request order. The caller owns the states.
@@ -130,6 +134,7 @@ func (r *Read) addConditionLookups(shardCount int) {
 }
 
 func (r *Read) startOperation() {
+	r.startedAt = r.writer.now
 	if err := r.checkOverload(); err != nil {
 		r.finishOperation(err)
 		return
@@ -335,7 +340,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	view := &s.views[s.lookups[r.roundLookups[request.index]].viewIndex]
 	//mutation:V2.readAt replace r.writer.recordOrigin(view, result.OriginTs, reply) => if snapshotTs == 0 { r.writer.recordOrigin(view, result.OriginTs, reply) }
 	r.writer.recordOrigin(view, result.OriginTs, reply)
-	s.newestWriteTs = max(s.newestWriteTs, result.MinSnapshotTs)
+	s.newestWriteTs, r.hasOrderingShard = max(s.newestWriteTs, result.MinSnapshotTs), r.hasOrderingShard || result.IsOrdering
 	if snapshotTs == 0 {
 		//mutation:R4.minSnapshotTs replace max(s.timestamp, result.MinSnapshotTs) => s.timestamp
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)

@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -11,8 +12,12 @@ import (
 
 // This file holds the client's side of tickets (N4, N5, N7). journal/tickets.md has the safety argument.
 
-// ticketRoundFactor multiplies MaxOrdinaryRounds while all replies have tickets, since a further round then usually succeeds.
-const ticketRoundFactor = 3
+const (
+	// ticketRoundFactor multiplies MaxOrdinaryRounds while all replies have tickets, since a further round then usually succeeds.
+	ticketRoundFactor = 3
+	// maxUnorderedDuration limits those further rounds while commits are not ordered. Slow rounds then seldom succeed.
+	maxUnorderedDuration = 400 * time.Millisecond
+)
 
 func (w *Writer) usesTickets() bool { return w.config.VersionGate.PermitsFeature(sequencer.Feature) }
 
@@ -106,7 +111,9 @@ func (r *Read) selectUncoveredLookups() bool {
 }
 
 func (r *Read) getMaxOrdinaryRounds() int {
-	if r.snapshot.getSequencer() != 0 {
+	//mutation:N5.distantReader true 2 of 3
+	//mutation:N5.orderedRounds false 3 of 3
+	if r.snapshot.getSequencer() != 0 && (r.writer.now-r.startedAt < maxUnorderedDuration || r.hasOrderingShard) {
 		return ticketRoundFactor * r.writer.config.MaxOrdinaryRounds
 	}
 	return r.writer.config.MaxOrdinaryRounds

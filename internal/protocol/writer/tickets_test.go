@@ -3,6 +3,7 @@ package writer
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +105,35 @@ func TestWriterUsesNoTicketsBeforeFinalization(t *testing.T) {
 	require.False(t, round[1].GetPrepare().AcceptsSequencer)
 	h.acceptFirstRound(round)
 	require.False(t, h.expectMessages("Commit 0")[0].GetCommit().HasOriginBeforeBegin)
+}
+
+func TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundDuration  time.Duration
+		isOrdering     bool
+		expectedRounds int
+	}{
+		"near":             {20 * time.Millisecond, false, 10},
+		"distant":          {300 * time.Millisecond, false, 4},
+		"distant, ordered": {300 * time.Millisecond, true, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.writer.config.MinTimeout = time.Second
+			read := h.startRead(0, 1)
+			for round := uint64(1); h.sent[0].GetRead().SyncMember == nil; round++ {
+				requests := h.sent
+				h.advanceTime(test.roundDuration)
+				h.sent = nil
+				for _, request := range requests { // Each reply has a write whose origin no other reply covers.
+					bounds := sequencer.Bounds{Sequencer: 1, OriginTicket: 100 * round, KnownTicket: 1}
+					h.sendReply(request, &message.Message{Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
+						States: []*message.KeyState{{Exists: true, Version: 20}}, MinSnapshotTs: 20, ValidUntilTs: 20, ReadTs: 20,
+						OriginTs: round, TicketBounds: bounds.EncodeBounds(), IsOrdering: test.isOrdering,
+					}}})
+				}
+			}
+			require.Equal(t, test.expectedRounds, read.Result.RoundCount)
+		})
+	}
 }

@@ -31,6 +31,7 @@ type StateMachine interface {
 	Err() error
 	GetResolvedState() *record.ResolvedState
 	GetBacklog() agent.Backlog
+	GetTaskWait(now time.Duration) time.Duration
 	GetStatistics() agent.Statistics
 }
 

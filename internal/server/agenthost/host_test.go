@@ -34,6 +34,7 @@ type fakeAgent struct {
 	pending       []func()
 	flushCount    uint64
 	deadline      time.Duration
+	taskWait      time.Duration
 	resolvedState *record.ResolvedState
 	err           error
 }
@@ -59,6 +60,8 @@ func (a *fakeAgent) Flush() time.Duration {
 	a.pending = nil
 	return noDeadline
 }
+
+func (a *fakeAgent) GetTaskWait(time.Duration) time.Duration { return a.taskWait }
 
 func (a *fakeAgent) GetBacklog() agent.Backlog {
 	return agent.Backlog{len(a.pending) * agent.ItemOverheadBytes}

@@ -13,6 +13,8 @@ const (
 	loadKind = iota
 	checkKind
 	writeKind
+	// taskKind is no store request, but the wait of the agent's runnable tasks.
+	taskKind
 	kindCount
 )
 
@@ -28,6 +30,12 @@ type kindMeter struct {
 	delay.Meter
 	// serviceTime is the part of the latency that the store has measured to be no queueing, or 0.
 	serviceTime time.Duration
+}
+
+// addTaskWait takes the result of GetTaskWait. Store results do not wait behind those tasks, so they do not show a saturated agent.
+func (q *queueingMeter) addTaskWait(taskWait, now time.Duration) {
+	const waitsPerRequest = 3
+	q[taskKind].AddSample(waitsPerRequest*taskWait, now)
 }
 
 // setSyncTime counts a write's own sync, and half of the one that is in progress at its arrival.
@@ -58,7 +66,7 @@ func (m *kindMeter) addLatency(latency time.Duration, requestCount int, now time
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {
-	return max(q[loadKind].GetDelay(now), q[checkKind].GetDelay(now), q[writeKind].GetDelay(now))
+	return max(q[loadKind].GetDelay(now), q[checkKind].GetDelay(now), q[writeKind].GetDelay(now), q[taskKind].GetDelay(now))
 }
 
 // GetQueueing returns the highest queueing that a shard of h reports.

@@ -31,3 +31,13 @@ func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
 	write.Operations[0].Value = make([]byte, agent.MaxSmallItemBytes+1)
 	require.Nil(t, meter.findMeter(write))
 }
+
+func TestRepliesReportTheWaitOfRunnableTasks(t *testing.T) {
+	f := newHostFixture(t)
+	fake := f.startFakeAgent(1)
+	fake.runOnLoop(t, func() { fake.taskWait = time.Second })
+	require.Eventually(t, func() bool {
+		f.deliverOne(newRead(1, 1, "k"))
+		return (<-f.replies).QueueingMs > 0
+	}, time.Minute, time.Millisecond)
+}

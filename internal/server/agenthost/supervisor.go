@@ -90,6 +90,7 @@ func (s *supervisor) flushAgent() {
 	}
 	s.queueingMs.Store(uint32(s.meter.getQueueing(s.elapsed).Milliseconds()))
 	s.deadline = s.agent.Flush()
+	s.meter.addTaskWait(s.agent.GetTaskWait(s.elapsed), s.elapsed)
 	if !s.wasReady && s.agent.IsReady() {
 		s.wasReady = true
 		s.host.ReleaseRequests(s.shard)

@@ -25,6 +25,8 @@ var readMutations = []mutation{
 	{name: "R1.indexOmitsWhole", detector: "TestVersionIndexEqualsScan", testPackage: agentPackage},
 	{name: "R1.reducedIndex", detector: "TestVersionIndexEqualsScan", testPackage: agentPackage},
 	{name: "R3.sharedRaise", detector: "TestRaisedReadsShareRefreshUntilReload", testPackage: agentPackage},
+	{name: "R4.sharedLaterRefresh", detector: "TestReadAtOfManyVersionsSharesOnlyLaterRefresh", testPackage: agentPackage},
+	{name: "R4.sharedEarlierRefresh", detector: "TestReadAtOfManyVersionsSharesOnlyLaterRefresh", testPackage: agentPackage},
 	{name: "R3.sharedRaiseReload", detector: "TestRaisedReadsShareRefreshUntilReload", testPackage: agentPackage},
 	{name: "N5.sharedBound", detector: "TestSharedUndecidedBoundCoversAllVersions", testPackage: agentPackage},
 	{name: "N5.sharedWholeOnly", detector: "TestSharedUndecidedBoundCoversAllVersions", testPackage: agentPackage},
