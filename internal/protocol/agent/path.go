@@ -94,10 +94,11 @@ const (
 	pathRequestTimeout
 	pathOverloaded
 	pathKeyEvicted
-	// Statistics omits the remaining paths until they have run, since an agent may have no tickets.
+	// Statistics omits the remaining paths until they have run, since they need the cluster version 5.
 	pathCommitOrdered
 	pathOrderRequired
 	pathRequiredOrderMissed
+	pathBeginEmbedded
 	pathCount
 )
 
@@ -105,6 +106,7 @@ var pathNames = [pathCount]string{
 	pathCommitOrdered:             "N6 commit ordered",
 	pathOrderRequired:             "N7 order required",
 	pathRequiredOrderMissed:       "N7 unordered attempt aborted",
+	pathBeginEmbedded:             "C12 Begin inside a Prepare",
 	pathTakeover:                  "O1 takeover",
 	pathCeilingWait:               "O2 reply waited for the ceiling",
 	pathAbortedReportedAsExpired:  "O3 aborted reported as expired",

@@ -39,6 +39,8 @@ type prepareRequest struct {
 	refusal *message.Message
 	// fullKey is set if its queue has refused the request (Q6).
 	fullKey *keyState
+	// status is set if the request has a Begin (C12).
+	status *statusState
 }
 
 // prepareKey is one key of a Prepare.
@@ -117,6 +119,7 @@ func (r *prepareRequest) pinKeys() bool {
 		r.finishWithFailure(failure)
 		return false
 	}
+	r.startBegin()
 	r.attempt.prepares = append(r.attempt.prepares, r)
 	r.pins, r.keys = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineKey, len(r.body.Keys))
 	for index, body := range r.body.Keys {
@@ -322,8 +325,8 @@ func (r *prepareRequest) confirmReply() {
 		r.finishWithReply(r.refusal)
 		return
 	}
-	//mutation:V5.pause false 2 of 2
-	if !r.waitForReadValidity() || !r.waitForWritePauses() {
+	//mutation:V5.pause false 3 of 3
+	if !r.waitForBegin() || !r.waitForReadValidity() || !r.waitForWritePauses() {
 		return
 	}
 	//mutation:C4.strictMin after reply.MinCommitTs--
@@ -348,6 +351,7 @@ func (r *prepareRequest) confirmReply() {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
 		}
 	}
+	r.confirmBegin(reply)
 	r.sendVote(reply)
 	r.finishWithReply(wrapPrepareReply(reply))
 }

@@ -32,7 +32,7 @@ type Statistics struct {
 	Watches     watch.Statistics
 	Feeds       feedlog.Statistics
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
-	// ran. Paths that never ran are present with the count 0, except those of tickets.
+	// ran. Paths that never ran are present with the count 0, except those of the cluster version 5.
 	PathCounts map[string]uint64
 }
 

@@ -22,7 +22,7 @@ func (v *requestValidator) validateRequest(m *message.Message) error {
 	case *message.Message_Prepare:
 		return v.validatePrepare(body.Prepare)
 	case *message.Message_Begin:
-		return v.validateBegin(body.Begin)
+		return v.validateBegin(body.Begin, body.Begin.GetAttempt())
 	case *message.Message_Snapshot:
 		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot), validateFeedFields(body.Snapshot))
 	case *message.Message_Feed:
@@ -80,6 +80,12 @@ func (v *requestValidator) validatePrepare(prepare *message.PrepareRequest) erro
 			return fmt.Errorf("prepare key %q: %w", key.Key, err)
 		}
 	}
+	if prepare.Begin != nil {
+		//mutation:C12.validation false
+		if err := v.validateBegin(prepare.Begin, prepare.Attempt); err != nil {
+			return err
+		}
+	}
 	return errors.Join(validateAttempt(prepare.Attempt), validateTimestamp(prepare.Delegation.GetMinCommitTs()))
 }
 
@@ -105,7 +111,7 @@ func validateKeyPrepare(key *message.KeyPrepare) error {
 	return nil
 }
 
-func (v *requestValidator) validateBegin(begin *message.BeginRequest) error {
+func (v *requestValidator) validateBegin(begin *message.BeginRequest, attempt *record.AttemptRef) error {
 	if len(begin.GetDigest()) > record.MaxDigestBytes {
 		return fmt.Errorf("digest size %d bytes exceeds MaxDigestBytes %d", len(begin.Digest), record.MaxDigestBytes)
 	}
@@ -117,10 +123,10 @@ func (v *requestValidator) validateBegin(begin *message.BeginRequest) error {
 			return fmt.Errorf("written shard %d is not below the shard count %d", shard, v.config.ShardCount)
 		}
 	}
-	if begin.GetAttempt().GetNumber() == record.FinalAttemptNumber {
+	if attempt.GetNumber() == record.FinalAttemptNumber {
 		return errors.New("the final attempt cannot begin")
 	}
-	return v.validateStatusKey(begin.GetAttempt())
+	return v.validateStatusKey(attempt)
 }
 
 func (v *requestValidator) validateKey(key string) error {

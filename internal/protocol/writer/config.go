@@ -48,6 +48,8 @@ type Config struct {
 	MinTimeout, MaxTimeout time.Duration
 	// MaxEarlyCopies bounds the copies of a request that precede its timeout, while other transactions wait for its commit (Q9).
 	MaxEarlyCopies int
+	// MaxEmbeddingBytes is the size from which a Prepare carries no Begin (C12), since it may wait behind other large ones.
+	MaxEmbeddingBytes int
 	// MaxOrdinaryRounds is the number of rounds of a read after which the next is synchronized (V5). It is also the number of
 	// failed validations after which a read-only closure synchronizes all shards (V3).
 	MaxOrdinaryRounds int
@@ -76,6 +78,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,
 		MaxEarlyCopies:    3,
+		MaxEmbeddingBytes: 32 << 10,
 		MaxOrdinaryRounds: 3,
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,

@@ -33,6 +33,7 @@ type harness struct {
 func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, session: &Session{}, random: rand.New(rand.NewPCG(1, 2))}
 	h.writer = New(NewConfig(testShardCount, 1000, NewIDClock(testTimeMs, 0)), h)
+	h.writer.config.MaxEmbeddingBytes = 0 // begin_test.go covers C12.
 	return h
 }
 

@@ -103,6 +103,7 @@ var expectedPaths = []string{
 	"writer: T2 unknown commit settled", "writer: T3 generated ID replaced", "writer: T4 attempt superseded",
 	"writer: attempt retried", "writer: attempt waited for a down shard", "writer: request timed out",
 	"writer: shard marked down", "writer: shard probed",
+	"agent: C12 Begin inside a Prepare", "writer: C12 Begin sent after its Prepare", "fault: tickets lost",
 	"writer: V2 read validated", "writer: V4 conditions validated",
 }
 

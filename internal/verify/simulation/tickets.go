@@ -6,7 +6,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
-// ticketFaults holds the parameters of the profile "tickets".
+// ticketFaults holds the parameters of the profiles "tickets" and "mixed".
 type ticketFaults struct {
 	// ticketConfig has the Period 0 if tickets are off.
 	ticketConfig sequencer.Config
@@ -22,6 +22,10 @@ type ticketFaults struct {
 func enableTickets(s *scheduler, p *parameters) {
 	others := choose(s, choose(s, profiles...).adjustParameters, choose(s, profiles...).adjustParameters, favorDeposedAgents, favorSplitReads)
 	choose(s, others, favorInversions)(s, p)
+	drawTicketFaults(s, p)
+}
+
+func drawTicketFaults(s *scheduler, p *parameters) {
 	p.ticketConfig = sequencer.Config{Period: choose(s, time.Millisecond/4, time.Millisecond), MaxDelayPercent: choose(s, 0, 200, 1000, 1000)}
 	if s.drawChance(0.5) {
 		p.ticketConfig.AggregatorShards = s.random.Perm(p.shardCount)[:2]

@@ -42,6 +42,9 @@ func (s *simulation) startWriter() *writerHost {
 	if s.watchCount > 0 {
 		config.Watches = s.subscriptionConfig
 	}
+	if !s.embedsBegin {
+		config.MaxEmbeddingBytes = 0
+	}
 	if !s.sendsEarlyCopies {
 		config.MaxEarlyCopies = 0
 	}
@@ -69,8 +72,8 @@ func (h *writerHost) GetRandom() uint64 { return h.random.Uint64() }
 
 // SendRequest implements writer.Environment.
 func (h *writerHost) SendRequest(request *message.Message, _ bool) {
-	if begin := request.GetBegin(); begin != nil {
-		attempt := begin.Attempt.Decode()
+	if request.GetBegin() != nil || request.GetPrepare().GetBegin() != nil {
+		attempt := cmp.Or(request.GetBegin().GetAttempt(), request.GetPrepare().GetAttempt()).Decode()
 		if h.oracle.attempts[attempt] == nil {
 			h.oracle.attempts[attempt] = cmp.Or(h.submissions[attempt.ID], h.generatedIDSubmission)
 		}
