@@ -26,7 +26,7 @@ var ticketMutations = []mutation{
 	{name: "N5.distantReader", detector: "TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets", testPackage: writerPackage},
 	{name: "N5.orderedRounds", detector: "TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets", testPackage: writerPackage},
 	{name: "N5.earlierRecords", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},
-	{name: "N5.emptySelection", detector: "TestKnownTicketOfExistencePrecedesDeletion", testPackage: agentPackage},
+	{name: "N5.emptySelection", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},
 	{name: "N5.existence", detector: "TestKnownTicketPrecedesUnrefreshedVersion", testPackage: agentPackage},
 	{name: "N5.folded", detector: "tickets"},
 	{name: "N5.loadedVersion", detector: "TestKnownTicketPrecedesUnrefreshedVersion", testPackage: agentPackage},
