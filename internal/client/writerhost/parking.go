@@ -15,7 +15,7 @@ const (
 	maxSpareQueueing = denseTarget / 2
 	// yieldFactor times the time since a call was parked bounds its yielding. So a backlog adds at most a third of the rate at which it arrived.
 	yieldFactor = 3
-	// maxYieldInterval bounds the random time between two checks of the load.
+	// maxYieldInterval bounds the random time between two checks of the load, as does an eighth of the time since the call was parked.
 	maxYieldInterval = 500 * time.Millisecond
 	// After reportDelay, the reports show a queue of up to that length that an operation has joined. A slow disk only delays its end.
 	reportDelay = sparseTarget
@@ -93,7 +93,7 @@ func (h *Host) yieldToNewCalls(ctx context.Context, w *waiter, parkedAt, deadlin
 	now := h.getElapsed()
 	end := getYieldEnd(parkedAt, deadline, now)
 	for ; now < end && len(w.events) == 0 && !h.hasSpareCapacity(w.shards, now); now = h.getElapsed() {
-		if wait.ForDuration(ctx, min(rand.N(maxYieldInterval), end-now)) != nil {
+		if wait.ForDuration(ctx, min(rand.N(min(maxYieldInterval, (now-parkedAt)/8+1)), end-now)) != nil {
 			return
 		}
 	}

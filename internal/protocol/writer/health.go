@@ -112,10 +112,11 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	if health.parkedCount == 0 {
 		return
 	}
-	// Resuming a large backlog at once would delay all other calls. It is replayed more slowly than it arrived,
-	// unless it is small. A process has many Writers, so this one's share stands for a much larger backlog.
-	const replaySlowdown = 3
-	spread := min(replaySlowdown*outage, time.Duration(w.parkedCount-1)*w.config.MinTimeout)
+	// Resuming a large backlog at once would delay all other calls. That of a long outage is replayed more slowly than it
+	// arrived, unless it is small. A process has many Writers, so this one's share stands for a much larger backlog.
+	// The host's admission paces that of a failover, and a delay here would multiply the host's.
+	const replaySlowdown, failoverDuration = 3, 2 * time.Second
+	spread := min(max(replaySlowdown*(outage-failoverDuration), outage/8), time.Duration(w.parkedCount-1)*w.config.MinTimeout)
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isParked && r.getShard() == shard {

@@ -271,3 +271,21 @@ func TestRequestToANodeThatWasSlowResumesWithinMaxTimeout(t *testing.T) {
 	h.advanceTime(h.writer.config.MaxTimeout)
 	require.Len(t, h.takeMessages("Read 1"), readCount)
 }
+
+// The host paces that backlog. A new leader has none of the earlier copies, so their replies are not awaited either.
+func TestBacklogOfAFailoverResumesAtOnce(t *testing.T) {
+	const readCount, outage = 50, 640 * time.Millisecond
+	h, peer := newHarness(t), &Peer{}
+	h.writer.config.FindPeer = func(int) (*Peer, time.Duration) { return peer, time.Second }
+	h.writer.markShardUp(1, nil)
+	for range readCount {
+		h.startRead(1)
+	}
+	h.writer.markShardDown(1)
+	h.advanceTime(outage)
+	h.takeMessages("Read 1")
+	peer = &Peer{}
+	h.writer.markShardUp(1, nil)
+	h.advanceTime(outage / 8)
+	require.Len(t, h.takeMessages("Read 1"), readCount)
+}
