@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
@@ -12,11 +14,13 @@ import (
 // handler.
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, inFlightCount := range []int{1, 16, 256} {
-		b.Run(fmt.Sprintf("in_flight=%d", inFlightCount), func(b *testing.B) { runEcho(b, inFlightCount) })
+		b.Run(fmt.Sprintf("in_flight=%d", inFlightCount), func(b *testing.B) { runEcho(b, inFlightCount, 1) })
 	}
+	b.Run("connections=1000", func(b *testing.B) { runEcho(b, 1, 1000) })
 }
 
-func runEcho(b *testing.B, inFlightCount int) {
+// runEcho keeps inFlightCount frames in flight on each of connectionCount connections.
+func runEcho(b *testing.B, inFlightCount, connectionCount int) {
 	var payload Payload = make(Bytes, 300)
 	var receivedCount atomic.Int64
 	isDone := make(chan struct{})
@@ -33,10 +37,16 @@ func runEcho(b *testing.B, inFlightCount int) {
 	cluster := transporttest.NewCluster(b, 3, 3)
 	startNode(b, cluster, 1, withEchoHandler)
 	client := startClient(b, cluster, withEchoHandler)
+	connections := make([]*Connection, connectionCount)
+	for index := range connections {
+		var err error
+		connections[index], err = client.Dial(b.Context(), 1, client.config.Handler)
+		require.NoError(b, err)
+	}
 	b.ReportAllocs()
 	b.ResetTimer()
-	for range inFlightCount {
-		client.Send(1, ChannelProtocol, payload, 0)
+	for index := range inFlightCount * connectionCount {
+		connections[index%connectionCount].Send(ChannelProtocol, payload, 0)
 	}
 	<-isDone
 	b.StopTimer()

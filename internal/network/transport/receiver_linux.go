@@ -8,35 +8,38 @@ import (
 	"golang.org/x/sys/unix"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/prefetch"
 )
 
 // maxReadsPerCycle keeps a connection with a large backlog from delaying the others.
 const maxReadsPerCycle = 64
 
-// receiver is the task that reads one connection.
+// receiver is the task that reads one connection. It holds its parts by value, so that one prefetch covers them.
 type receiver struct {
 	connection *Connection
-	socket     *detachedSocket
-	reader     *frameReader
+	session    *tlsSession
 	task       *eventloop.Task
+	socket     detachedSocket
+	reader     frameReader
 }
 
 // receiveFrames has the event loop read the connection, and returns when that is closed.
-func (c *Connection) receiveFrames(socket *socket, reader *frameReader) error {
+func (c *Connection) receiveFrames(session *tlsSession, reader frameReader) error {
+	r, socket := &receiver{connection: c, session: session, reader: reader}, session.socket
 	socket.mutex.Lock()
-	detached, err := detachSocket(socket.Conn, socket.raw)
+	err := r.socket.takeOver(socket.Conn, socket.raw)
 	if err == nil {
-		socket.replaceConnection(detached, detached.raw)
+		socket.replaceConnection(&r.socket, r.socket.raw)
 	}
 	socket.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("detach socket: %w", err)
 	}
-	defer detached.Close()
-	r := &receiver{connection: c, socket: detached, reader: reader}
-	r.task = c.transport.loop.NewTask(eventloop.Receive, r.readFrames)
-	defer r.task.Close()
-	controlErr := detached.raw.Control(func(descriptor uintptr) {
+	defer r.socket.Close()
+	// Control keeps the descriptor open until the task has ended.
+	controlErr := r.socket.raw.Control(func(descriptor uintptr) {
+		r.task = c.transport.loop.NewTask(eventloop.Receive, r.readFrames)
+		defer r.task.Close()
 		var unwatch func()
 		if unwatch, err = c.transport.loop.Watch(int(descriptor), r.task); err == nil {
 			r.task.Schedule() // TLS may hold records that it has read ahead.
@@ -48,9 +51,12 @@ func (c *Connection) receiveFrames(socket *socket, reader *frameReader) error {
 }
 
 func (r *receiver) readFrames() {
+	prefetch.LoadObject(r)
+	r.connection.prefetchState(r.session)
+	prefetch.LoadBytes(r.reader.buffer[:cap(r.reader.buffer)])
 	r.socket.startReads(maxReadsPerCycle)
 	for r.connection.ctx.Err() == nil {
-		switch err := r.connection.receiveBatch(r.reader); {
+		switch err := r.connection.receiveBatch(&r.reader); {
 		case err == nil:
 			continue
 		case !errors.Is(err, unix.EAGAIN):

@@ -3,9 +3,9 @@
 package transport
 
 // receiveFrames reads the connection on the caller's goroutine until that is closed.
-func (c *Connection) receiveFrames(_ *socket, reader *frameReader) error {
+func (c *Connection) receiveFrames(_ *tlsSession, reader frameReader) error {
 	for {
-		if err := c.receiveBatch(reader); err != nil {
+		if err := c.receiveBatch(&reader); err != nil {
 			return err
 		}
 	}
