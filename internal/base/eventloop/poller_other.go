@@ -11,7 +11,15 @@ func (*poller) closeFiles() {}
 
 func (*poller) visitReadable(func(*Task)) {}
 
-func (*poller) waitForEvent(time.Duration, bool) {}
+func (*poller) setTimeout(time.Duration) {}
+
+func (*poller) waitForEvent(bool) {}
+
+func (*poller) enableWakeOnInput() bool { return false }
+
+func (*poller) disableWakeOnInput() {}
+
+func yieldThread() {}
 
 func (*poller) blockUntilEvent(time.Duration, bool) {}
 

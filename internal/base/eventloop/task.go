@@ -136,7 +136,8 @@ func (l *Loop) enqueueTask(t *Task) {
 		t.isPending, t.scheduledAt = true, l.getElapsed()
 	}
 	if !t.isQueued && !t.group.isClosed {
-		t.isQueued, l.queues[t.stage] = true, append(l.queues[t.stage], t)
+		t.isQueued = true
+		l.queues[t.stage].pushTask(t)
 	}
 }
 

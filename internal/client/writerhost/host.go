@@ -21,6 +21,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -33,6 +34,9 @@ const (
 	defaultMaxInFlight = 65536
 	// maxStripeCount is a trade-off: each stripe learns latencies, hot keys and down shards alone.
 	maxStripeCount = 32
+	// A further stripe is used for every callsPerStripe calls in progress. Below minConcentratedCapacity of MaxInFlight
+	// per stripe all are used, because the first would reach its limit of parked requests early.
+	callsPerStripe, minConcentratedCapacity = 32, 1024
 	// maxLargeCommitBytes bounds the large commits in progress. Further ones would hold versions while their Prepares wait.
 	maxLargeCommitBytes = 32 << 20
 )
@@ -69,6 +73,8 @@ type Host struct {
 	options          Options
 	cluster          Cluster
 	router           router.Router
+	loop             *eventloop.Loop // That of a router.Client, or nil.
+	polling          pollingPolicy
 	origin           time.Time
 	stripes          []*stripe
 	isClosed         atomic.Bool
@@ -130,6 +136,9 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	var err error
 	if h.router, err = cluster.Connect(h); err != nil {
 		return nil, err
+	}
+	if client, isClient := h.router.(*router.Client); isClient {
+		h.loop = client.GetLoop()
 	}
 	if options.TracerProvider != nil {
 		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")
@@ -223,4 +232,11 @@ func (h *Host) ExplainError(err error) error {
 
 func (h *Host) getElapsed() time.Duration { return time.Since(h.origin) }
 
-func (h *Host) chooseStripe() *stripe { return h.stripes[rand.IntN(len(h.stripes))] }
+// chooseStripe uses no more stripes than the calls in progress need, since each has its own timer and cache lines.
+func (h *Host) chooseStripe() *stripe {
+	stripeCount := len(h.stripes)
+	if h.options.MaxInFlight >= minConcentratedCapacity*stripeCount {
+		stripeCount = min(stripeCount, 1+int(h.inFlightCount.Load())/callsPerStripe)
+	}
+	return h.stripes[rand.IntN(stripeCount)]
+}
