@@ -46,7 +46,9 @@ func (n *watchNotifier) observeCommit(v *version) {
 
 func (n *watchNotifier) invalidateKey(k *keyState, written *item.Footprint) {
 	folded := k.base.GetItem()
-	n.InvalidateKey(k.key, written, len(folded.GetValue())+folded.SumEntryBytes())
+	n.InvalidateKey(k.key, written, watch.ItemSize{
+		ValueBytes: len(folded.GetValue()), EntryBytes: folded.SumEntryBytes(), EntryCount: folded.CountEntries(),
+	})
 }
 
 // watchRequest implements W1 and W4.

@@ -5,6 +5,12 @@ import (
 	"time"
 )
 
+// A read of this many bytes, or of this many entries, counts as one more invalidation (W6).
+const bytesPerInvalidation, entriesPerInvalidation = 8 << 10, 128
+
+// ItemSize describes an item for the rate limit.
+type ItemSize struct{ ValueBytes, EntryBytes, EntryCount int }
+
 // tableEntry is an agent's record of one registration. It is in one of three states: armed in the lists of its
 // keyIndex, in that index's throttled list, or in the unsent list of its subscriber.
 type tableEntry struct {
@@ -15,6 +21,8 @@ type tableEntry struct {
 	isByName  bool
 	names     []string
 	sizeBytes int
+	// pageLimit is 0 unless the selection is a page.
+	pageLimit int
 	// queue has the entry at element. While the entry is armed, nameElements has its element for each of names.
 	queue        *list.List
 	element      *list.Element
@@ -33,8 +41,20 @@ type keyIndex struct {
 	// refilledAt is the time from which a whole burst is permitted again.
 	refilledAt time.Duration
 	hasTimer   bool
-	// itemBytes is the size of the item at its latest write.
-	itemBytes int
+	// itemSize is that of the item at its latest write.
+	itemSize ItemSize
+}
+
+// estimateReadCost returns the cost of the read that follows an invalidation of e, in reads of a small item (W6).
+func (e *tableEntry) estimateReadCost() int {
+	if e.isByName {
+		return 1
+	}
+	size := e.index.itemSize
+	if e.pageLimit > 0 && e.pageLimit < size.EntryCount {
+		size.EntryBytes, size.EntryCount = size.EntryBytes*e.pageLimit/size.EntryCount, e.pageLimit
+	}
+	return 1 + (size.ValueBytes+size.EntryBytes)/bytesPerInvalidation + size.EntryCount/entriesPerInvalidation
 }
 
 func getFirstEntry(entries *list.List) *tableEntry { return entries.Front().Value.(*tableEntry) }

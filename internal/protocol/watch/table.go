@@ -12,8 +12,6 @@ import (
 const (
 	// maxRepetitions bounds the unasked copies of a batch. The reply to the next renewal has it too.
 	maxRepetitions = 3
-	// bytesPerInvalidation is the size of an item that counts as one more invalidation of a whole selection (W6).
-	bytesPerInvalidation = 8 << 10
 )
 
 // ReturnAddress identifies a request and its sender.
@@ -174,6 +172,7 @@ func (t *Table) addEntry(s *subscriber, id uint64, selection *message.KeyRead) {
 	entry := &tableEntry{
 		id: id, subscriber: s, index: index, sizeBytes: estimateBytes(selection),
 		isByName: selection.GetSelection() == message.KeyRead_NAMES, names: selection.GetNames(),
+		pageLimit: int(selection.GetLimit()),
 	}
 	entry.armEntry()
 	s.entries[id] = entry
@@ -196,10 +195,10 @@ func (t *Table) removeEntry(entry *tableEntry) {
 // IsWatched reports whether key has a registration.
 func (t *Table) IsWatched(key string) bool { return t.keys != nil && t.keys[key] != nil }
 
-// InvalidateKey reports that the part written of the item of key, which has about itemBytes, may have changed (W2).
-func (t *Table) InvalidateKey(key string, written Footprint, itemBytes int) {
+// InvalidateKey reports that the part written of the item of key, which has about size, may have changed (W2).
+func (t *Table) InvalidateKey(key string, written Footprint, size ItemSize) {
 	if index := t.keys[key]; index != nil {
-		index.itemBytes = itemBytes
+		index.itemSize = size
 		index.invalidateEntries(written)
 		t.releaseThrottledEntries(index)
 	}
@@ -219,10 +218,8 @@ func (t *Table) releaseThrottledEntries(index *keyIndex) {
 			})
 			return
 		}
-		entry, cost := getFirstEntry(&index.throttled), t.config.InvalidationInterval
-		if !entry.isByName {
-			cost *= time.Duration(1 + index.itemBytes/bytesPerInvalidation)
-		}
+		entry := getFirstEntry(&index.throttled)
+		cost := t.config.InvalidationInterval * time.Duration(entry.estimateReadCost())
 		index.refilledAt = max(index.refilledAt, now) + cost
 		entry.moveToQueue(&entry.subscriber.unsent)
 		t.scheduleBatch(entry.subscriber)

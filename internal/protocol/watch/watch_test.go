@@ -86,9 +86,9 @@ func (l *testLink) countReads(watchers ...*Watcher) (count int) {
 	return count
 }
 
-func (l *testLink) writeName(name string, itemBytes int) {
+func (l *testLink) writeName(name string, size ItemSize) {
 	written := item.NewNamesFootprint([]string{name})
-	l.table.InvalidateKey("list", &written, itemBytes)
+	l.table.InvalidateKey("list", &written, size)
 	l.advanceTime(0)
 }
 
@@ -98,21 +98,23 @@ func TestWriteInvalidatesOnlyTheWatchersOfItsName(t *testing.T) {
 	for index := range 1500 {
 		watchers = append(watchers, l.addWatcher(fmt.Sprint(index)))
 	}
-	l.writeName("7", 0)
+	l.writeName("7", ItemSize{})
 	l.subscription.HandleInvalidation(l.sent[0])
 	require.Equal(t, 1, l.countReads(watchers[7]))
 	require.Zero(t, l.countReads(watchers...))
 }
 
 func TestHotKeyInvalidatesItsWatchersInTurnWithinItsRateLimit(t *testing.T) {
-	for itemBytes, expectedReadCount := range map[int]int{0: 12_000, 3 * bytesPerInvalidation: 3000} {
+	for size, expectedReadCount := range map[ItemSize]int{
+		{}: 12_000, {ValueBytes: 3 * bytesPerInvalidation}: 3000, {EntryCount: 2 * entriesPerInvalidation}: 4000,
+	} {
 		l := newTestLink(t)
 		readCounts := map[*Watcher]int{}
 		for range 100 {
 			readCounts[l.addWatcher()] = 0
 		}
 		for l.now < 10*time.Second {
-			l.writeName("a", itemBytes)
+			l.writeName("a", size)
 			l.advanceTime(10 * time.Millisecond)
 			l.exchangeRequests()
 			for w := range readCounts {
@@ -125,16 +127,26 @@ func TestHotKeyInvalidatesItsWatchersInTurnWithinItsRateLimit(t *testing.T) {
 	}
 }
 
+func TestPageCostsItsShareOfTheItem(t *testing.T) {
+	const pageCount = 50
+	index := &keyIndex{itemSize: ItemSize{
+		EntryBytes: pageCount * 2 * bytesPerInvalidation, EntryCount: pageCount * entriesPerInvalidation,
+	}}
+	for pageLimit, expectedCost := range map[int]int{entriesPerInvalidation: 4, 0: 1 + 3*pageCount, 100_000: 1 + 3*pageCount} {
+		require.Equal(t, expectedCost, (&tableEntry{index: index, pageLimit: pageLimit}).estimateReadCost())
+	}
+}
+
 func TestSubscriptionIgnoresTheBatchesOfAnotherAgent(t *testing.T) {
 	l := newTestLink(t)
 	w := l.addWatcher()
-	l.writeName("a", 0)
+	l.writeName("a", ItemSize{})
 	l.table = NewTable(NewTableConfig(), 1<<41, l)
 	l.exchangeRequests()
 	l.subscription.HandleInvalidation(l.sent[0])
 	require.Equal(t, 1, l.countReads(w))
 
-	l.writeName("a", 0)
+	l.writeName("a", ItemSize{})
 	l.subscription.HandleInvalidation(l.sent[1])
 	require.Equal(t, 1, l.countReads(w))
 }
@@ -143,7 +155,7 @@ func TestTableHasNoStateOrTimerAfterTheLastLease(t *testing.T) {
 	l := newTestLink(t)
 	l.addWatcher("a", "b")
 	l.addWatcher()
-	l.writeName("a", 0)
+	l.writeName("a", ItemSize{})
 	l.advanceTime(l.table.config.Lease)
 	l.advanceTime(time.Second)
 	require.Zero(t, l.table.GetStatistics())
@@ -155,8 +167,8 @@ func TestTableHasNoStateOrTimerAfterTheLastLease(t *testing.T) {
 func TestRenewalRecoversALostBatchBeforeTheNext(t *testing.T) {
 	l := newTestLink(t)
 	first, second := l.addWatcher("a"), l.addWatcher("b")
-	l.writeName("a", 0)
-	l.writeName("b", 0)
+	l.writeName("a", ItemSize{})
+	l.writeName("b", ItemSize{})
 	l.exchangeRequests()
 	require.Equal(t, 1, l.countReads(first))
 	l.advanceTime(0)
@@ -168,7 +180,7 @@ func TestDelayedFirstRequestDoesNotHideATakeover(t *testing.T) {
 	l := newTestLink(t)
 	w := l.addWatcher()
 	l.table = NewTable(NewTableConfig(), 1<<41, l)
-	l.writeName("a", 0)
+	l.writeName("a", ItemSize{})
 	added := []*message.WatchRegistration{{Id: 1, Selection: w.Registrations[0].selection}}
 	l.table.HandleRequest(ReturnAddress{}, &message.WatchRequest{SubscriberId: 1, Sequence: 1, Added: added})
 	l.exchangeRequests()
