@@ -24,12 +24,35 @@ type link struct {
 
 	// current is nil, being dialled, or established. It changes under mutex.
 	current atomic.Pointer[Connection]
-	// failure is the reason why the last connection ended; nil once another is established.
+	// failure is the reason why the last connection ended; nil once another is established, or the reason is outdated.
 	failure atomic.Pointer[error]
 
 	mutex       sync.Mutex
 	redialDelay time.Duration
 	redialAt    time.Time
+	// isFailureLogged lasts until a connection is established.
+	isFailureLogged bool
+}
+
+// getFailure returns failure, and dials again once the delay has passed. It forgets a failure that no dial has confirmed
+// for DeadPeerTimeout. Otherwise a node that has long returned would seem unreachable at its first use, until a
+// handshake with each process that had noticed its absence.
+func (l *link) getFailure() error {
+	failure := l.failure.Load()
+	if failure == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	isOutdated := l.current.Load() == nil && time.Since(l.redialAt) >= l.transport.config.DeadPeerTimeout
+	if isOutdated {
+		l.failure.Store(nil)
+	}
+	l.mutex.Unlock()
+	if isOutdated {
+		return nil
+	}
+	l.getConnection()
+	return *failure
 }
 
 // getConnection returns the connection of l, which it starts to dial if necessary, or nil during the
@@ -72,7 +95,8 @@ func (l *link) offerConnection(connection *Connection) {
 		l.current.Store(connection)
 	}
 	l.redialDelay = 0
-	if l.failure.Swap(nil) != nil {
+	if l.failure.Store(nil); l.isFailureLogged {
+		l.isFailureLogged = false
 		l.transport.config.Logger.Info("connection restored", "peer_node_id", l.node, "lane", l.lane)
 	}
 }
@@ -85,15 +109,16 @@ func (l *link) handleFailure(connection *Connection) {
 		return
 	}
 	err := context.Cause(connection.ctx)
-	isFirstFailure := l.failure.Swap(&err) == nil
+	isFirstFailure, wasLogged := l.failure.Swap(&err) == nil, l.isFailureLogged
+	l.isFailureLogged = true
 	l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
 	l.redialAt = time.Now().Add(l.redialDelay/2 + rand.N(l.redialDelay))
 	l.mutex.Unlock()
 
-	if isFirstFailure {
+	if !wasLogged {
 		t.config.Logger.Warn("connection failed", "peer_node_id", l.node, "lane", l.lane, "error", err)
-		if l.lane == laneProtocol && t.config.OnNodeUnreachable != nil {
-			t.config.OnNodeUnreachable(l.node)
-		}
+	}
+	if isFirstFailure && l.lane == laneProtocol && t.config.OnNodeUnreachable != nil {
+		t.config.OnNodeUnreachable(l.node)
 	}
 }

@@ -190,20 +190,14 @@ func (t *Transport) Send(node NodeID, channel Channel, payload Payload, maxDelay
 	return false
 }
 
-// GetFailure returns nil, or the reason why the last connection to the storage node failed if none
-// has been established since. In that case it dials again, once the delay has passed.
+// GetFailure returns nil, or the reason why the last connection to the storage node failed if that is recent,
+// and none has been established since. In that case it dials again, once the delay has passed.
 func (t *Transport) GetFailure(node NodeID) error {
 	destination := t.getDestination(node)
 	if destination == nil {
 		return errUnknownNode
 	}
-	link := &destination.links[laneProtocol]
-	failure := link.failure.Load()
-	if failure == nil {
-		return nil
-	}
-	link.getConnection()
-	return *failure
+	return destination.links[laneProtocol].getFailure()
 }
 
 // GetConnection returns the open connection with the given ID, or nil.

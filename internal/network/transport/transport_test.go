@@ -303,6 +303,24 @@ func TestReconnectsAfterRestart(t *testing.T) {
 	}
 }
 
+func TestFailureIsForgottenOnlyWithoutARecentDial(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	client := startClient(t, cluster)
+	startNode(t, cluster, 1).Close()
+	route := &client.getDestination(1).links[laneProtocol]
+	for range 2 { // Each discovery of the failure is reported.
+		client.Send(1, ChannelProtocol, Bytes("request"), 0)
+		require.Equal(t, NodeID(1), transporttest.Receive(t, client.unreachableNodes))
+		require.Error(t, client.GetFailure(1))
+		transporttest.WaitUntil(t, "no dial is in progress", func() bool { return route.current.Load() == nil })
+		route.mutex.Lock()
+		route.redialAt = time.Now().Add(-client.config.DeadPeerTimeout)
+		route.mutex.Unlock()
+		require.NoError(t, client.GetFailure(1))
+		require.Nil(t, route.current.Load(), "the query has started a dial")
+	}
+}
+
 func TestPeerThatStopsReadingIsDetected(t *testing.T) {
 	for name, payloadBytes := range map[string]int{"socket has room": 1, "socket is full": 40 << 20} {
 		t.Run(name, func(t *testing.T) {
