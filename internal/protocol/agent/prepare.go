@@ -343,7 +343,7 @@ func (r *prepareRequest) confirmReply() {
 			key.version.acknowledgedTs = min(key.version.acknowledgedTs, reply.MinCommitTs)
 			//mutation:G9.reply skip
 			reply.MaxCommitTs = hlc.MinBound(reply.MaxCommitTs, key.version.stored.MaxCommitTs)
-			reply.IsWatched = reply.IsWatched || a.watches.IsWatched(key.key.key)
+			reply.IsWatched = reply.IsWatched || a.watches.IsOutcomeUrgent(key.key.key)
 		}
 		if a.hasHighFieldWriteRate(key.key, r.body.Keys[index].Operations) {
 			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))

@@ -195,6 +195,10 @@ func (t *Table) removeEntry(entry *tableEntry) {
 // IsWatched reports whether key has a registration.
 func (t *Table) IsWatched(key string) bool { return t.keys != nil && t.keys[key] != nil }
 
+// IsOutcomeUrgent reports whether key is watched and within its rate limit (W6). Otherwise an early Resolve would only
+// cost its batching.
+func (t *Table) IsOutcomeUrgent(key string) bool { return t.IsWatched(key) && !t.keys[key].hasTimer }
+
 // InvalidateKey reports that the part written of the item of key, which has about size, may have changed (W2).
 func (t *Table) InvalidateKey(key string, written Footprint, size ItemSize) {
 	if index := t.keys[key]; index != nil {

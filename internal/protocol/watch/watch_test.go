@@ -127,6 +127,18 @@ func TestHotKeyInvalidatesItsWatchersInTurnWithinItsRateLimit(t *testing.T) {
 	}
 }
 
+func TestOutcomeIsUrgentOnlyWithinTheRateLimit(t *testing.T) {
+	l := newTestLink(t)
+	require.False(t, l.table.IsOutcomeUrgent("list"))
+	l.addWatcher()
+	l.addWatcher()
+	require.True(t, l.table.IsOutcomeUrgent("list"))
+	l.writeName("a", ItemSize{ValueBytes: 3000 * bytesPerInvalidation})
+	require.False(t, l.table.IsOutcomeUrgent("list"))
+	l.advanceTime(2 * time.Second)
+	require.True(t, l.table.IsOutcomeUrgent("list"))
+}
+
 func TestPageCostsItsShareOfTheItem(t *testing.T) {
 	const pageCount = 50
 	index := &keyIndex{itemSize: ItemSize{
