@@ -167,7 +167,11 @@ func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host) err
 	if err != nil {
 		return err
 	}
-	if err := w.waitForClusterVersion(ctx, host); err != nil {
+	connect := func() error {
+		_, err := w.readStates(ctx, host)
+		return err
+	}
+	if err := host.WaitForFeature(ctx, watch.Feature, connect); err != nil {
 		return err
 	}
 	registrations, err := host.StartWatch(read.ListSelections(), w.notify)
@@ -177,21 +181,6 @@ func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host) err
 	w.removeRegistrations()
 	w.host, w.registrations = host, registrations
 	return nil
-}
-
-// waitForClusterVersion lets host learn whether watches are permitted. That takes a connection, and a node announces
-// a finalization on an open one only within 250 ms.
-func (w *Watch) waitForClusterVersion(ctx context.Context, host *writerhost.Host) error {
-	const pollInterval, maxPollCount = 50 * time.Millisecond, 40
-	gate := host.GetVersionGate()
-	if gate.PermitsFeature(watch.Feature) {
-		return nil
-	}
-	_, err := w.readStates(ctx, host)
-	for count := 0; count < maxPollCount && err == nil && !gate.PermitsFeature(watch.Feature); count++ {
-		err = wait.ForDuration(ctx, pollInterval)
-	}
-	return err
 }
 
 func (w *Watch) removeRegistrations() {

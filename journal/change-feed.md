@@ -58,3 +58,5 @@ A restore creates a cluster without feeds, and a new feed has a new random ID.
 - The first design let each shard report its own start. A version that an earlier owner has resolved can have a commitTs above the successor's clock, so the start needs a second round, after all confirmations.
 - The simulation found a page that never completed (3 of 3,000 seeds): its scans exceeded the request timeout, and each retransmission started again. A page now ends early on a slow store.
 - It also found a deposed agent that told a consumer "feed not found" for a snapshot (2 of 12,000 seeds). That refusal now follows an ownership check.
+
+## Measurements

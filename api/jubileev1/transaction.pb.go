@@ -81,6 +81,58 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{0}
 }
 
+// Start selects the position of a consumer without a cursor.
+type ScanChangesRequest_Start int32
+
+const (
+	// The oldest retained transaction.
+	ScanChangesRequest_START_UNSPECIFIED ScanChangesRequest_Start = 0
+	// Every item under the feed's prefix, and then the transactions after that snapshot.
+	ScanChangesRequest_START_SNAPSHOT ScanChangesRequest_Start = 1
+	ScanChangesRequest_START_PRESENT  ScanChangesRequest_Start = 2
+)
+
+// Enum value maps for ScanChangesRequest_Start.
+var (
+	ScanChangesRequest_Start_name = map[int32]string{
+		0: "START_UNSPECIFIED",
+		1: "START_SNAPSHOT",
+		2: "START_PRESENT",
+	}
+	ScanChangesRequest_Start_value = map[string]int32{
+		"START_UNSPECIFIED": 0,
+		"START_SNAPSHOT":    1,
+		"START_PRESENT":     2,
+	}
+)
+
+func (x ScanChangesRequest_Start) Enum() *ScanChangesRequest_Start {
+	p := new(ScanChangesRequest_Start)
+	*p = x
+	return p
+}
+
+func (x ScanChangesRequest_Start) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ScanChangesRequest_Start) Descriptor() protoreflect.EnumDescriptor {
+	return file_jubilee_v1_transaction_proto_enumTypes[1].Descriptor()
+}
+
+func (ScanChangesRequest_Start) Type() protoreflect.EnumType {
+	return &file_jubilee_v1_transaction_proto_enumTypes[1]
+}
+
+func (x ScanChangesRequest_Start) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ScanChangesRequest_Start.Descriptor instead.
+func (ScanChangesRequest_Start) EnumDescriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional. Several tokens may be joined by commas.
@@ -395,6 +447,308 @@ func (x *WatchResponse) GetError() *CallError {
 	return nil
 }
 
+type ScanChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the feed.
+	Feed string `protobuf:"bytes,1,opt,name=feed,proto3" json:"feed,omitempty"`
+	// Optional: the position to continue from.
+	Cursor string                   `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Start  ScanChangesRequest_Start `protobuf:"varint,3,opt,name=start,proto3,enum=jubilee.v1.ScanChangesRequest_Start" json:"start,omitempty"`
+	// Waits for new transactions, instead of ending at the present.
+	Follow bool `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Optional: divides the keys among `partition_count` consumers. The index counts from 0.
+	PartitionIndex int32 `protobuf:"varint,5,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
+	PartitionCount int32 `protobuf:"varint,6,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ScanChangesRequest) Reset() {
+	*x = ScanChangesRequest{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanChangesRequest) ProtoMessage() {}
+
+func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
+func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScanChangesRequest) GetFeed() string {
+	if x != nil {
+		return x.Feed
+	}
+	return ""
+}
+
+func (x *ScanChangesRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanChangesRequest) GetStart() ScanChangesRequest_Start {
+	if x != nil {
+		return x.Start
+	}
+	return ScanChangesRequest_START_UNSPECIFIED
+}
+
+func (x *ScanChangesRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *ScanChangesRequest) GetPartitionIndex() int32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *ScanChangesRequest) GetPartitionCount() int32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+// ScanChangesResponse has exactly one of its fields.
+type ScanChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch *ChangeBatch           `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The feed is waiting for a shard. The scan continues.
+	Interruption *CallError `protobuf:"bytes,2,opt,name=interruption,proto3" json:"interruption,omitempty"`
+	// The last response after a failure. The status of the call repeats it.
+	Error *CallError `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The last response of a scan that has reached the present.
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanChangesResponse) Reset() {
+	*x = ScanChangesResponse{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanChangesResponse) ProtoMessage() {}
+
+func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
+func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ScanChangesResponse) GetBatch() *ChangeBatch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *ScanChangesResponse) GetInterruption() *CallError {
+	if x != nil {
+		return x.Interruption
+	}
+	return nil
+}
+
+func (x *ScanChangesResponse) GetError() *CallError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *ScanChangesResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+// ChangeBatch has items of the snapshot, or transactions, or only a later cursor.
+type ChangeBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position after the batch.
+	Cursor       string                  `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Transactions []*CommittedTransaction `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// They are consistent with each other only once a batch has `is_snapshot_complete`.
+	Items              []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	IsSnapshotComplete bool    `protobuf:"varint,4,opt,name=is_snapshot_complete,json=isSnapshotComplete,proto3" json:"is_snapshot_complete,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ChangeBatch) Reset() {
+	*x = ChangeBatch{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBatch) ProtoMessage() {}
+
+func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
+func (*ChangeBatch) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChangeBatch) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ChangeBatch) GetTransactions() []*CommittedTransaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ChangeBatch) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ChangeBatch) GetIsSnapshotComplete() bool {
+	if x != nil {
+		return x.IsSnapshotComplete
+	}
+	return false
+}
+
+type CommittedTransaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The writes under the feed's prefix, sorted by key. Those of one key apply in order. A put has
+	// only a value; its fields and counters follow as further writes.
+	Writes []*Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The position after the transaction.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommittedTransaction) Reset() {
+	*x = CommittedTransaction{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedTransaction) ProtoMessage() {}
+
+func (x *CommittedTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedTransaction.ProtoReflect.Descriptor instead.
+func (*CommittedTransaction) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CommittedTransaction) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *CommittedTransaction) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *CommittedTransaction) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *CommittedTransaction) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 type Item struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -412,7 +766,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +778,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +791,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Item) GetKey() string {
@@ -507,7 +861,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +873,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +886,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condition) GetKey() string {
@@ -638,7 +992,7 @@ type FieldEquals struct {
 
 func (x *FieldEquals) Reset() {
 	*x = FieldEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +1004,7 @@ func (x *FieldEquals) String() string {
 func (*FieldEquals) ProtoMessage() {}
 
 func (x *FieldEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +1017,7 @@ func (x *FieldEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldEquals.ProtoReflect.Descriptor instead.
 func (*FieldEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FieldEquals) GetField() string {
@@ -691,7 +1045,7 @@ type FieldExists struct {
 
 func (x *FieldExists) Reset() {
 	*x = FieldExists{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +1057,7 @@ func (x *FieldExists) String() string {
 func (*FieldExists) ProtoMessage() {}
 
 func (x *FieldExists) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +1070,7 @@ func (x *FieldExists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldExists.ProtoReflect.Descriptor instead.
 func (*FieldExists) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FieldExists) GetField() string {
@@ -744,7 +1098,7 @@ type CounterEquals struct {
 
 func (x *CounterEquals) Reset() {
 	*x = CounterEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +1110,7 @@ func (x *CounterEquals) String() string {
 func (*CounterEquals) ProtoMessage() {}
 
 func (x *CounterEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1123,7 @@ func (x *CounterEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterEquals.ProtoReflect.Descriptor instead.
 func (*CounterEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CounterEquals) GetCounter() string {
@@ -804,7 +1158,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +1170,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +1183,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Write) GetKey() string {
@@ -937,7 +1291,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1303,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1316,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Put) GetValue() []byte {
@@ -994,7 +1348,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1360,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1373,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 // SetField creates the key if it is absent.
@@ -1033,7 +1387,7 @@ type SetField struct {
 
 func (x *SetField) Reset() {
 	*x = SetField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1399,7 @@ func (x *SetField) String() string {
 func (*SetField) ProtoMessage() {}
 
 func (x *SetField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1412,7 @@ func (x *SetField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetField.ProtoReflect.Descriptor instead.
 func (*SetField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetField) GetField() string {
@@ -1084,7 +1438,7 @@ type DeleteField struct {
 
 func (x *DeleteField) Reset() {
 	*x = DeleteField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1450,7 @@ func (x *DeleteField) String() string {
 func (*DeleteField) ProtoMessage() {}
 
 func (x *DeleteField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1463,7 @@ func (x *DeleteField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteField.ProtoReflect.Descriptor instead.
 func (*DeleteField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteField) GetField() string {
@@ -1133,7 +1487,7 @@ type AddCounter struct {
 
 func (x *AddCounter) Reset() {
 	*x = AddCounter{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1499,7 @@ func (x *AddCounter) String() string {
 func (*AddCounter) ProtoMessage() {}
 
 func (x *AddCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1512,7 @@ func (x *AddCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCounter.ProtoReflect.Descriptor instead.
 func (*AddCounter) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddCounter) GetCounter() string {
@@ -1206,7 +1560,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1572,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1585,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1280,7 +1634,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1646,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1659,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitResponse) GetSessionToken() string {
@@ -1333,7 +1687,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1699,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1712,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SettleRequest) GetTransactionId() string {
@@ -1387,7 +1741,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1753,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1766,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SettleResponse) GetSessionToken() string {
@@ -1447,7 +1801,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1813,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1826,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1501,7 +1855,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1867,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1880,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetOutcomeResponse) GetSessionToken() string {
@@ -1559,7 +1913,7 @@ type NewTransactionIdRequest struct {
 
 func (x *NewTransactionIdRequest) Reset() {
 	*x = NewTransactionIdRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1925,7 @@ func (x *NewTransactionIdRequest) String() string {
 func (*NewTransactionIdRequest) ProtoMessage() {}
 
 func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1938,7 @@ func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NewTransactionIdRequest) GetHomeKey() string {
@@ -1605,7 +1959,7 @@ type NewTransactionIdResponse struct {
 
 func (x *NewTransactionIdResponse) Reset() {
 	*x = NewTransactionIdResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1971,7 @@ func (x *NewTransactionIdResponse) String() string {
 func (*NewTransactionIdResponse) ProtoMessage() {}
 
 func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1984,7 @@ func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NewTransactionIdResponse) GetTransactionId() string {
@@ -1662,7 +2016,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +2028,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +2041,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1721,7 +2075,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +2087,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +2100,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailedCondition) GetIndex() int32 {
@@ -1794,7 +2148,7 @@ type UnavailableShard struct {
 
 func (x *UnavailableShard) Reset() {
 	*x = UnavailableShard{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2160,7 @@ func (x *UnavailableShard) String() string {
 func (*UnavailableShard) ProtoMessage() {}
 
 func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2173,7 @@ func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableShard.ProtoReflect.Descriptor instead.
 func (*UnavailableShard) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UnavailableShard) GetShard() int32 {
@@ -1839,7 +2193,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2205,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2218,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -1895,7 +2249,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2261,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2274,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -2033,7 +2387,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2399,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2412,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -2086,7 +2440,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2452,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2465,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -2238,7 +2592,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2604,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2617,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CallError) GetCode() string {
@@ -2332,7 +2686,34 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\rWatchResponse\x124\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x18.jubilee.v1.ReadResponseR\bsnapshot\x129\n" +
 	"\finterruption\x18\x02 \x01(\v2\x15.jubilee.v1.CallErrorR\finterruption\x12+\n" +
-	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\"\xe5\x02\n" +
+	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\"\xad\x02\n" +
+	"\x12ScanChangesRequest\x12\x12\n" +
+	"\x04feed\x18\x01 \x01(\tR\x04feed\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12:\n" +
+	"\x05start\x18\x03 \x01(\x0e2$.jubilee.v1.ScanChangesRequest.StartR\x05start\x12\x16\n" +
+	"\x06follow\x18\x04 \x01(\bR\x06follow\x12'\n" +
+	"\x0fpartition_index\x18\x05 \x01(\x05R\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x06 \x01(\x05R\x0epartitionCount\"E\n" +
+	"\x05Start\x12\x15\n" +
+	"\x11START_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eSTART_SNAPSHOT\x10\x01\x12\x11\n" +
+	"\rSTART_PRESENT\x10\x02\"\xcd\x01\n" +
+	"\x13ScanChangesResponse\x12-\n" +
+	"\x05batch\x18\x01 \x01(\v2\x17.jubilee.v1.ChangeBatchR\x05batch\x129\n" +
+	"\finterruption\x18\x02 \x01(\v2\x15.jubilee.v1.CallErrorR\finterruption\x12+\n" +
+	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete\"\xc5\x01\n" +
+	"\vChangeBatch\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12D\n" +
+	"\ftransactions\x18\x02 \x03(\v2 .jubilee.v1.CommittedTransactionR\ftransactions\x12&\n" +
+	"\x05items\x18\x03 \x03(\v2\x10.jubilee.v1.ItemR\x05items\x120\n" +
+	"\x14is_snapshot_complete\x18\x04 \x01(\bR\x12isSnapshotComplete\"\x9a\x01\n" +
+	"\x14CommittedTransaction\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
+	"\x06writes\x18\x03 \x03(\v2\x11.jubilee.v1.WriteR\x06writes\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xe5\x02\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x18\n" +
@@ -2480,7 +2861,7 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_EXPIRED\x10\x03\x12\x15\n" +
-	"\x11OUTCOME_UNDECIDED\x10\x042\x84\x04\n" +
+	"\x11OUTCOME_UNDECIDED\x10\x042\xd6\x04\n" +
 	"\x12TransactionService\x129\n" +
 	"\x04Read\x12\x17.jubilee.v1.ReadRequest\x1a\x18.jubilee.v1.ReadResponse\x12?\n" +
 	"\x06Commit\x12\x19.jubilee.v1.CommitRequest\x1a\x1a.jubilee.v1.CommitResponse\x12?\n" +
@@ -2489,7 +2870,8 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"GetOutcome\x12\x1d.jubilee.v1.GetOutcomeRequest\x1a\x1e.jubilee.v1.GetOutcomeResponse\x12]\n" +
 	"\x10NewTransactionId\x12#.jubilee.v1.NewTransactionIdRequest\x1a$.jubilee.v1.NewTransactionIdResponse\x12F\n" +
 	"\aExecute\x12\x1a.jubilee.v1.ExecuteRequest\x1a\x1b.jubilee.v1.ExecuteResponse(\x010\x01\x12=\n" +
-	"\x05Watch\x12\x17.jubilee.v1.ReadRequest\x1a\x19.jubilee.v1.WatchResponse0\x01B'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
+	"\x05Watch\x12\x17.jubilee.v1.ReadRequest\x1a\x19.jubilee.v1.WatchResponse0\x01\x12P\n" +
+	"\vScanChanges\x12\x1e.jubilee.v1.ScanChangesRequest\x1a\x1f.jubilee.v1.ScanChangesResponse0\x01B'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
 
 var (
 	file_jubilee_v1_transaction_proto_rawDescOnce sync.Once
@@ -2503,105 +2885,119 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 	return file_jubilee_v1_transaction_proto_rawDescData
 }
 
-var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
-	(*ReadRequest)(nil),              // 1: jubilee.v1.ReadRequest
-	(*KeySelector)(nil),              // 2: jubilee.v1.KeySelector
-	(*FieldRange)(nil),               // 3: jubilee.v1.FieldRange
-	(*ReadResponse)(nil),             // 4: jubilee.v1.ReadResponse
-	(*WatchResponse)(nil),            // 5: jubilee.v1.WatchResponse
-	(*Item)(nil),                     // 6: jubilee.v1.Item
-	(*Condition)(nil),                // 7: jubilee.v1.Condition
-	(*FieldEquals)(nil),              // 8: jubilee.v1.FieldEquals
-	(*FieldExists)(nil),              // 9: jubilee.v1.FieldExists
-	(*CounterEquals)(nil),            // 10: jubilee.v1.CounterEquals
-	(*Write)(nil),                    // 11: jubilee.v1.Write
-	(*Put)(nil),                      // 12: jubilee.v1.Put
-	(*Delete)(nil),                   // 13: jubilee.v1.Delete
-	(*SetField)(nil),                 // 14: jubilee.v1.SetField
-	(*DeleteField)(nil),              // 15: jubilee.v1.DeleteField
-	(*AddCounter)(nil),               // 16: jubilee.v1.AddCounter
-	(*CommitRequest)(nil),            // 17: jubilee.v1.CommitRequest
-	(*CommitResponse)(nil),           // 18: jubilee.v1.CommitResponse
-	(*SettleRequest)(nil),            // 19: jubilee.v1.SettleRequest
-	(*SettleResponse)(nil),           // 20: jubilee.v1.SettleResponse
-	(*GetOutcomeRequest)(nil),        // 21: jubilee.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 22: jubilee.v1.GetOutcomeResponse
-	(*NewTransactionIdRequest)(nil),  // 23: jubilee.v1.NewTransactionIdRequest
-	(*NewTransactionIdResponse)(nil), // 24: jubilee.v1.NewTransactionIdResponse
-	(*Rejection)(nil),                // 25: jubilee.v1.Rejection
-	(*FailedCondition)(nil),          // 26: jubilee.v1.FailedCondition
-	(*UnavailableShard)(nil),         // 27: jubilee.v1.UnavailableShard
-	(*ExecuteRequest)(nil),           // 28: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 29: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 30: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 31: jubilee.v1.CallResult
-	(*CallError)(nil),                // 32: jubilee.v1.CallError
-	nil,                              // 33: jubilee.v1.Item.FieldsEntry
-	nil,                              // 34: jubilee.v1.Item.CountersEntry
-	nil,                              // 35: jubilee.v1.Put.FieldsEntry
-	nil,                              // 36: jubilee.v1.Put.CountersEntry
+	(ScanChangesRequest_Start)(0),    // 1: jubilee.v1.ScanChangesRequest.Start
+	(*ReadRequest)(nil),              // 2: jubilee.v1.ReadRequest
+	(*KeySelector)(nil),              // 3: jubilee.v1.KeySelector
+	(*FieldRange)(nil),               // 4: jubilee.v1.FieldRange
+	(*ReadResponse)(nil),             // 5: jubilee.v1.ReadResponse
+	(*WatchResponse)(nil),            // 6: jubilee.v1.WatchResponse
+	(*ScanChangesRequest)(nil),       // 7: jubilee.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil),      // 8: jubilee.v1.ScanChangesResponse
+	(*ChangeBatch)(nil),              // 9: jubilee.v1.ChangeBatch
+	(*CommittedTransaction)(nil),     // 10: jubilee.v1.CommittedTransaction
+	(*Item)(nil),                     // 11: jubilee.v1.Item
+	(*Condition)(nil),                // 12: jubilee.v1.Condition
+	(*FieldEquals)(nil),              // 13: jubilee.v1.FieldEquals
+	(*FieldExists)(nil),              // 14: jubilee.v1.FieldExists
+	(*CounterEquals)(nil),            // 15: jubilee.v1.CounterEquals
+	(*Write)(nil),                    // 16: jubilee.v1.Write
+	(*Put)(nil),                      // 17: jubilee.v1.Put
+	(*Delete)(nil),                   // 18: jubilee.v1.Delete
+	(*SetField)(nil),                 // 19: jubilee.v1.SetField
+	(*DeleteField)(nil),              // 20: jubilee.v1.DeleteField
+	(*AddCounter)(nil),               // 21: jubilee.v1.AddCounter
+	(*CommitRequest)(nil),            // 22: jubilee.v1.CommitRequest
+	(*CommitResponse)(nil),           // 23: jubilee.v1.CommitResponse
+	(*SettleRequest)(nil),            // 24: jubilee.v1.SettleRequest
+	(*SettleResponse)(nil),           // 25: jubilee.v1.SettleResponse
+	(*GetOutcomeRequest)(nil),        // 26: jubilee.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 27: jubilee.v1.GetOutcomeResponse
+	(*NewTransactionIdRequest)(nil),  // 28: jubilee.v1.NewTransactionIdRequest
+	(*NewTransactionIdResponse)(nil), // 29: jubilee.v1.NewTransactionIdResponse
+	(*Rejection)(nil),                // 30: jubilee.v1.Rejection
+	(*FailedCondition)(nil),          // 31: jubilee.v1.FailedCondition
+	(*UnavailableShard)(nil),         // 32: jubilee.v1.UnavailableShard
+	(*ExecuteRequest)(nil),           // 33: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 34: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 35: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 36: jubilee.v1.CallResult
+	(*CallError)(nil),                // 37: jubilee.v1.CallError
+	nil,                              // 38: jubilee.v1.Item.FieldsEntry
+	nil,                              // 39: jubilee.v1.Item.CountersEntry
+	nil,                              // 40: jubilee.v1.Put.FieldsEntry
+	nil,                              // 41: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
-	7,  // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
-	2,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
-	3,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
-	6,  // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
-	4,  // 4: jubilee.v1.WatchResponse.snapshot:type_name -> jubilee.v1.ReadResponse
-	32, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
-	32, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
-	33, // 7: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	34, // 8: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
-	8,  // 9: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
-	9,  // 10: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
-	10, // 11: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
-	12, // 12: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
-	13, // 13: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
-	14, // 14: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
-	15, // 15: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
-	16, // 16: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	35, // 17: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	36, // 18: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
-	7,  // 19: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
-	11, // 20: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
-	0,  // 21: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
-	0,  // 22: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	29, // 23: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
-	1,  // 24: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
-	17, // 25: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
-	19, // 26: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
-	21, // 27: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
-	23, // 28: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	31, // 29: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	32, // 30: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
-	4,  // 31: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
-	18, // 32: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
-	20, // 33: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
-	22, // 34: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
-	24, // 35: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
-	26, // 36: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
-	27, // 37: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
-	1,  // 38: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	17, // 39: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	19, // 40: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	21, // 41: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	23, // 42: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	28, // 43: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
-	1,  // 44: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
-	4,  // 45: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	18, // 46: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	20, // 47: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	22, // 48: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	24, // 49: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	30, // 50: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
-	5,  // 51: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
-	45, // [45:52] is the sub-list for method output_type
-	38, // [38:45] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
+	3,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
+	4,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
+	11, // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
+	5,  // 4: jubilee.v1.WatchResponse.snapshot:type_name -> jubilee.v1.ReadResponse
+	37, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
+	37, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
+	1,  // 7: jubilee.v1.ScanChangesRequest.start:type_name -> jubilee.v1.ScanChangesRequest.Start
+	9,  // 8: jubilee.v1.ScanChangesResponse.batch:type_name -> jubilee.v1.ChangeBatch
+	37, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
+	37, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
+	10, // 11: jubilee.v1.ChangeBatch.transactions:type_name -> jubilee.v1.CommittedTransaction
+	11, // 12: jubilee.v1.ChangeBatch.items:type_name -> jubilee.v1.Item
+	16, // 13: jubilee.v1.CommittedTransaction.writes:type_name -> jubilee.v1.Write
+	38, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	39, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	13, // 16: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
+	14, // 17: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
+	15, // 18: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
+	17, // 19: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
+	18, // 20: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
+	19, // 21: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
+	20, // 22: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
+	21, // 23: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
+	40, // 24: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	41, // 25: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	12, // 26: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
+	16, // 27: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
+	0,  // 28: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
+	0,  // 29: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
+	34, // 30: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	2,  // 31: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
+	22, // 32: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
+	24, // 33: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
+	26, // 34: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
+	28, // 35: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
+	36, // 36: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	37, // 37: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	5,  // 38: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
+	23, // 39: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
+	25, // 40: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
+	27, // 41: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
+	29, // 42: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
+	31, // 43: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	32, // 44: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	2,  // 45: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	22, // 46: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	24, // 47: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	26, // 48: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	28, // 49: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	33, // 50: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	2,  // 51: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
+	7,  // 52: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
+	5,  // 53: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	23, // 54: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	25, // 55: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	27, // 56: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	29, // 57: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	35, // 58: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	6,  // 59: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
+	8,  // 60: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
+	53, // [53:61] is the sub-list for method output_type
+	45, // [45:53] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -2609,30 +3005,30 @@ func file_jubilee_v1_transaction_proto_init() {
 	if File_jubilee_v1_transaction_proto != nil {
 		return
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[6].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[10].OneofWrappers = []any{
 		(*Condition_VersionEquals)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_FieldEquals)(nil),
 		(*Condition_FieldExists)(nil),
 		(*Condition_CounterEquals)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[8].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[10].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[12].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{
 		(*Write_Put)(nil),
 		(*Write_Delete)(nil),
 		(*Write_SetField)(nil),
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[28].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[32].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[30].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[34].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
@@ -2645,8 +3041,8 @@ func file_jubilee_v1_transaction_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   36,
+			NumEnums:      2,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,7 @@ type benchCommand struct {
 	MaxOutstanding *int          `group:"Load" placeholder:"N" help:"Transactions in progress beyond which new ones are shed (default: 8192, or 65536 with --scenario)."`
 	ClosedLoop     []int         `group:"Load" placeholder:"N" help:"After the timed run, keep N transactions in progress for --duration; repeatable."`
 	Clients        int           `group:"Load" default:"2" help:"Number of library clients, or of connection pools per coordinator."`
+	FeedConsumers  int           `group:"Load" placeholder:"N" help:"Create a change feed of all keys, divide it among N consumers, and measure their lag."`
 
 	// Config ignores JUBILEE_CONFIG, which usually names a production cluster, because a run leaves its keys there.
 	Config       string        `group:"Cluster" env:"-" placeholder:"FILE" help:"cluster.yaml of a running cluster, in which the keys of the run remain (default: start a temporary cluster)."`
@@ -164,7 +165,7 @@ func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, fault
 			ReplicaCount: c.ReplicaCount, ShardCount: c.Shards, IDRetention: c.IDRetention, Tuning: c.Tuning.values,
 			StorageArguments: c.StorageFlag, Initialize: c.Store.createCluster,
 		},
-		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients,
+		Via: c.Via, IDs: c.IDs, ClientCount: c.Clients, FeedConsumerCount: c.FeedConsumers,
 		Rate: c.Rate, Duration: c.Duration, Warmup: c.Warmup, CommitLimit: c.CommitP99Limit, ReadLimit: c.ReadP99Limit,
 		Timeout: c.Timeout, MaxOutstanding: *cmp.Or(c.MaxOutstanding, new(0)), RecoveryTimeout: c.RecoveryTimeout,
 		AbandonRate: c.AbandonRate, SlowWriterDelay: c.SlowWriterDelay, Faults: faultKinds, FaultInterval: c.FaultInterval,

@@ -36,6 +36,7 @@ type coordinatorCommand struct {
 	MaxConnectionAge time.Duration   `default:"2m" help:"Ask a caller to connect again after 50 to 100% of this time, so that a load balancer can spread the callers."`
 	MaxCalls         int             `default:"8192" help:"Limit on the calls in progress."`
 	MaxWatches       int             `default:"131072" help:"Limit on the open watches."`
+	MaxFeedScans     int             `default:"16" help:"Limit on the open calls of ScanChanges, each of which can buffer 128 MiB."`
 	MaxBufferedBytes int64           `default:"268435456" help:"Limit on the size of the requests and replies in progress."`
 	TraceEndpoint    string          `placeholder:"URL" help:"Send the spans of calls with a sampled traceparent header to this OTLP/HTTP URL, such as http://localhost:4318/v1/traces."`
 
@@ -50,6 +51,7 @@ func (c *coordinatorCommand) Run(ctx context.Context, env *environment) error {
 		checkFlagMinimum("max-connection-age", &c.MaxConnectionAge, time.Second),
 		checkFlagMinimum("max-calls", &c.MaxCalls, 1),
 		checkFlagMinimum("max-watches", &c.MaxWatches, 1),
+		checkFlagMinimum("max-feed-scans", &c.MaxFeedScans, 1),
 		checkFlagMinimum("max-buffered-bytes", &c.MaxBufferedBytes, 1),
 	); err != nil {
 		return withExitCode(exitUsage, err)
@@ -142,6 +144,7 @@ func (c *coordinatorCommand) loadOptions(config *topology.Config) (address strin
 		DefaultTimeout: c.DefaultTimeout, ShutdownTimeout: c.ShutdownTimeout, MaxCalls: c.MaxCalls, MaxBufferedBytes: c.MaxBufferedBytes,
 		MaxConnectionAge: c.MaxConnectionAge,
 		MaxWatches:       c.MaxWatches,
+		MaxFeedScans:     c.MaxFeedScans,
 	}
 	if address = c.ListenAddress; address == "" {
 		node, err := config.GetCoordinator(c.NodeID)

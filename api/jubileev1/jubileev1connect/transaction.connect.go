@@ -55,6 +55,9 @@ const (
 	// TransactionServiceWatchProcedure is the fully-qualified name of the TransactionService's Watch
 	// RPC.
 	TransactionServiceWatchProcedure = "/jubilee.v1.TransactionService/Watch"
+	// TransactionServiceScanChangesProcedure is the fully-qualified name of the TransactionService's
+	// ScanChanges RPC.
+	TransactionServiceScanChangesProcedure = "/jubilee.v1.TransactionService/ScanChanges"
 )
 
 // TransactionServiceClient is a client for the jubilee.v1.TransactionService service.
@@ -74,6 +77,9 @@ type TransactionServiceClient interface {
 	// Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
 	// only with an error. After `unavailable` or `resource_exhausted`, call it again with the latest session token.
 	Watch(context.Context, *connect.Request[jubileev1.ReadRequest]) (*connect.ServerStreamForClient[jubileev1.WatchResponse], error)
+	// ScanChanges sends the committed transactions of a change feed, in causal order. After `unavailable` or
+	// `resource_exhausted`, call it again with the latest cursor.
+	ScanChanges(context.Context, *connect.Request[jubileev1.ScanChangesRequest]) (*connect.ServerStreamForClient[jubileev1.ScanChangesResponse], error)
 }
 
 // NewTransactionServiceClient constructs a client for the jubilee.v1.TransactionService service. By
@@ -129,6 +135,12 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		scanChanges: connect.NewClient[jubileev1.ScanChangesRequest, jubileev1.ScanChangesResponse](
+			httpClient,
+			baseURL+TransactionServiceScanChangesProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("ScanChanges")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -141,6 +153,7 @@ type transactionServiceClient struct {
 	newTransactionId *connect.Client[jubileev1.NewTransactionIdRequest, jubileev1.NewTransactionIdResponse]
 	execute          *connect.Client[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
 	watch            *connect.Client[jubileev1.ReadRequest, jubileev1.WatchResponse]
+	scanChanges      *connect.Client[jubileev1.ScanChangesRequest, jubileev1.ScanChangesResponse]
 }
 
 // Read calls jubilee.v1.TransactionService.Read.
@@ -178,6 +191,11 @@ func (c *transactionServiceClient) Watch(ctx context.Context, req *connect.Reque
 	return c.watch.CallServerStream(ctx, req)
 }
 
+// ScanChanges calls jubilee.v1.TransactionService.ScanChanges.
+func (c *transactionServiceClient) ScanChanges(ctx context.Context, req *connect.Request[jubileev1.ScanChangesRequest]) (*connect.ServerStreamForClient[jubileev1.ScanChangesResponse], error) {
+	return c.scanChanges.CallServerStream(ctx, req)
+}
+
 // TransactionServiceHandler is an implementation of the jubilee.v1.TransactionService service.
 type TransactionServiceHandler interface {
 	// Read returns items from one snapshot.
@@ -195,6 +213,9 @@ type TransactionServiceHandler interface {
 	// Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
 	// only with an error. After `unavailable` or `resource_exhausted`, call it again with the latest session token.
 	Watch(context.Context, *connect.Request[jubileev1.ReadRequest], *connect.ServerStream[jubileev1.WatchResponse]) error
+	// ScanChanges sends the committed transactions of a change feed, in causal order. After `unavailable` or
+	// `resource_exhausted`, call it again with the latest cursor.
+	ScanChanges(context.Context, *connect.Request[jubileev1.ScanChangesRequest], *connect.ServerStream[jubileev1.ScanChangesResponse]) error
 }
 
 // NewTransactionServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -246,6 +267,12 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceScanChangesHandler := connect.NewServerStreamHandler(
+		TransactionServiceScanChangesProcedure,
+		svc.ScanChanges,
+		connect.WithSchema(transactionServiceMethods.ByName("ScanChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/jubilee.v1.TransactionService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TransactionServiceReadProcedure:
@@ -262,6 +289,8 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceExecuteHandler.ServeHTTP(w, r)
 		case TransactionServiceWatchProcedure:
 			transactionServiceWatchHandler.ServeHTTP(w, r)
+		case TransactionServiceScanChangesProcedure:
+			transactionServiceScanChangesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -297,4 +326,8 @@ func (UnimplementedTransactionServiceHandler) Execute(context.Context, *connect.
 
 func (UnimplementedTransactionServiceHandler) Watch(context.Context, *connect.Request[jubileev1.ReadRequest], *connect.ServerStream[jubileev1.WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.Watch is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) ScanChanges(context.Context, *connect.Request[jubileev1.ScanChangesRequest], *connect.ServerStream[jubileev1.ScanChangesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.ScanChanges is not implemented"))
 }

@@ -1,10 +1,11 @@
 import { Coordinator } from "./coordinator.js";
 import { CredentialSource, type Reloadable } from "./credentials.js";
 import { checkInteger, checkProperties, JubileeError } from "./errors.js";
+import { type ChangeBatch, FeedPool, type ScanChangesRequest } from "./feed.js";
 import { type CallOptions, CoordinatorPool, maxTimeoutMs } from "./pool.js";
 import { Session } from "./session.js";
 import { TransactionIdSource } from "./transactionid.js";
-import { WatchPool } from "./watch.js";
+import { type WatchOptions, WatchPool } from "./watch.js";
 
 export interface ClientOptions {
   /** The coordinators: `https://` URLs, or `http://` on loopback. */
@@ -24,6 +25,7 @@ export class Client {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
   readonly #watches: WatchPool;
+  readonly #feeds: FeedPool;
 
   constructor(options: ClientOptions) {
     checkProperties("client options", options, ["urls", "apiToken", "caCertificate", "timeoutMs", "maxInFlight"]);
@@ -37,7 +39,9 @@ export class Client {
       checkInteger("maxInFlight", options.maxInFlight ?? 8192, Number.MAX_SAFE_INTEGER),
     );
     this.#idSource = new TransactionIdSource(this.#pool);
-    this.#watches = new WatchPool(options.urls.map((url: string) => new URL(url).origin), credentialSource);
+    const origins = options.urls.map((url: string) => new URL(url).origin);
+    this.#watches = new WatchPool(origins, credentialSource);
+    this.#feeds = new FeedPool(origins, credentialSource);
   }
 
   /** Returns a session with the history of `token`, or with none. It needs no closing. */
@@ -52,9 +56,18 @@ export class Client {
     return this.#idSource.fetchId(homeKey, this.#pool.newContext(options));
   }
 
+  /**
+   * Yields the committed transactions of a change feed, each once and whole, in causal order. While a coordinator or shard is
+   * unavailable, it calls `onInterruption` and retries. An expired cursor throws `out_of_range`.
+   */
+  scanChanges(request: ScanChangesRequest, options: WatchOptions = {}): AsyncGenerator<ChangeBatch, void> {
+    return this.#feeds.scanChanges(request, options);
+  }
+
   /** Ends the calls in progress with `canceled`. An idle client does not keep the process alive, so this is optional. */
   close(): void {
     this.#pool.close();
     this.#watches.close();
+    this.#feeds.close();
   }
 }

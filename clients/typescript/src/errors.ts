@@ -6,6 +6,7 @@ export type ErrorCode =
   | "aborted"
   | "already_exists"
   | "out_of_range"
+  | "not_found"
   | "invalid_argument"
   | "unauthenticated"
   | "resource_exhausted"

@@ -1,6 +1,7 @@
 export { Client, type ClientOptions } from "./client.js";
 export { JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
 export type { ErrorCode, FailedCondition } from "./errors.js";
+export type { Change, ChangeBatch, CommittedTransaction, ScanChangesRequest } from "./feed.js";
 export type { Item } from "./item.js";
 export {
   addCounter, addCounterWithin, deleteField, deleteKey, putItem, putValue, setField,

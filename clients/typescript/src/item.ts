@@ -14,7 +14,7 @@ export interface Item {
 }
 
 /** `bytes` is a view of a reply, which has the results of other sessions too. `Buffer.from` would copy it into a pool that the whole process shares. */
-function copyBytes(bytes: Uint8Array): Buffer {
+export function copyBytes(bytes: Uint8Array): Buffer {
   const copy = Buffer.allocUnsafeSlow(bytes.length);
   copy.set(bytes);
   return copy;

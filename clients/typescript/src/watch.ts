@@ -26,7 +26,7 @@ interface WatchListener extends WatchOptions {
 }
 
 /** An HTTP/2 session that carries only watches, so that no large request delays its PINGs. Its timer keeps the process alive. */
-class WatchConnection {
+export class WatchConnection {
   readonly session: SingleSessionManager;
   readonly service: Client<typeof api.TransactionService>;
   readonly #pingTimer = setInterval(() => this.#checkLiveness(), pingIntervalMs);
@@ -158,8 +158,13 @@ export class WatchPool {
     }
     if (failure) return convertCallError(failure);
     if (connection.isRetired) return undefined;
-    const error = ConnectError.from(cause);
-    const code = error.findDetails(api.RejectionSchema)[0]?.code;
-    return new JubileeError(code === "unauthenticated" || code === "invalid_argument" ? code : "unavailable", `coordinator ${url}: ${error.rawMessage}`, { cause });
+    return convertStreamError(url, cause);
   }
+}
+
+/** Converts the failure of a stream that had no last response. */
+export function convertStreamError(url: string, cause: unknown): JubileeError {
+  const error = ConnectError.from(cause);
+  const code = error.findDetails(api.RejectionSchema)[0]?.code;
+  return new JubileeError(code === "unauthenticated" || code === "invalid_argument" ? code : "unavailable", `coordinator ${url}: ${error.rawMessage}`, { cause });
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"jubilee.example/jubilee/internal/base/version"
-	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/feed"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
@@ -38,29 +36,17 @@ type feedLoop struct {
 
 // newFeedLoop fails if the cluster version does not permit feeds.
 func (h *Host) newFeedLoop(ctx context.Context) (*feedLoop, error) {
-	if err := h.WaitForFeature(ctx, feed.Feature); err != nil {
+	err := h.WaitForFeature(ctx, feed.Feature, func() error {
+		call := Call{stripe: h.chooseStripe()}
+		return h.ExplainError(call.probeShard(ctx, feed.CatalogShard, h.getElapsed()+h.options.DefaultTimeout))
+	})
+	if err != nil {
 		return nil, err
 	}
+	if err := h.GetVersionGate().CheckFeature(feed.Feature); err != nil {
+		return nil, fmt.Errorf("%w: %w", writer.ErrInvalidArgument, err)
+	}
 	return &feedLoop{host: h, calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1)}, nil
-}
-
-// WaitForFeature returns the result of CheckFeature once the Host knows the cluster version. That takes a connection,
-// and a node announces a finalization on an open one only within 250 ms.
-func (h *Host) WaitForFeature(ctx context.Context, feature version.Feature) error {
-	const pollInterval, maxPollCount = 50 * time.Millisecond, 40
-	gate := h.GetVersionGate()
-	if gate.PermitsFeature(feature) {
-		return nil
-	}
-	call := Call{stripe: h.chooseStripe()}
-	err := call.probeShard(ctx, feed.CatalogShard, h.getElapsed()+h.options.DefaultTimeout)
-	for count := 0; count < maxPollCount && err == nil && !gate.PermitsFeature(feature); count++ {
-		err = wait.ForDuration(ctx, pollInterval)
-	}
-	if err != nil {
-		return h.ExplainError(err)
-	}
-	return gate.CheckFeature(feature)
 }
 
 func (l *feedLoop) postCallback(callback func()) {
@@ -182,6 +168,12 @@ type FeedResult struct {
 // ahead, and renews the lease of a snapshot, while the receiver is busy.
 func (h *Host) ReadFeed(ctx context.Context, request feed.Request, results chan<- FeedResult) error {
 	loop, err := h.newFeedLoop(ctx)
+	for ; errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil; loop, err = h.newFeedLoop(ctx) {
+		select {
+		case results <- FeedResult{Err: fmt.Errorf("%w: %w", ErrFeedDelayed, err)}:
+		case <-ctx.Done():
+		}
+	}
 	if err != nil {
 		return err
 	}

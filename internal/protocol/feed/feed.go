@@ -35,7 +35,7 @@ const (
 // The errors of this package. Package jubilee documents those that reach applications.
 var (
 	ErrNotFound        = errors.New("feed not found")
-	ErrExists          = errors.New("feed exists")
+	ErrExists          = fmt.Errorf("%w: the feed exists", ErrInvalidArgument)
 	ErrCursorExpired   = errors.New("cursor expired")
 	ErrInvalidArgument = record.ErrInvalidArgument
 	// ErrRefused means that a shard does not execute the request at present.

@@ -25,6 +25,8 @@ var errorCodes = []struct {
 	{jubilee.ErrIDReused, connect.CodeAlreadyExists},
 	{jubilee.ErrInvalidArgument, connect.CodeInvalidArgument},
 	{jubilee.ErrOverloaded, connect.CodeResourceExhausted},
+	{jubilee.ErrFeedNotFound, connect.CodeNotFound},
+	{jubilee.ErrCursorExpired, connect.CodeOutOfRange},
 }
 
 // GetErrorCode returns the API code of a library error. Unclassified errors are "unavailable", which

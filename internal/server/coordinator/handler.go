@@ -52,6 +52,7 @@ func (s *service) newHandlers() map[string]http.Handler {
 	const executeProcedure = jubileev1connect.TransactionServiceExecuteProcedure
 	handlers[executeProcedure] = connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions)
 	handlers[jubileev1connect.TransactionServiceWatchProcedure] = http.HandlerFunc(s.serveWatch)
+	handlers[jubileev1connect.TransactionServiceScanChangesProcedure] = s.newChangeHandler()
 	return handlers
 }
 

@@ -19,6 +19,9 @@ type metrics struct {
 
 	watchLimit, watchSnapshots prometheus.Counter
 	watches                    prometheus.Gauge
+
+	feedLimit, feedTransactions prometheus.Counter
+	feedScans                   prometheus.Gauge
 }
 
 type methodMetrics struct {
@@ -36,7 +39,7 @@ func newMetrics() *metrics {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
 	}, []string{"method"})
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "jubilee_coordinator_refusals_total", Help: "Calls refused for their API token, for lack of CPU time, or by --max-calls, --max-watches or --max-buffered-bytes.",
+		Name: "jubilee_coordinator_refusals_total", Help: "Calls refused for their API token, for lack of CPU time, or by --max-calls, --max-watches, --max-feed-scans or --max-buffered-bytes.",
 	}, []string{"reason"})
 	newMethod := func(name string) methodMetrics {
 		method := methodMetrics{duration: durations.WithLabelValues(name)}
@@ -61,11 +64,16 @@ func newMetrics() *metrics {
 		watchSnapshots: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "jubilee_coordinator_watch_snapshots_total", Help: "Snapshots sent to calls of Watch.",
 		}),
+		feedLimit: refusals.WithLabelValues("max_feed_scans"),
+		feedScans: prometheus.NewGauge(prometheus.GaugeOpts{Name: "jubilee_coordinator_feed_scans", Help: "Open calls of ScanChanges."}),
+		feedTransactions: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "jubilee_coordinator_feed_transactions_total", Help: "Transactions sent to calls of ScanChanges.",
+		}),
 		alternateTokenCalls: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "jubilee_coordinator_alternate_token_requests_total", Help: "Requests with an accepted API token other than the one in api-token.",
 		}),
 	}
-	m.collectors = []prometheus.Collector{calls, durations, refusals, m.watches, m.watchSnapshots, m.alternateTokenCalls}
+	m.collectors = []prometheus.Collector{calls, durations, refusals, m.watches, m.watchSnapshots, m.feedScans, m.feedTransactions, m.alternateTokenCalls}
 	return m
 }
 

@@ -51,6 +51,8 @@ type Options struct {
 	MaxCalls int
 	// MaxWatches bounds the calls of Watch, which do not count toward MaxCalls. Default: 131,072.
 	MaxWatches int
+	// MaxFeedScans does the same for the calls of ScanChanges. Default: 16.
+	MaxFeedScans int
 	// MaxBufferedBytes bounds the estimated size of the requests and read replies in progress; further
 	// ones get resource_exhausted. Default: 256 MiB.
 	MaxBufferedBytes int64
@@ -75,12 +77,14 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	options.MaxConnectionAge = cmp.Or(options.MaxConnectionAge, 2*time.Minute)
 	options.MaxCalls = cmp.Or(options.MaxCalls, 8192)
 	options.MaxWatches = cmp.Or(options.MaxWatches, 131072)
+	options.MaxFeedScans = cmp.Or(options.MaxFeedScans, 16)
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, 256<<20)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
 	methods.workers = workerpool.New(methods.shutdown)
 	methods.watchCapacity = semaphore.NewWeighted(int64(options.MaxWatches))
+	methods.feedCapacity = semaphore.NewWeighted(int64(options.MaxFeedScans))
 	admission := newAdmissionHandler(options, methods.metrics)
 	methods.gate = admission.gate
 	return &Server{options: options, service: methods, admission: admission}, nil

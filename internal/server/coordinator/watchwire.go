@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
@@ -74,6 +75,10 @@ func (e *lineEncoder) receiveRequest(request *http.Request) (*encodedRequest, ti
 }
 
 func (e *lineEncoder) writeResponse(response *jubileev1.WatchResponse) error {
+	return e.writeLine(response)
+}
+
+func (e *lineEncoder) writeLine(response proto.Message) error {
 	line, err := apiwire.JSON.Marshal(response)
 	if err != nil {
 		return err

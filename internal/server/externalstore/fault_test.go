@@ -49,6 +49,8 @@ type testCluster struct {
 	*localcluster.Cluster
 	t             *testing.T
 	administrator *admin.Client
+	// feedConsumerCount is that of checkLoadDuringFaults.
+	feedConsumerCount int
 }
 
 func startCluster(t *testing.T, options localcluster.Options, storeServers ...string) testCluster {
@@ -66,7 +68,7 @@ func startCluster(t *testing.T, options localcluster.Options, storeServers ...st
 	administrator, err := admin.NewClient(cluster.Config)
 	require.NoError(t, err)
 	t.Cleanup(func() { administrator.Close() })
-	return testCluster{cluster, t, administrator}
+	return testCluster{Cluster: cluster, t: t, administrator: administrator}
 }
 
 func (c testCluster) waitForStatus(description string, isReached func(*admin.ClusterStatus) bool) {
@@ -118,7 +120,8 @@ func (c testCluster) checkLoadDuringFaults(restartStore func()) {
 		var err error
 		result, err = bench.Run(t.Context(), bench.Options{
 			Workload: workload.Config{Name: "boards", KeyCount: 1000, MemberCount: 300}, ConfigPath: c.ConfigPath,
-			Rate: 150, Duration: 20 * time.Second, Timeout: 2 * time.Second, SlowWriterDelay: time.Second, OnTimedRunStart: func() { close(started) },
+			FeedConsumerCount: c.feedConsumerCount,
+			Rate:              150, Duration: 20 * time.Second, Timeout: 2 * time.Second, SlowWriterDelay: time.Second, OnTimedRunStart: func() { close(started) },
 		})
 		benchErr <- err
 	}()
@@ -165,6 +168,18 @@ func TestCheckedLoadWithFaultsOfAgentsAndServers(t *testing.T) {
 			require.NoError(t, err)
 			requireNoPassword(t, servers, string(log))
 		}
+	})
+}
+
+func TestFeedWithFaultsOfAgentsAndServers(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	runOnEachStore(t, func(t *testing.T, servers []*storeserver.Server, urls []string) {
+		cluster := startCluster(t, localcluster.Options{}, urls...)
+		cluster.feedConsumerCount = 2
+		cluster.checkLoadDuringFaults(func() {
+			servers[0].Crash()
+			servers[0].Start()
+		})
 	})
 }
 

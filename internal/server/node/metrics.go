@@ -147,14 +147,18 @@ func collectAgentMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 		}
 		sink.emitMetric(gauge.name, gauge.help, sum)
 	}
-	var oldestSeconds, highestRate float64
+	var oldestSeconds, highestRate, feedBytes, feedLagSeconds float64
 	for _, replica := range replicas {
 		oldestSeconds = max(oldestSeconds, replica.Agent.GetOldestUndecidedSeconds())
+		feedBytes += float64(replica.Agent.GetFeedBytes())
+		feedLagSeconds = max(feedLagSeconds, replica.Agent.GetFeedLagSeconds())
 		for _, hotKey := range replica.Agent.GetHotKeys() {
 			highestRate = max(highestRate, float64(hotKey.WritesPerSecond))
 		}
 	}
 	sink.emitMetric("agent_oldest_undecided_seconds", "Age of the oldest undecided attempt.", oldestSeconds)
+	sink.emitMetric("agent_feed_bytes", "Size of the change feeds of the shards that this node leads.", feedBytes)
+	sink.emitMetric("agent_feed_lag_seconds", "Age of the oldest write that the consumers of a change feed cannot read yet.", feedLagSeconds)
 	sink.emitMetric("agent_hottest_key_writes_per_second", "Write rate of the most often written key; 0 if no key is hot.", highestRate)
 }
 

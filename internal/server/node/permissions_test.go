@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
@@ -64,4 +66,16 @@ func TestClientCertificatePermitsOnlyTransactions(t *testing.T) {
 	reply := &message.Message{}
 	require.NoError(t, reply.UnmarshalVT(transporttest.Receive(t, replies)))
 	require.Equal(t, "a snapshot request needs the admin role", reply.GetFailure().GetDetail())
+
+	for _, request := range []*message.SnapshotRequest{
+		{Action: message.SnapshotRequest_UPDATE_FEEDS}, {Action: message.SnapshotRequest_PURGE}, {Action: message.SnapshotRequest_BEGIN_RESTORE},
+		{Action: message.SnapshotRequest_PIN, BarrierTimeoutMs: 1},
+	} {
+		request.FeedId = 1 // This admits a client, so the agent must refuse what a consumer does not need.
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			replies, _ := c.sendAsRole(credentials.RoleClient, transport.ChannelProtocol, &message.Message{Body: &message.Message_Snapshot{Snapshot: request}})
+			require.NoError(collect, reply.UnmarshalVT(transporttest.Receive(t, replies)))
+			require.Contains(collect, reply.GetFailure().GetDetail(), "cannot have")
+		}, time.Minute, 50*time.Millisecond)
+	}
 }

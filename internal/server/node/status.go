@@ -116,6 +116,8 @@ func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOpt
 
 		WatchSubscriptions: uint32(statistics.Watches.SubscriptionCount),
 		WatchRegistrations: uint32(statistics.Watches.RegistrationCount),
+		FeedBytes:          statistics.Feeds.RetainedBytes,
+		FeedLagSeconds:     statistics.Feeds.Lag.Seconds(),
 
 		PinnedSnapshots:  statistics.PinnedSnapshots,
 		IsRestoring:      statistics.IsRestoring,

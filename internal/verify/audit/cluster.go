@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -41,6 +42,7 @@ type cluster struct {
 	shardCount        int
 	replicaCount      int
 	rotationStepCount int
+	hasAcceptedLoss   atomic.Bool
 }
 
 // clusterStatus is part of the output of `jubilee status --json`.

@@ -51,6 +51,11 @@ type request struct {
 	Writes              []write       `json:"writes,omitempty"`
 	Keys                []keySelector `json:"keys,omitempty"`
 	ReserveFor          string        `json:"reserveForTransactionId,omitempty"`
+	Feed                string        `json:"feed,omitempty"`
+	Cursor              string        `json:"cursor,omitempty"`
+	Follow              bool          `json:"follow,omitempty"`
+	PartitionIndex      int           `json:"partitionIndex,omitempty"`
+	PartitionCount      int           `json:"partitionCount,omitempty"`
 	// session, if it is not nil, is the library session to use instead of a new one.
 	session *jubilee.Session
 }

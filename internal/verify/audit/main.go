@@ -42,6 +42,7 @@ type options struct {
 	BulkPercent     int           `default:"14" help:"Percentage of the steps on sets that use the family with 672 KB values."`
 	Overlap         bool          `xor:"faults" help:"Run rounds of concurrent faults and membership changes in place of --faults. Needs 3 more storage nodes than replicas."`
 	Snapshots       bool          `help:"Also take exports and backups, restore the newest backups, and check each as a read of every key."`
+	Feed            bool          `help:"Also follow a change feed of all keys, and check it against the history and the data. It keeps every write on disk."`
 	Rotate          bool          `help:"Also rotate the credentials. The nodes must share the audit's credentials directory."`
 	Store           string        `xor:"faults" help:"URL of an empty outside store, as for 'jubilee up'. Select --faults that need no data directory."`
 	Tuning          string        `help:"Tuning of the cluster as YAML fields, such as 'relay_min_nodes: 1, relay_start_rate: 1'."`
@@ -113,6 +114,12 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 		cluster: cluster, load: load, random: rand.New(rand.NewPCG(flags.Seed, 0)), maxStepTime: flags.FaultTime,
 		logger: log.New(output, "", log.Ltime|log.Lmicroseconds),
 	}}
+	if flags.Feed {
+		if run.feed, err = startFeedAudit(ctx, cluster, load, flags.Duration/4); err != nil {
+			return nil, err
+		}
+		defer run.feed.closeClient()
+	}
 	runErr := run.runPhases(ctx)
 	if runErr != nil {
 		status, _ := cluster.runCommand(ctx, "status", "--no-status-records") // runErr is the error to report.
@@ -123,6 +130,10 @@ func runAudit(ctx context.Context, flags options, directory string, output io.Wr
 	logViolations, err := cluster.checkLogs()
 	violations = append(violations, logViolations...)
 	load.history.printSummary(output)
+	if run.feed != nil {
+		violations = append(violations, run.feed.checkFeed(load.history)...)
+		fmt.Fprintf(output, "checked %d transactions of the feed\n", len(run.feed.consumers[0].delivered))
+	}
 	if len(violations) > 0 || runErr != nil {
 		err = errors.Join(err, load.history.writeFile(filepath.Join(directory, "history.jsonl")))
 	}

@@ -61,3 +61,14 @@ func TestAuditPassesUnderOverlappingFaults(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, violations)
 }
+
+func TestAuditChecksAFeedUnderFaults(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	flags := options{
+		Seed: 1, Duration: 8 * time.Second, Clients: minClientCount, Shards: 3, IDRetention: 5 * time.Second, Feed: true,
+		Faults: []string{"kill", "cut-off-shard", "messages", "kill-coordinator"}, FaultTime: 700 * time.Millisecond, BulkPercent: 2,
+	}
+	violations, err := runAudit(t.Context(), flags, t.TempDir(), t.Output())
+	require.NoError(t, err)
+	require.Empty(t, violations)
+}

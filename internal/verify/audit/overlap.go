@@ -246,6 +246,7 @@ func (i *injector) restartRetiredNodes() {
 func (i *injector) runCommand(arguments ...string) (output []byte) {
 	if i.err == nil {
 		i.logger.Print(arguments)
+		i.cluster.hasAcceptedLoss.CompareAndSwap(false, slices.Contains(arguments, "accept-loss"))
 		i.err = waitUntil(i.faultContext, func(ctx context.Context) (err error) {
 			output, err = i.cluster.runCommand(ctx, arguments...)
 			return err

@@ -22,6 +22,8 @@ type auditRun struct {
 	load       *traffic
 	injector   *injector
 	faultNames []string
+	// feed is nil without --feed.
+	feed *feedAudit
 	// backups holds the newest backups that have succeeded.
 	backups       []backup
 	hasExport     bool
@@ -39,6 +41,11 @@ func (r *auditRun) runPhases(ctx context.Context) error {
 	}
 	if err := r.load.readFinalState(ctx); err != nil {
 		return err
+	}
+	if r.feed != nil {
+		if err := r.feed.finishConsumers(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.checkCoverage(); err != nil {
 		return err

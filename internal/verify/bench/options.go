@@ -59,6 +59,8 @@ type Options struct {
 	IDs string
 	// ClientCount is the number of library clients, or of connection pools per coordinator. Default: 2.
 	ClientCount int
+	// FeedConsumerCount, unless it is 0, adds a change feed of all keys, divided among that many consumers.
+	FeedConsumerCount int
 
 	// Rate is the number of transactions offered per second. Default: the result of a search.
 	Rate float64
@@ -177,6 +179,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("scenario %s needs a temporary cluster without other faults", o.Scenario)
 	case o.Scenario == ScenarioClientCrash && o.AbandonRate != nil && *o.AbandonRate > maxCrashCommitCount:
 		return fmt.Errorf("abandon rate %g exceeds the limit %d of scenario %s", *o.AbandonRate, maxCrashCommitCount, o.Scenario)
+	case o.FeedConsumerCount < 0 || o.FeedConsumerCount > 0 && (o.System != nil || o.Distribution != nil):
+		return fmt.Errorf("feed consumer count %d is negative, or the run is distributed or of another system", o.FeedConsumerCount)
 	case o.MaxOutstanding < 1:
 		return fmt.Errorf("max outstanding %d is below 1", o.MaxOutstanding)
 	case slices.ContainsFunc(o.ClosedLoopConcurrencies, func(count int) bool { return count < 1 || count > o.MaxOutstanding }):

@@ -161,6 +161,7 @@ type Result struct {
 	Timeline []Second        `json:"timeline,omitempty"`
 
 	ClosedLoops []ClosedLoopResult `json:"closed_loops,omitempty"`
+	Feed        *FeedResult        `json:"feed,omitempty"`
 
 	// The rest describes a distributed run. Its Result repeats the last of Phases, and has a nil Report
 	// if the check is left for later.
@@ -210,6 +211,10 @@ func (r *Result) formatPhase() string {
 	if worst := r.WorstWindow; worst != nil {
 		addRow(fmt.Sprintf("worst %.0f s", worst.Seconds), "commits p50 %.1f ms, p99 %.1f ms; reads p99 %.1f ms; failed %.3f%%",
 			worst.CommitP50Ms, worst.CommitP99Ms, worst.ReadP99Ms, 100*worst.FailedFraction)
+	}
+	if f := r.Feed; f != nil {
+		addRow("feed", "%d consumers got %d transactions; lag p50 %.0f ms, p99 %.0f ms, max %.0f ms in %d probes",
+			f.ConsumerCount, f.TransactionCount, f.LagP50Ms, f.LagP99Ms, f.LagMaxMs, f.ProbeCount)
 	}
 	addRow("failed", "%d (%.3f%%), besides %d false conditions and %d commits abandoned on purpose",
 		r.FailedCount, 100*r.FailedFraction, r.FalseConditionCount, r.AbandonedCount)

@@ -1919,6 +1919,9 @@ type AgentStatus struct {
 	BlockedKeys        uint32 `protobuf:"varint,10,opt,name=blocked_keys,json=blockedKeys,proto3" json:"blocked_keys,omitempty"`
 	WatchSubscriptions uint32 `protobuf:"varint,40,opt,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
 	WatchRegistrations uint32 `protobuf:"varint,41,opt,name=watch_registrations,json=watchRegistrations,proto3" json:"watch_registrations,omitempty"`
+	// The size of the segments of all change feeds, and the age of the oldest write that their consumers cannot read yet.
+	FeedBytes      uint64  `protobuf:"varint,50,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
+	FeedLagSeconds float64 `protobuf:"fixed64,51,opt,name=feed_lag_seconds,json=feedLagSeconds,proto3" json:"feed_lag_seconds,omitempty"`
 	// Set if undecided_attempts is not 0.
 	OldestUndecidedId      string            `protobuf:"bytes,11,opt,name=oldest_undecided_id,json=oldestUndecidedId,proto3" json:"oldest_undecided_id,omitempty"`
 	OldestUndecidedSeconds float64           `protobuf:"fixed64,12,opt,name=oldest_undecided_seconds,json=oldestUndecidedSeconds,proto3" json:"oldest_undecided_seconds,omitempty"`
@@ -2045,6 +2048,20 @@ func (x *AgentStatus) GetWatchSubscriptions() uint32 {
 func (x *AgentStatus) GetWatchRegistrations() uint32 {
 	if x != nil {
 		return x.WatchRegistrations
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetFeedBytes() uint64 {
+	if x != nil {
+		return x.FeedBytes
+	}
+	return 0
+}
+
+func (x *AgentStatus) GetFeedLagSeconds() float64 {
+	if x != nil {
+		return x.FeedLagSeconds
 	}
 	return 0
 }
@@ -2345,7 +2362,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\x127\n" +
 	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollback\x12\x1f\n" +
 	"\vquorum_size\x18y \x01(\rR\n" +
-	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xe0\a\n" +
+	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xa9\b\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2363,7 +2380,10 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\fblocked_keys\x18\n" +
 	" \x01(\rR\vblockedKeys\x12/\n" +
 	"\x13watch_subscriptions\x18( \x01(\rR\x12watchSubscriptions\x12/\n" +
-	"\x13watch_registrations\x18) \x01(\rR\x12watchRegistrations\x12.\n" +
+	"\x13watch_registrations\x18) \x01(\rR\x12watchRegistrations\x12\x1d\n" +
+	"\n" +
+	"feed_bytes\x182 \x01(\x04R\tfeedBytes\x12(\n" +
+	"\x10feed_lag_seconds\x183 \x01(\x01R\x0efeedLagSeconds\x12.\n" +
 	"\x13oldest_undecided_id\x18\v \x01(\tR\x11oldestUndecidedId\x128\n" +
 	"\x18oldest_undecided_seconds\x18\f \x01(\x01R\x16oldestUndecidedSeconds\x123\n" +
 	"\bhot_keys\x18\r \x03(\v2\x18.jubilee.admin.v1.HotKeyR\ahotKeys\x12N\n" +

@@ -1980,6 +1980,21 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FeedLagSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.FeedLagSeconds))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.FeedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WatchRegistrations != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchRegistrations))
 		i--
@@ -3016,6 +3031,12 @@ func (m *AgentStatus) SizeVT() (n int) {
 	}
 	if m.WatchRegistrations != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WatchRegistrations))
+	}
+	if m.FeedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedBytes))
+	}
+	if m.FeedLagSeconds != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8288,6 +8309,36 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedBytes", wireType)
+			}
+			m.FeedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedLagSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.FeedLagSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file jubilee/v1/transaction.proto.
  */
 export const file_jubilee_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUijgEKDVdhdGNoUmVzcG9uc2USKgoIc25hcHNob3QYASABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRIrCgxpbnRlcnJ1cHRpb24YAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchIkCgVlcnJvchgDIAEoCzIVLmp1YmlsZWUudjEuQ2FsbEVycm9yIpUCCgRJdGVtEgsKA2tleRgBIAEoCRIOCgZleGlzdHMYAiABKAgSDwoHdmVyc2lvbhgDIAEoCRINCgV2YWx1ZRgEIAEoDBIsCgZmaWVsZHMYBSADKAsyHC5qdWJpbGVlLnYxLkl0ZW0uRmllbGRzRW50cnkSMAoIY291bnRlcnMYBiADKAsyHi5qdWJpbGVlLnYxLkl0ZW0uQ291bnRlcnNFbnRyeRIQCghoYXNfbW9yZRgHIAEoCBotCgtGaWVsZHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAw6AjgBGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCKyAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SABCCQoHcmVxdWVzdCI6Cg9FeGVjdXRlUmVzcG9uc2USJwoHcmVzdWx0cxgBIAMoCzIWLmp1YmlsZWUudjEuQ2FsbFJlc3VsdCLSAgoKQ2FsbFJlc3VsdBIPCgdjYWxsX2lkGAEgASgDEiYKBWVycm9yGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3JIABIoCgRyZWFkGAMgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2VIABIsCgZjb21taXQYBCABKAsyGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlSAASLAoGc2V0dGxlGAUgASgLMhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZUgAEjUKC2dldF9vdXRjb21lGAYgASgLMh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2VIABJCChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZUgAQgoKCHJlc3BvbnNlIrEBCglDYWxsRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDXNlc3Npb25fdG9rZW4YAyABKAkSNQoQZmFpbGVkX2NvbmRpdGlvbhgEIAEoCzIbLmp1YmlsZWUudjEuRmFpbGVkQ29uZGl0aW9uEjcKEXVuYXZhaWxhYmxlX3NoYXJkGAUgASgLMhwuanViaWxlZS52MS5VbmF2YWlsYWJsZVNoYXJkKnoKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhUKEU9VVENPTUVfQ09NTUlUVEVEEAESEwoPT1VUQ09NRV9BQk9SVEVEEAISEwoPT1VUQ09NRV9FWFBJUkVEEAMSFQoRT1VUQ09NRV9VTkRFQ0lERUQQBDKEBAoSVHJhbnNhY3Rpb25TZXJ2aWNlEjkKBFJlYWQSFy5qdWJpbGVlLnYxLlJlYWRSZXF1ZXN0GhguanViaWxlZS52MS5SZWFkUmVzcG9uc2USPwoGQ29tbWl0EhkuanViaWxlZS52MS5Db21taXRSZXF1ZXN0GhouanViaWxlZS52MS5Db21taXRSZXNwb25zZRI/CgZTZXR0bGUSGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3QaGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlEksKCkdldE91dGNvbWUSHS5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXF1ZXN0Gh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2USXQoQTmV3VHJhbnNhY3Rpb25JZBIjLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3QaJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRJGCgdFeGVjdXRlEhouanViaWxlZS52MS5FeGVjdXRlUmVxdWVzdBobLmp1YmlsZWUudjEuRXhlY3V0ZVJlc3BvbnNlKAEwARI9CgVXYXRjaBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGS5qdWJpbGVlLnYxLldhdGNoUmVzcG9uc2UwAUInWiVqdWJpbGVlLmV4YW1wbGUvanViaWxlZS9hcGkvanViaWxlZXYxYgZwcm90bzM");
+  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUijgEKDVdhdGNoUmVzcG9uc2USKgoIc25hcHNob3QYASABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRIrCgxpbnRlcnJ1cHRpb24YAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchIkCgVlcnJvchgDIAEoCzIVLmp1YmlsZWUudjEuQ2FsbEVycm9yIvABChJTY2FuQ2hhbmdlc1JlcXVlc3QSDAoEZmVlZBgBIAEoCRIOCgZjdXJzb3IYAiABKAkSMwoFc3RhcnQYAyABKA4yJC5qdWJpbGVlLnYxLlNjYW5DaGFuZ2VzUmVxdWVzdC5TdGFydBIOCgZmb2xsb3cYBCABKAgSFwoPcGFydGl0aW9uX2luZGV4GAUgASgFEhcKD3BhcnRpdGlvbl9jb3VudBgGIAEoBSJFCgVTdGFydBIVChFTVEFSVF9VTlNQRUNJRklFRBAAEhIKDlNUQVJUX1NOQVBTSE9UEAESEQoNU1RBUlRfUFJFU0VOVBACIqUBChNTY2FuQ2hhbmdlc1Jlc3BvbnNlEiYKBWJhdGNoGAEgASgLMhcuanViaWxlZS52MS5DaGFuZ2VCYXRjaBIrCgxpbnRlcnJ1cHRpb24YAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchIkCgVlcnJvchgDIAEoCzIVLmp1YmlsZWUudjEuQ2FsbEVycm9yEhMKC2lzX2NvbXBsZXRlGAQgASgIIpQBCgtDaGFuZ2VCYXRjaBIOCgZjdXJzb3IYASABKAkSNgoMdHJhbnNhY3Rpb25zGAIgAygLMiAuanViaWxlZS52MS5Db21taXR0ZWRUcmFuc2FjdGlvbhIfCgVpdGVtcxgDIAMoCzIQLmp1YmlsZWUudjEuSXRlbRIcChRpc19zbmFwc2hvdF9jb21wbGV0ZRgEIAEoCCJyChRDb21taXR0ZWRUcmFuc2FjdGlvbhIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEiEKBndyaXRlcxgDIAMoCzIRLmp1YmlsZWUudjEuV3JpdGUSDgoGY3Vyc29yGAQgASgJIpUCCgRJdGVtEgsKA2tleRgBIAEoCRIOCgZleGlzdHMYAiABKAgSDwoHdmVyc2lvbhgDIAEoCRINCgV2YWx1ZRgEIAEoDBIsCgZmaWVsZHMYBSADKAsyHC5qdWJpbGVlLnYxLkl0ZW0uRmllbGRzRW50cnkSMAoIY291bnRlcnMYBiADKAsyHi5qdWJpbGVlLnYxLkl0ZW0uQ291bnRlcnNFbnRyeRIQCghoYXNfbW9yZRgHIAEoCBotCgtGaWVsZHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAw6AjgBGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCKyAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SABCCQoHcmVxdWVzdCI6Cg9FeGVjdXRlUmVzcG9uc2USJwoHcmVzdWx0cxgBIAMoCzIWLmp1YmlsZWUudjEuQ2FsbFJlc3VsdCLSAgoKQ2FsbFJlc3VsdBIPCgdjYWxsX2lkGAEgASgDEiYKBWVycm9yGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3JIABIoCgRyZWFkGAMgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2VIABIsCgZjb21taXQYBCABKAsyGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlSAASLAoGc2V0dGxlGAUgASgLMhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZUgAEjUKC2dldF9vdXRjb21lGAYgASgLMh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2VIABJCChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZUgAQgoKCHJlc3BvbnNlIrEBCglDYWxsRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDXNlc3Npb25fdG9rZW4YAyABKAkSNQoQZmFpbGVkX2NvbmRpdGlvbhgEIAEoCzIbLmp1YmlsZWUudjEuRmFpbGVkQ29uZGl0aW9uEjcKEXVuYXZhaWxhYmxlX3NoYXJkGAUgASgLMhwuanViaWxlZS52MS5VbmF2YWlsYWJsZVNoYXJkKnoKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhUKEU9VVENPTUVfQ09NTUlUVEVEEAESEwoPT1VUQ09NRV9BQk9SVEVEEAISEwoPT1VUQ09NRV9FWFBJUkVEEAMSFQoRT1VUQ09NRV9VTkRFQ0lERUQQBDLWBAoSVHJhbnNhY3Rpb25TZXJ2aWNlEjkKBFJlYWQSFy5qdWJpbGVlLnYxLlJlYWRSZXF1ZXN0GhguanViaWxlZS52MS5SZWFkUmVzcG9uc2USPwoGQ29tbWl0EhkuanViaWxlZS52MS5Db21taXRSZXF1ZXN0GhouanViaWxlZS52MS5Db21taXRSZXNwb25zZRI/CgZTZXR0bGUSGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3QaGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlEksKCkdldE91dGNvbWUSHS5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXF1ZXN0Gh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2USXQoQTmV3VHJhbnNhY3Rpb25JZBIjLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlcXVlc3QaJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRJGCgdFeGVjdXRlEhouanViaWxlZS52MS5FeGVjdXRlUmVxdWVzdBobLmp1YmlsZWUudjEuRXhlY3V0ZVJlc3BvbnNlKAEwARI9CgVXYXRjaBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGS5qdWJpbGVlLnYxLldhdGNoUmVzcG9uc2UwARJQCgtTY2FuQ2hhbmdlcxIeLmp1YmlsZWUudjEuU2NhbkNoYW5nZXNSZXF1ZXN0Gh8uanViaWxlZS52MS5TY2FuQ2hhbmdlc1Jlc3BvbnNlMAFCJ1olanViaWxlZS5leGFtcGxlL2p1YmlsZWUvYXBpL2p1YmlsZWV2MWIGcHJvdG8z");
 
 /**
  * @generated from message jubilee.v1.ReadRequest
@@ -177,6 +177,203 @@ export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
   messageDesc(file_jubilee_v1_transaction, 4);
 
 /**
+ * @generated from message jubilee.v1.ScanChangesRequest
+ */
+export type ScanChangesRequest = Message<"jubilee.v1.ScanChangesRequest"> & {
+  /**
+   * The name of the feed.
+   *
+   * @generated from field: string feed = 1;
+   */
+  feed: string;
+
+  /**
+   * Optional: the position to continue from.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * @generated from field: jubilee.v1.ScanChangesRequest.Start start = 3;
+   */
+  start: ScanChangesRequest_Start;
+
+  /**
+   * Waits for new transactions, instead of ending at the present.
+   *
+   * @generated from field: bool follow = 4;
+   */
+  follow: boolean;
+
+  /**
+   * Optional: divides the keys among `partition_count` consumers. The index counts from 0.
+   *
+   * @generated from field: int32 partition_index = 5;
+   */
+  partitionIndex: number;
+
+  /**
+   * @generated from field: int32 partition_count = 6;
+   */
+  partitionCount: number;
+};
+
+/**
+ * Describes the message jubilee.v1.ScanChangesRequest.
+ * Use `create(ScanChangesRequestSchema)` to create a new message.
+ */
+export const ScanChangesRequestSchema: GenMessage<ScanChangesRequest> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 5);
+
+/**
+ * Start selects the position of a consumer without a cursor.
+ *
+ * @generated from enum jubilee.v1.ScanChangesRequest.Start
+ */
+export enum ScanChangesRequest_Start {
+  /**
+   * The oldest retained transaction.
+   *
+   * @generated from enum value: START_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Every item under the feed's prefix, and then the transactions after that snapshot.
+   *
+   * @generated from enum value: START_SNAPSHOT = 1;
+   */
+  SNAPSHOT = 1,
+
+  /**
+   * @generated from enum value: START_PRESENT = 2;
+   */
+  PRESENT = 2,
+}
+
+/**
+ * Describes the enum jubilee.v1.ScanChangesRequest.Start.
+ */
+export const ScanChangesRequest_StartSchema: GenEnum<ScanChangesRequest_Start> = /*@__PURE__*/
+  enumDesc(file_jubilee_v1_transaction, 5, 0);
+
+/**
+ * ScanChangesResponse has exactly one of its fields.
+ *
+ * @generated from message jubilee.v1.ScanChangesResponse
+ */
+export type ScanChangesResponse = Message<"jubilee.v1.ScanChangesResponse"> & {
+  /**
+   * @generated from field: jubilee.v1.ChangeBatch batch = 1;
+   */
+  batch?: ChangeBatch;
+
+  /**
+   * The feed is waiting for a shard. The scan continues.
+   *
+   * @generated from field: jubilee.v1.CallError interruption = 2;
+   */
+  interruption?: CallError;
+
+  /**
+   * The last response after a failure. The status of the call repeats it.
+   *
+   * @generated from field: jubilee.v1.CallError error = 3;
+   */
+  error?: CallError;
+
+  /**
+   * The last response of a scan that has reached the present.
+   *
+   * @generated from field: bool is_complete = 4;
+   */
+  isComplete: boolean;
+};
+
+/**
+ * Describes the message jubilee.v1.ScanChangesResponse.
+ * Use `create(ScanChangesResponseSchema)` to create a new message.
+ */
+export const ScanChangesResponseSchema: GenMessage<ScanChangesResponse> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 6);
+
+/**
+ * ChangeBatch has items of the snapshot, or transactions, or only a later cursor.
+ *
+ * @generated from message jubilee.v1.ChangeBatch
+ */
+export type ChangeBatch = Message<"jubilee.v1.ChangeBatch"> & {
+  /**
+   * The position after the batch.
+   *
+   * @generated from field: string cursor = 1;
+   */
+  cursor: string;
+
+  /**
+   * @generated from field: repeated jubilee.v1.CommittedTransaction transactions = 2;
+   */
+  transactions: CommittedTransaction[];
+
+  /**
+   * They are consistent with each other only once a batch has `is_snapshot_complete`.
+   *
+   * @generated from field: repeated jubilee.v1.Item items = 3;
+   */
+  items: Item[];
+
+  /**
+   * @generated from field: bool is_snapshot_complete = 4;
+   */
+  isSnapshotComplete: boolean;
+};
+
+/**
+ * Describes the message jubilee.v1.ChangeBatch.
+ * Use `create(ChangeBatchSchema)` to create a new message.
+ */
+export const ChangeBatchSchema: GenMessage<ChangeBatch> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 7);
+
+/**
+ * @generated from message jubilee.v1.CommittedTransaction
+ */
+export type CommittedTransaction = Message<"jubilee.v1.CommittedTransaction"> & {
+  /**
+   * @generated from field: string transaction_id = 1;
+   */
+  transactionId: string;
+
+  /**
+   * @generated from field: string version = 2;
+   */
+  version: string;
+
+  /**
+   * The writes under the feed's prefix, sorted by key. Those of one key apply in order. A put has
+   * only a value; its fields and counters follow as further writes.
+   *
+   * @generated from field: repeated jubilee.v1.Write writes = 3;
+   */
+  writes: Write[];
+
+  /**
+   * The position after the transaction.
+   *
+   * @generated from field: string cursor = 4;
+   */
+  cursor: string;
+};
+
+/**
+ * Describes the message jubilee.v1.CommittedTransaction.
+ * Use `create(CommittedTransactionSchema)` to create a new message.
+ */
+export const CommittedTransactionSchema: GenMessage<CommittedTransaction> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 8);
+
+/**
  * @generated from message jubilee.v1.Item
  */
 export type Item = Message<"jubilee.v1.Item"> & {
@@ -225,7 +422,7 @@ export type Item = Message<"jubilee.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 5);
+  messageDesc(file_jubilee_v1_transaction, 9);
 
 /**
  * Condition is a predicate on one key. It has exactly one kind.
@@ -279,7 +476,7 @@ export type Condition = Message<"jubilee.v1.Condition"> & {
  * Use `create(ConditionSchema)` to create a new message.
  */
 export const ConditionSchema: GenMessage<Condition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 6);
+  messageDesc(file_jubilee_v1_transaction, 10);
 
 /**
  * @generated from message jubilee.v1.FieldEquals
@@ -301,7 +498,7 @@ export type FieldEquals = Message<"jubilee.v1.FieldEquals"> & {
  * Use `create(FieldEqualsSchema)` to create a new message.
  */
 export const FieldEqualsSchema: GenMessage<FieldEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 7);
+  messageDesc(file_jubilee_v1_transaction, 11);
 
 /**
  * @generated from message jubilee.v1.FieldExists
@@ -325,7 +522,7 @@ export type FieldExists = Message<"jubilee.v1.FieldExists"> & {
  * Use `create(FieldExistsSchema)` to create a new message.
  */
 export const FieldExistsSchema: GenMessage<FieldExists> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 8);
+  messageDesc(file_jubilee_v1_transaction, 12);
 
 /**
  * CounterEquals holds if the counter exists and has the value. An absent counter does not equal 0.
@@ -349,7 +546,7 @@ export type CounterEquals = Message<"jubilee.v1.CounterEquals"> & {
  * Use `create(CounterEqualsSchema)` to create a new message.
  */
 export const CounterEqualsSchema: GenMessage<CounterEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 9);
+  messageDesc(file_jubilee_v1_transaction, 13);
 
 /**
  * Write is an operation on one key. It has exactly one kind.
@@ -403,7 +600,7 @@ export type Write = Message<"jubilee.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 10);
+  messageDesc(file_jubilee_v1_transaction, 14);
 
 /**
  * Put replaces the whole item.
@@ -432,7 +629,7 @@ export type Put = Message<"jubilee.v1.Put"> & {
  * Use `create(PutSchema)` to create a new message.
  */
 export const PutSchema: GenMessage<Put> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 11);
+  messageDesc(file_jubilee_v1_transaction, 15);
 
 /**
  * @generated from message jubilee.v1.Delete
@@ -445,7 +642,7 @@ export type Delete = Message<"jubilee.v1.Delete"> & {
  * Use `create(DeleteSchema)` to create a new message.
  */
 export const DeleteSchema: GenMessage<Delete> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 12);
+  messageDesc(file_jubilee_v1_transaction, 16);
 
 /**
  * SetField creates the key if it is absent.
@@ -469,7 +666,7 @@ export type SetField = Message<"jubilee.v1.SetField"> & {
  * Use `create(SetFieldSchema)` to create a new message.
  */
 export const SetFieldSchema: GenMessage<SetField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 13);
+  messageDesc(file_jubilee_v1_transaction, 17);
 
 /**
  * @generated from message jubilee.v1.DeleteField
@@ -486,7 +683,7 @@ export type DeleteField = Message<"jubilee.v1.DeleteField"> & {
  * Use `create(DeleteFieldSchema)` to create a new message.
  */
 export const DeleteFieldSchema: GenMessage<DeleteField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 14);
+  messageDesc(file_jubilee_v1_transaction, 18);
 
 /**
  * AddCounter creates the key if it is absent. A counter starts at 0.
@@ -522,7 +719,7 @@ export type AddCounter = Message<"jubilee.v1.AddCounter"> & {
  * Use `create(AddCounterSchema)` to create a new message.
  */
 export const AddCounterSchema: GenMessage<AddCounter> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 15);
+  messageDesc(file_jubilee_v1_transaction, 19);
 
 /**
  * @generated from message jubilee.v1.CommitRequest
@@ -567,7 +764,7 @@ export type CommitRequest = Message<"jubilee.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 16);
+  messageDesc(file_jubilee_v1_transaction, 20);
 
 /**
  * @generated from message jubilee.v1.CommitResponse
@@ -591,7 +788,7 @@ export type CommitResponse = Message<"jubilee.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 17);
+  messageDesc(file_jubilee_v1_transaction, 21);
 
 /**
  * @generated from message jubilee.v1.SettleRequest
@@ -615,7 +812,7 @@ export type SettleRequest = Message<"jubilee.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 18);
+  messageDesc(file_jubilee_v1_transaction, 22);
 
 /**
  * @generated from message jubilee.v1.SettleResponse
@@ -644,7 +841,7 @@ export type SettleResponse = Message<"jubilee.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 19);
+  messageDesc(file_jubilee_v1_transaction, 23);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeRequest
@@ -668,7 +865,7 @@ export type GetOutcomeRequest = Message<"jubilee.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 20);
+  messageDesc(file_jubilee_v1_transaction, 24);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeResponse
@@ -697,7 +894,7 @@ export type GetOutcomeResponse = Message<"jubilee.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 21);
+  messageDesc(file_jubilee_v1_transaction, 25);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdRequest
@@ -714,7 +911,7 @@ export type NewTransactionIdRequest = Message<"jubilee.v1.NewTransactionIdReques
  * Use `create(NewTransactionIdRequestSchema)` to create a new message.
  */
 export const NewTransactionIdRequestSchema: GenMessage<NewTransactionIdRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 22);
+  messageDesc(file_jubilee_v1_transaction, 26);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdResponse
@@ -738,7 +935,7 @@ export type NewTransactionIdResponse = Message<"jubilee.v1.NewTransactionIdRespo
  * Use `create(NewTransactionIdResponseSchema)` to create a new message.
  */
 export const NewTransactionIdResponseSchema: GenMessage<NewTransactionIdResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 23);
+  messageDesc(file_jubilee_v1_transaction, 27);
 
 /**
  * Rejection is the error detail that states what became of a call. An error without it leaves the outcome
@@ -768,7 +965,7 @@ export type Rejection = Message<"jubilee.v1.Rejection"> & {
  * Use `create(RejectionSchema)` to create a new message.
  */
 export const RejectionSchema: GenMessage<Rejection> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 24);
+  messageDesc(file_jubilee_v1_transaction, 28);
 
 /**
  * FailedCondition is the error detail of `failed_precondition`.
@@ -812,7 +1009,7 @@ export type FailedCondition = Message<"jubilee.v1.FailedCondition"> & {
  * Use `create(FailedConditionSchema)` to create a new message.
  */
 export const FailedConditionSchema: GenMessage<FailedCondition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 25);
+  messageDesc(file_jubilee_v1_transaction, 29);
 
 /**
  * UnavailableShard is an error detail that names the shard that did not answer.
@@ -831,7 +1028,7 @@ export type UnavailableShard = Message<"jubilee.v1.UnavailableShard"> & {
  * Use `create(UnavailableShardSchema)` to create a new message.
  */
 export const UnavailableShardSchema: GenMessage<UnavailableShard> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 26);
+  messageDesc(file_jubilee_v1_transaction, 30);
 
 /**
  * ExecuteRequest holds independent calls. They run concurrently, in no particular order.
@@ -850,7 +1047,7 @@ export type ExecuteRequest = Message<"jubilee.v1.ExecuteRequest"> & {
  * Use `create(ExecuteRequestSchema)` to create a new message.
  */
 export const ExecuteRequestSchema: GenMessage<ExecuteRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 27);
+  messageDesc(file_jubilee_v1_transaction, 31);
 
 /**
  * Call is one call of another method of the service.
@@ -913,7 +1110,7 @@ export type Call = Message<"jubilee.v1.Call"> & {
  * Use `create(CallSchema)` to create a new message.
  */
 export const CallSchema: GenMessage<Call> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 28);
+  messageDesc(file_jubilee_v1_transaction, 32);
 
 /**
  * ExecuteResponse holds the results of calls that have ended, in no particular order.
@@ -932,7 +1129,7 @@ export type ExecuteResponse = Message<"jubilee.v1.ExecuteResponse"> & {
  * Use `create(ExecuteResponseSchema)` to create a new message.
  */
 export const ExecuteResponseSchema: GenMessage<ExecuteResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 29);
+  messageDesc(file_jubilee_v1_transaction, 33);
 
 /**
  * @generated from message jubilee.v1.CallResult
@@ -990,7 +1187,7 @@ export type CallResult = Message<"jubilee.v1.CallResult"> & {
  * Use `create(CallResultSchema)` to create a new message.
  */
 export const CallResultSchema: GenMessage<CallResult> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 30);
+  messageDesc(file_jubilee_v1_transaction, 34);
 
 /**
  * CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
@@ -1033,7 +1230,7 @@ export type CallError = Message<"jubilee.v1.CallError"> & {
  * Use `create(CallErrorSchema)` to create a new message.
  */
 export const CallErrorSchema: GenMessage<CallError> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 31);
+  messageDesc(file_jubilee_v1_transaction, 35);
 
 /**
  * @generated from enum jubilee.v1.Outcome
@@ -1155,6 +1352,17 @@ export const TransactionService: GenService<{
     methodKind: "server_streaming";
     input: typeof ReadRequestSchema;
     output: typeof WatchResponseSchema;
+  },
+  /**
+   * ScanChanges sends the committed transactions of a change feed, in causal order. After `unavailable` or
+   * `resource_exhausted`, call it again with the latest cursor.
+   *
+   * @generated from rpc jubilee.v1.TransactionService.ScanChanges
+   */
+  scanChanges: {
+    methodKind: "server_streaming";
+    input: typeof ScanChangesRequestSchema;
+    output: typeof ScanChangesResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_jubilee_v1_transaction, 0);

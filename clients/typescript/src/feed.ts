@@ -1,0 +1,143 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
+import type { CredentialSource } from "./credentials.js";
+import { checkProperties, JubileeError } from "./errors.js";
+import * as api from "./generated/jubilee/v1/transaction_pb.js";
+import { convertItem, copyBytes, type Item } from "./item.js";
+import { convertCallError, maxBackoffMs, retryableCodes } from "./pool.js";
+import { convertStreamError, WatchConnection, type WatchOptions } from "./watch.js";
+
+export interface ScanChangesRequest {
+  /** The name of the feed. */
+  readonly feed: string;
+  /** The position to continue from. `start` is then ignored. */
+  readonly cursor?: string | undefined;
+  /** The oldest retained transaction (the default), a snapshot of all items under the feed's prefix, or the present. */
+  readonly start?: "oldest" | "snapshot" | "present" | undefined;
+  /** Waits for new transactions, instead of ending at the present. */
+  readonly follow?: boolean | undefined;
+  /** Divides the keys among `count` consumers. `index` counts from 0. */
+  readonly partition?: { readonly index: number; readonly count: number } | undefined;
+}
+
+/** One write of a committed transaction. A `putItem` appears as a put, followed by one change per field and counter. */
+export type Change = { readonly key: string } & (
+  | { readonly kind: "put"; readonly value: Buffer }
+  | { readonly kind: "delete" }
+  | { readonly kind: "setField"; readonly field: string; readonly value: Buffer }
+  | { readonly kind: "deleteField"; readonly field: string }
+  | { readonly kind: "addCounter"; readonly counter: string; readonly delta: bigint }
+);
+
+export interface CommittedTransaction {
+  readonly transactionId: string;
+  readonly version: string;
+  /** Its writes under the feed's prefix, sorted by key. Those of one key apply in order. */
+  readonly changes: Change[];
+  /** The position after the transaction. */
+  readonly cursor: string;
+}
+
+/** Items of the snapshot, or transactions, or only a later cursor. */
+export interface ChangeBatch {
+  /** They are consistent with each other only once a batch has `isSnapshotComplete`. */
+  readonly items: Item[];
+  readonly isSnapshotComplete: boolean;
+  readonly transactions: CommittedTransaction[];
+  /** The position after the batch. */
+  readonly cursor: string;
+}
+
+const starts = new Map([
+  ["oldest", api.ScanChangesRequest_Start.UNSPECIFIED],
+  ["snapshot", api.ScanChangesRequest_Start.SNAPSHOT],
+  ["present", api.ScanChangesRequest_Start.PRESENT],
+]);
+
+function convertRequest(request: ScanChangesRequest): api.ScanChangesRequest {
+  checkProperties("scanChanges request", request, ["feed", "cursor", "start", "follow", "partition"]);
+  const { feed, cursor = "", follow = false, partition: { index, count } = { index: 0, count: 1 } } = request;
+  const start = starts.get(request.start ?? "oldest");
+  if (typeof feed !== "string" || typeof cursor !== "string" || typeof follow !== "boolean" || start === undefined) {
+    throw new JubileeError("invalid_argument", `feed and cursor must be strings, follow a boolean, and start one of ${[...starts.keys()].join(", ")}`);
+  }
+  if (!Number.isInteger(index) || !Number.isInteger(count) || index < 0 || index >= count || count >= 2 ** 31) {
+    throw new JubileeError("invalid_argument", `partition index ${index} is not an integer from 0 to below the count ${count}`);
+  }
+  return create(api.ScanChangesRequestSchema, { feed, cursor, start, follow, partitionIndex: index, partitionCount: count });
+}
+
+function convertWrite({ key, kind }: api.Write): Change {
+  switch (kind.case) {
+    case "put": return { kind: "put", key, value: copyBytes(kind.value.value) };
+    case "delete": return { kind: "delete", key };
+    case "setField": return { kind: "setField", key, field: kind.value.field, value: copyBytes(kind.value.value) };
+    case "deleteField": return { kind: "deleteField", key, field: kind.value.field };
+    case "addCounter": return { kind: "addCounter", key, counter: kind.value.counter, delta: kind.value.delta };
+    default: throw new JubileeError("invalid_argument", `the write of key ${JSON.stringify(key)} has a kind that needs a later client`);
+  }
+}
+
+function convertBatch({ items, isSnapshotComplete, transactions, cursor }: api.ChangeBatch): ChangeBatch {
+  return {
+    items: items.map(convertItem), isSnapshotComplete, cursor,
+    transactions: transactions.map(({ transactionId, version, writes, cursor }) => ({ transactionId, version, changes: writes.map(convertWrite), cursor })),
+  };
+}
+
+/** Runs each scan on a connection of its own, so that a slow consumer delays no other call. */
+export class FeedPool {
+  readonly #closeController = new AbortController();
+
+  constructor(private readonly urls: readonly string[], private readonly credentialSource: CredentialSource) {}
+
+  close(): void {
+    this.#closeController.abort();
+  }
+
+  /** Repeats the call of `ScanChanges`, each time from the latest cursor, until an error that a repetition would not change. */
+  async *scanChanges(request: ScanChangesRequest, options: WatchOptions): AsyncGenerator<ChangeBatch, void> {
+    checkProperties("scanChanges options", options, ["signal", "onInterruption"]);
+    const message = convertRequest(request);
+    const signal = AbortSignal.any([this.#closeController.signal, ...(options.signal ? [options.signal] : [])]);
+    for (let index = Math.floor(Math.random() * this.urls.length), failureCount = 0; !signal.aborted; index++) {
+      const previousCursor = message.cursor;
+      const end = yield* this.#receiveStream(this.urls[index % this.urls.length]!, message, { ...options, signal });
+      if (end === "complete") return;
+      if (end === "retired" || signal.aborted) continue;
+      if (!retryableCodes.includes(end.code)) throw end;
+      options.onInterruption?.(end);
+      failureCount = message.cursor === previousCursor ? failureCount + 1 : 1;
+      const backoffMs = Math.random() * Math.min(50 * 2 ** failureCount, maxBackoffMs);
+      await sleep(backoffMs, undefined, { signal }).catch(() => undefined); // The loop reports the abort.
+    }
+    const cause = this.#closeController.signal.aborted ? "client is closed" : "signal is aborted";
+    throw new JubileeError("canceled", `scanChanges: the ${cause}`, { cause: signal.reason });
+  }
+
+  /** Moves the cursor of `message` past each batch, and returns what has ended the stream. */
+  async *#receiveStream(url: string, message: api.ScanChangesRequest, options: WatchOptions & { signal: AbortSignal }):
+      AsyncGenerator<ChangeBatch, JubileeError | "complete" | "retired"> {
+    const connection = new WatchConnection(url, this.credentialSource.getCredentials());
+    connection.addWatch();
+    try {
+      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}` };
+      const responses = connection.service.scanChanges({ ...message }, { headers, signal: options.signal })[Symbol.asyncIterator]();
+      for (;;) {
+        // Only a failure of the stream is caught: an exception of `onInterruption` or of a conversion ends the scan.
+        const next = await responses.next().catch((cause: unknown) => ({ done: true as const, value: cause }));
+        if (next.done) return connection.isRetired ? "retired" : convertStreamError(url, next.value ?? "the stream ended without a last response");
+        const { batch, interruption, error, isComplete } = next.value;
+        if (isComplete) return "complete";
+        if (error) return error.code === "not_found" ? new JubileeError("not_found", error.message) : convertCallError(error);
+        if (interruption) options.onInterruption?.(convertCallError(interruption));
+        if (batch) {
+          message.cursor = batch.cursor;
+          yield convertBatch(batch);
+        }
+      }
+    } finally {
+      connection.removeWatch();
+    }
+  }
+}

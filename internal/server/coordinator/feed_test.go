@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/jubileetest"
+)
+
+func (s *testServer) startScan(request *jubileev1.ScanChangesRequest) *connect.ServerStreamForClient[jubileev1.ScanChangesResponse] {
+	stream, err := s.client.ScanChanges(s.Context(), connect.NewRequest(request))
+	require.NoError(s, err)
+	return stream
+}
+
+func TestScanChangesStreamsToThePresent(t *testing.T) {
+	runOnBothProtocols(t, Options{}, func(s *testServer) {
+		absent := s.startScan(&jubileev1.ScanChangesRequest{Feed: "cards"})
+		require.True(s, absent.Receive(), absent.Err())
+		require.Equal(s, "not_found", absent.Msg().GetError().GetCode())
+		require.False(s, absent.Receive())
+		require.Equal(s, connect.CodeNotFound, connect.CodeOf(absent.Err()))
+
+		require.NoError(s, s.cluster.CreateFeed(s.Context(), "cards", jubileetest.FeedOptions{KeyPrefix: "card"}))
+		committed := s.mustCommit(removedMember)
+		stream := s.startScan(&jubileev1.ScanChangesRequest{Feed: "cards"})
+		var transactions []*jubileev1.CommittedTransaction
+		for stream.Receive() && !stream.Msg().GetIsComplete() {
+			transactions = append(transactions, stream.Msg().GetBatch().GetTransactions()...)
+		}
+		require.False(s, stream.Receive())
+		require.NoError(s, stream.Err())
+		require.Len(s, transactions, 1)
+		require.Equal(s, committed.GetVersion(), transactions[0].GetVersion())
+		require.Len(s, transactions[0].GetWrites(), 1)
+		require.Equal(s, "secret", string(transactions[0].GetWrites()[0].GetPut().GetValue()))
+	})
+}
+
+func TestFeedScansHaveTheirOwnLimitAndEndAtShutdown(t *testing.T) {
+	runOnBothProtocols(t, Options{MaxCalls: 16, MaxFeedScans: 20}, func(s *testServer) {
+		require.NoError(s, s.cluster.CreateFeed(s.Context(), "cards", jubileetest.FeedOptions{}))
+		var stream *connect.ServerStreamForClient[jubileev1.ScanChangesResponse]
+		request := &jubileev1.ScanChangesRequest{Feed: "cards", Follow: true}
+		for range 20 {
+			stream = s.startScan(request)
+			require.True(s, stream.Receive(), stream.Err())
+			require.NotEmpty(s, stream.Msg().GetBatch().GetCursor())
+		}
+		refused := s.startScan(request)
+		require.True(s, refused.Receive(), refused.Err())
+		require.Equal(s, "coordinator is at its limit of 20 feed scans", refused.Msg().GetError().GetMessage())
+		s.readItem("card")
+		s.stop()
+		for stream.Receive() {
+			require.False(s, stream.Msg().GetIsComplete())
+		}
+		require.EqualError(s, stream.Err(), "unavailable: coordinator is shutting down")
+	})
+}
