@@ -34,12 +34,23 @@ func (e feedEnvironment) ScheduleAfter(delay time.Duration, callback func()) {
 	e.agent.scheduleAfter(delay, callback)
 }
 
-func (e feedEnvironment) ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, done func(kv.Version)) {
-	e.agent.writeOwnRecord(storeKey, expected, block, done)
+func (e feedEnvironment) selectQueue(isBulk bool) *operationList {
+	if isBulk {
+		return &e.agent.queuedLargeWrites
+	}
+	return &e.agent.queuedWrites
 }
 
-func (e feedEnvironment) WriteRecord(storeKey string, expected kv.Version, value []byte, done func()) {
-	e.agent.writeRecord(storeKey, expected, value, func(kv.Result) { done() })
+func (e feedEnvironment) ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version)) {
+	e.agent.queueOwnRecord(e.selectQueue(isBulk), storeKey, expected, block, done)
+}
+
+func (e feedEnvironment) CreateRecord(storeKey string, block *record.ChangeBlock, isBulk bool, done func()) {
+	e.selectQueue(isBulk).addOperation(encodeCAS(storeKey, 0, block), completion{done: func(kv.Result) { done() }})
+}
+
+func (e feedEnvironment) DeleteRecord(storeKey string, expected kv.Version, done func()) {
+	e.agent.writeRecord(storeKey, expected, nil, func(kv.Result) { done() })
 }
 
 func (e feedEnvironment) ScanPage(request kv.ScanRequest, done func(kv.ScanResult)) {

@@ -19,7 +19,13 @@ const maxSegmentSpan hlc.Timestamp = 1 << 33
 
 // segmentKey is the decoded store key of a segment. The segments of a feed are in the order of firstTs.
 type segmentKey struct {
-	feedID, firstTs, epoch, serialNumber uint64
+	feedID, firstTs, epoch, serialNumber, lastTs uint64
+	// offset is approximately the size of all earlier segments of the feed on this shard.
+	offset uint64
+}
+
+func (k segmentKey) formatStoreKey() string {
+	return formatKey(SegmentKeyPrefix, k.feedID, k.firstTs, k.epoch, k.serialNumber, k.lastTs, k.offset)
 }
 
 func formatKey(prefix string, numbers ...uint64) string {
@@ -30,18 +36,16 @@ func formatKey(prefix string, numbers ...uint64) string {
 	return string(key)
 }
 
-// parseKey is the inverse of formatKey, for a prefix of one byte.
-func parseKey(storeKey string, numbers ...*uint64) error {
-	if len(storeKey) != 1+8*len(numbers) {
-		return fmt.Errorf("store key %q of a feed has %d bytes, expected %d", storeKey, len(storeKey), 1+8*len(numbers))
+// parseSegmentKey stops the agent and returns false if storeKey is malformed.
+func (l *Log) parseSegmentKey(storeKey string) (key segmentKey, isValid bool) {
+	numbers := [...]*uint64{&key.feedID, &key.firstTs, &key.epoch, &key.serialNumber, &key.lastTs, &key.offset}
+	encoded := []byte(storeKey[len(SegmentKeyPrefix):])
+	if len(encoded) != 8*len(numbers) {
+		l.environment.StopAgent(fmt.Errorf("parse segment key %q: malformed", storeKey))
+		return key, false
 	}
 	for index, number := range numbers {
-		*number = binary.BigEndian.Uint64([]byte(storeKey[1+8*index:]))
+		*number = binary.BigEndian.Uint64(encoded[8*index:])
 	}
-	return nil
-}
-
-func parseSegmentKey(storeKey string) (key segmentKey, err error) {
-	err = parseKey(storeKey, &key.feedID, &key.firstTs, &key.epoch, &key.serialNumber)
-	return key, err
+	return key, true
 }

@@ -23,7 +23,7 @@ type Config struct {
 	PurgeDelay time.Duration
 	// LowSpaceRetention bounds every retention while the store refuses writes.
 	LowSpaceRetention time.Duration
-	// TargetRecordBytes ends a prepare record or a segment. Its last write may exceed it.
+	// TargetRecordBytes bounds a prepare record or a segment, unless it has only one write.
 	TargetRecordBytes int
 	// MaxScanLimit bounds the records of one Scan.
 	MaxScanLimit int
@@ -47,10 +47,12 @@ type Environment interface {
 	// TrackAttempt returns the Attempt of encoded, and later passes its outcome to Log.ResolveAttempt.
 	TrackAttempt(encoded *record.AttemptRef) *Attempt
 	ScheduleAfter(delay time.Duration, callback func())
-	// ReplaceRecord writes a record that no other agent writes.
-	ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, done func(kv.Version))
-	// WriteRecord is a CAS whose mismatch is ignored. It deletes the record if value is nil.
-	WriteRecord(storeKey string, expected kv.Version, value []byte, done func())
+	// ReplaceRecord writes a record that no other agent writes. isBulk selects the queue of large records, which
+	// delays other writes by at most one batch.
+	ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version))
+	// CreateRecord and DeleteRecord ignore a mismatch.
+	CreateRecord(storeKey string, block *record.ChangeBlock, isBulk bool, done func())
+	DeleteRecord(storeKey string, expected kv.Version, done func())
 	ScanPage(request kv.ScanRequest, done func(kv.ScanResult))
 	// StopAgent ends the agent, which must not guess the content of a malformed record.
 	StopAgent(err error)
@@ -229,11 +231,9 @@ func (l *Log) GetStatistics() Statistics {
 }
 
 // decodeBlock stops the agent and returns nil if stored is malformed.
-func (l *Log) decodeBlock(stored kv.Entry, keyErr error) *record.ChangeBlock {
-	block, err := &record.ChangeBlock{}, keyErr
-	if err == nil {
-		err = record.DecodeSharedBlock(stored.Value, block)
-	}
+func (l *Log) decodeBlock(stored kv.Entry) *record.ChangeBlock {
+	block := &record.ChangeBlock{}
+	err := record.DecodeSharedBlock(stored.Value, block)
 	if err == nil && len(block.Changes) == 0 {
 		err = errEmptyBlock
 	}
@@ -272,7 +272,7 @@ func (l *Log) deleteRecords(entries []kv.Entry, done func()) {
 		}
 	}
 	for _, stored := range entries {
-		l.environment.WriteRecord(stored.Key, stored.Version, nil, countDeletion)
+		l.environment.DeleteRecord(stored.Key, stored.Version, countDeletion)
 	}
 	countDeletion()
 }

@@ -68,7 +68,10 @@ func (p *Page) AddSegments(result kv.ScanResult, isLate bool) {
 	limit := min(4*p.nextScan.Limit, p.log.config.MaxScanLimit)
 	p.nextScan.Limit = 0
 	for _, stored := range result.Entries {
-		key, err := parseSegmentKey(stored.Key)
+		key, isValid := p.log.parseSegmentKey(stored.Key)
+		if !isValid {
+			return
+		}
 		hasProgress := key.firstTs > p.request.AfterTs+1 || len(p.segments) == 0 && key.firstTs > p.startTs
 		//mutation:F6.slowStore false 3 of 3
 		if hasProgress && (p.sizeBytes >= p.getMaxBytes() || isLate) {
@@ -76,13 +79,14 @@ func (p *Page) AddSegments(result kv.ScanResult, isLate bool) {
 			p.throughTs, p.endTs, p.hasMore = max(key.firstTs-1, p.request.AfterTs), key.firstTs, true
 			return
 		}
-		block := p.log.decodeBlock(stored, err)
+		if key.lastTs <= p.request.AfterTs {
+			continue
+		}
+		block := p.log.decodeBlock(stored)
 		if block == nil {
 			return
 		}
-		if getLastTs(block) > p.request.AfterTs {
-			p.segments, p.sizeBytes = append(p.segments, block), p.sizeBytes+max(len(stored.Value), minSegmentBytes)
-		}
+		p.segments, p.sizeBytes = append(p.segments, block), p.sizeBytes+max(len(stored.Value), minSegmentBytes)
 	}
 	if result.HasMore {
 		segmentBytes := max(len(result.Entries[0].Value), minSegmentBytes)

@@ -36,6 +36,7 @@ type entry struct {
 	attempt    *Attempt
 	container  *prepareRecord
 	commitTs   hlc.Timestamp
+	sizeBytes  int
 	isFinished bool
 }
 
@@ -68,45 +69,56 @@ type prepareRecords struct {
 // IsLogging reports whether the shard has a feed.
 func (l *Log) IsLogging() bool { return len(l.stored.GetLogs()) > 0 }
 
-// LogPrepare implements F3 for a Prepare that has executed.
+// LogPrepare implements F3 for a Prepare that has executed. A large one gets records of its own.
 func (l *Log) LogPrepare(prepare *message.PrepareRequest, getAttempt func() *Attempt) {
-	var attempt *Attempt
-	var current *entry
-	for _, key := range prepare.Keys {
-		hasKey := func(feed *record.Feed) bool { return strings.HasPrefix(key.Key, feed.KeyPrefix) }
-		if len(key.Operations) == 0 || !slices.ContainsFunc(l.stored.Catalog.Feeds, hasKey) {
-			continue
+	writes, sizeBytes := l.selectLoggedWrites(prepare)
+	if len(writes) == 0 {
+		return
+	}
+	attempt := getAttempt()
+	//mutation:F3.logAgain replace attempt.catalog == l.stored.Catalog => len(attempt.entries) > 0
+	if attempt.catalog == l.stored.Catalog {
+		return
+	}
+	attempt.catalog = l.stored.Catalog
+	if l.openBytes+sizeBytes > l.config.TargetRecordBytes {
+		l.WriteOpenRecord()
+	}
+	if sizeBytes <= l.config.TargetRecordBytes {
+		l.addOpenEntry(attempt, prepare.Attempt, writes, sizeBytes)
+		return
+	}
+	for len(writes) > 0 {
+		count, entryBytes := 1, writes[0].SizeVT()
+		for ; count < len(writes) && entryBytes+writes[count].SizeVT() <= l.config.TargetRecordBytes; count++ {
+			entryBytes += writes[count].SizeVT()
 		}
-		if attempt == nil {
-			attempt = getAttempt()
-			//mutation:F3.logAgain replace attempt.catalog == l.stored.Catalog => len(attempt.entries) > 0
-			if attempt.catalog == l.stored.Catalog {
-				return
-			}
-			attempt.catalog = l.stored.Catalog
-		}
-		if current == nil {
-			current = l.addOpenEntry(attempt, prepare.Attempt)
-		}
-		write := &record.KeyWrite{Key: key.Key, Operations: key.Operations}
-		current.change.Writes = append(current.change.Writes, write)
-		l.openBytes += write.SizeVT()
-		if l.openBytes >= l.config.TargetRecordBytes {
-			l.WriteOpenRecord()
-			current = nil
-		}
+		l.addOpenEntry(attempt, prepare.Attempt, writes[:count], entryBytes)
+		l.writeRecord(true)
+		writes = writes[count:]
 	}
 }
 
-func (l *Log) addOpenEntry(attempt *Attempt, encoded *record.AttemptRef) *entry {
+func (l *Log) selectLoggedWrites(prepare *message.PrepareRequest) (writes []*record.KeyWrite, sizeBytes int) {
+	for _, key := range prepare.Keys {
+		hasKey := func(feed *record.Feed) bool { return strings.HasPrefix(key.Key, feed.KeyPrefix) }
+		if len(key.Operations) > 0 && slices.ContainsFunc(l.stored.Catalog.Feeds, hasKey) {
+			write := &record.KeyWrite{Key: key.Key, Operations: key.Operations}
+			writes, sizeBytes = append(writes, write), sizeBytes+write.SizeVT()
+		}
+	}
+	return writes, sizeBytes
+}
+
+func (l *Log) addOpenEntry(attempt *Attempt, encoded *record.AttemptRef, writes []*record.KeyWrite, sizeBytes int) {
 	if l.openRecord == nil {
 		l.openRecord = l.allocateRecord()
 		l.openRecord.useCount++
 	}
 	added := l.addEntry(attempt, l.openRecord, encoded, l.clock.Tick())
-	l.openRecord.unwritten = append(l.openRecord.unwritten, added)
+	added.change.Writes, added.sizeBytes = writes, sizeBytes
+	l.openRecord.unwritten, l.openBytes = append(l.openRecord.unwritten, added), l.openBytes+sizeBytes
 	attempt.unstoredCount++
-	return added
 }
 
 func (l *Log) addEntry(attempt *Attempt, container *prepareRecord, encoded *record.AttemptRef, prepareTs hlc.Timestamp) *entry {
@@ -143,14 +155,17 @@ func (l *Log) addRecord(added *prepareRecord) *prepareRecord {
 
 // WriteOpenRecord stores the entries of the current Flush.
 func (l *Log) WriteOpenRecord() {
-	written, block := l.openRecord, &l.scratchBlock
-	if written == nil {
-		return
+	if l.openRecord != nil {
+		l.writeRecord(false)
 	}
+}
+
+func (l *Log) writeRecord(isBulk bool) {
+	written, block := l.openRecord, &l.scratchBlock
 	for _, e := range written.unwritten {
 		block.Changes = append(block.Changes, &e.change)
 	}
-	l.environment.ReplaceRecord(written.storeKey, written.storeVersion, block, func(version kv.Version) {
+	l.environment.ReplaceRecord(written.storeKey, written.storeVersion, block, isBulk, func(version kv.Version) {
 		written.storeVersion, written.firstTs = version, written.unwritten[0].change.Timestamp
 		for _, e := range written.unwritten {
 			e.attempt.unstoredCount--
@@ -177,7 +192,7 @@ func (l *Log) releaseRecord(released *prepareRecord) {
 }
 
 func (l *Log) deletePrepareRecord(deleted *prepareRecord) {
-	l.environment.WriteRecord(deleted.storeKey, deleted.storeVersion, nil, func() { delete(l.recordsByKey, deleted.storeKey) })
+	l.environment.DeleteRecord(deleted.storeKey, deleted.storeVersion, func() { delete(l.recordsByKey, deleted.storeKey) })
 }
 
 func (l *Log) finishEntry(finished *entry) {
@@ -201,7 +216,7 @@ func (l *Log) ResolveAttempt(attempt *Attempt, commitTs hlc.Timestamp) {
 func (l *Log) recoverEntries() {
 	l.scanRecords(PrepareKeyPrefix, formatKey(PrepareKeyPrefix, l.epoch), func(entries []kv.Entry, next func()) {
 		for _, stored := range entries {
-			block := l.decodeBlock(stored, nil)
+			block := l.decodeBlock(stored)
 			if block == nil {
 				return
 			}
@@ -224,7 +239,8 @@ func (l *Log) recoverRecord(stored kv.Entry, block *record.ChangeBlock) {
 		if change.Timestamp > l.stored.LoggedTs {
 			l.clock.Observe(change.Timestamp) // T1
 			attempt := l.environment.TrackAttempt(change.Attempt)
-			l.addEntry(attempt, container, change.Attempt, change.Timestamp).change.Writes = change.Writes
+			recovered := l.addEntry(attempt, container, change.Attempt, change.Timestamp)
+			recovered.change.Writes, recovered.sizeBytes = change.Writes, change.SizeVT()
 		}
 	}
 	l.releaseRecord(container)

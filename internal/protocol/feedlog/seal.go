@@ -15,7 +15,13 @@ type sealer struct {
 	isSealing bool
 	// segmentCount counts the writes in flight.
 	segmentCount int
+	// isBulk is that of their calls of CreateRecord.
+	isBulk bool
 }
+
+// maxBulkRecords is the size of a round, in units of TargetRecordBytes, from which its batches are concurrent. One at a
+// time, they have evidently fallen behind the Prepares.
+const maxBulkRecords = 256
 
 func (l *Log) addCommittedEntry(e *entry) {
 	l.committed = append(l.committed, e)
@@ -33,6 +39,11 @@ func (l *Log) sealEntries() {
 	sealed := l.committed
 	l.committed, l.segmentCount = make([]*entry, 0, len(sealed)), 1
 	slices.SortFunc(sealed, func(x, y *entry) int { return cmp.Compare(x.commitTs, y.commitTs) })
+	sizeBytes := 0
+	for _, e := range sealed {
+		sizeBytes += e.sizeBytes
+	}
+	l.isBulk = sizeBytes > l.config.TargetRecordBytes && sizeBytes < maxBulkRecords*l.config.TargetRecordBytes
 	countSegment := func() {
 		l.segmentCount--
 		if l.segmentCount == 0 {
@@ -65,11 +76,11 @@ func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
 			continue
 		}
 		//mutation:F4.span false 2 of 3
-		if sizeBytes > 0 && (e.commitTs-block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes >= l.config.TargetRecordBytes) {
+		if sizeBytes > 0 && (e.commitTs-block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes+e.sizeBytes > l.config.TargetRecordBytes) {
 			l.writeSegment(feed.Id, block, done)
 			block.Changes, sizeBytes = block.Changes[:0], 0
 		}
-		block.Changes, sizeBytes = append(block.Changes, change), sizeBytes+change.SizeVT()
+		block.Changes, sizeBytes = append(block.Changes, change), sizeBytes+e.sizeBytes
 	}
 	if sizeBytes > 0 {
 		l.writeSegment(feed.Id, block, done)
@@ -86,11 +97,10 @@ func selectWrites(writes []*record.KeyWrite, keyPrefix string) []*record.KeyWrit
 
 func (l *Log) writeSegment(feedID uint64, block *record.ChangeBlock, done func()) {
 	_, log := findFeed(l.proposed, feedID)
-	block.Offset = log.GetEndOffset()
 	l.recordCount++
-	storeKey, value := formatKey(SegmentKeyPrefix, feedID, block.Changes[0].Timestamp, l.epoch, l.recordCount), record.Encode(block)
-	l.proposeLog(feedID, false, func(log *record.FeedLog) { log.EndOffset += uint64(len(storeKey) + len(value)) })
+	storeKey := segmentKey{feedID, block.Changes[0].Timestamp, l.epoch, l.recordCount, getLastTs(block), log.GetEndOffset()}.formatStoreKey()
+	l.proposeLog(feedID, false, func(log *record.FeedLog) { log.EndOffset += uint64(len(storeKey) + 1 + block.SizeVT()) })
 	l.segmentCount++
 	//mutation:F4.durable before l.environment.ScheduleAfter(0, done); done = func() {}
-	l.environment.WriteRecord(storeKey, 0, value, done) // The key is unique, so after a mismatch a duplicate has applied.
+	l.environment.CreateRecord(storeKey, block, l.isBulk, done) // The key is unique, so after a mismatch a duplicate has applied.
 }

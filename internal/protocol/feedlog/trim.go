@@ -92,21 +92,20 @@ func (l *Log) trimSegments(start string, limit int) {
 	request := kv.ScanRequest{Start: start, End: segmentKeyEnd, Limit: limit, IsRelaxed: true}
 	l.environment.ScanPage(request, func(page kv.ScanResult) {
 		for index, stored := range page.Entries {
-			key, err := parseSegmentKey(stored.Key)
-			block := l.decodeBlock(stored, err)
-			if block == nil {
+			key, isValid := l.parseSegmentKey(stored.Key)
+			if !isValid {
 				return
 			}
-			if !l.isSegmentExpired(key, block) {
+			if !l.isSegmentExpired(key) {
 				l.deleteSegments(page.Entries[:index], func() {
 					l.trimSegments(formatKey(SegmentKeyPrefix, key.feedID, hlc.Infinity), 1)
 				})
 				return
 			}
 			l.proposeLog(key.feedID, true, func(log *record.FeedLog) {
-				//mutation:F7.trimmedTs replace getLastTs(block) => key.firstTs
-				log.TrimmedTs = max(log.TrimmedTs, getLastTs(block))
-				log.StartOffset = max(log.StartOffset, block.Offset+uint64(len(stored.Key)+len(stored.Value)))
+				//mutation:F7.trimmedTs replace key.lastTs => key.firstTs
+				log.TrimmedTs = max(log.TrimmedTs, key.lastTs)
+				log.StartOffset = max(log.StartOffset, key.offset+uint64(len(stored.Key)+len(stored.Value)))
 			})
 		}
 		l.deleteSegments(page.Entries, func() {
@@ -119,22 +118,22 @@ func (l *Log) trimSegments(start string, limit int) {
 	})
 }
 
-func (l *Log) isSegmentExpired(key segmentKey, block *record.ChangeBlock) bool {
+func (l *Log) isSegmentExpired(key segmentKey) bool {
 	feed, log := findFeed(l.stored, key.feedID)
 	//mutation:F7.laterSegment false
 	if key.epoch > l.epoch { // Its feed may be unknown to this deposed agent.
 		return false
 	}
 	//mutation:F8.segments false 2 of 3
-	if feed == nil || key.firstTs <= l.passPurgeTs || getLastTs(block) <= log.TrimmedTs {
+	if feed == nil || key.firstTs <= l.passPurgeTs || key.lastTs <= log.TrimmedTs {
 		return true
 	}
 	retention := feed.GetRetention()
 	if l.isLowOnSpace {
 		retention = min(retention, l.config.LowSpaceRetention)
 	}
-	laterBytes := max(log.EndOffset, block.Offset) - block.Offset
-	return hlc.SubtractTimestamps(l.clock.Read(), getLastTs(block)) > retention || laterBytes > feed.MaxShardBytes
+	laterBytes := max(log.EndOffset, key.offset) - key.offset
+	return hlc.SubtractTimestamps(l.clock.Read(), key.lastTs) > retention || laterBytes > feed.MaxShardBytes
 }
 
 // deleteSegments first waits until the shard record has every proposed trimmedTs.

@@ -1587,10 +1587,8 @@ func (x *Change) GetWrites() []*KeyWrite {
 
 // ChangeBlock is the content of a prepare record (F3) or of a segment (F4), in ascending order of timestamp.
 type ChangeBlock struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	// In a segment: approximately the bytes of all earlier segments of its feed and shard.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,13 +1628,6 @@ func (x *ChangeBlock) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
-}
-
-func (x *ChangeBlock) GetOffset() uint64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
 }
 
 // ScanProgress lets the next owner continue a repeated scan (G8).
@@ -2165,10 +2156,9 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x06Change\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x123\n" +
-	"\x06writes\x18\x03 \x03(\v2\x1b.jubilee.record.v1.KeyWriteR\x06writes\"Z\n" +
+	"\x06writes\x18\x03 \x03(\v2\x1b.jubilee.record.v1.KeyWriteR\x06writes\"B\n" +
 	"\vChangeBlock\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"=\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\"=\n" +
 	"\fScanProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06due_ts\x18\x02 \x01(\x06R\x05dueTs\"\x1c\n" +
