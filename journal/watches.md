@@ -54,10 +54,11 @@ On paper, with 400 nodes, 1,600 shards, 20 coordinators for watches, and three r
 | Quantity | Value |
 |---|---|
 | Registrations per node | 15,000, about 9 MB at the 0.5 to 0.7 KB that the limit counts |
+| Memory per coordinator | 100,000 watches take about 1 GiB with two registrations each. Plan for 2 GiB, which covers a failed node. |
 | Renewals per coordinator | 500/s for any number of watches: each of 1,600 shards every 3.2 s |
 | Renewals per node | 25/s, each with a share of an ownership check. They write nothing. With 200 coordinators, 250/s. |
 | Reads | One per change and open board. 30,000 changes/s with three viewers each add 90,000 reads/s. This is the cost to plan for. |
-| A hot key | At most 1,000 reads/s after a burst of 2,000, so each of 1,500 watchers of a small whole list gets a snapshot every 1.5 s. By field, only the watchers of the written field read. |
+| A hot key | At most 1,000 reads/s after a burst of 2,000, so each of 1,500 watchers of a small item gets a snapshot every 1.5 s, of a page of 200 every 3 s, and of all 1,500 fields every 20 s. By field, only the watchers of the written field read. |
 | A failed node | 15,000 watches read once: 750 per coordinator, at most 256 at a time |
 
 Renewals are per shard, not per node, because only the shard's ownership check shows that its agent is not deposed. Their spacing bounds a client's rate instead.
@@ -69,7 +70,24 @@ The profile `watches` adds watches to the other profiles. The oracle checks each
 also during a lasting partition if its keys are available. `leaked-watch` requires the agents to forget closed watches and crashed clients.
 22,000 seeds passed before the profile included tickets. Scripted tests detect the mutations that need rare schedules.
 
-## Measurements
+The audit has a watch workload, through the library and HTTP. A trial opens a watch of sets or of a board, leaves it open for up to 4 s, changes its keys, and waits until it has
+reached a later read. Each snapshot is checked as a read that began with the watch, and after the previous snapshot. A watch that is behind for 30 s in which reads succeed is stale.
+A later fault can repair a stale watch before that, since it causes a read.
+
+| Run, once each | Snapshots | Ends at a removal | Result |
+|---|---|---|---|
+| 3 minutes of the default faults, including a killed coordinator; before the change of the coordinator below | 3,846 | 302 | No violation |
+| 150 s of overlapping faults with added and drained nodes and rotations, with the thresholds of relays at 1. It did not count relayed messages. | 2,164 | 182 | No violation |
+| etcd, 90 s of kills and pauses of agent nodes and coordinators | 1,423 | 134 | No violation |
+| An agent that never arms a registration again (`W3.rearm`), 40 s | 161 | 26 | `stale-watch` |
+
+A first run on etcd ended without a violation when an agent node exited during `pause-in-turn`, with nothing in its log. The cause is unknown. The audit now reports the exit status.
+`TestWatchWorkloadDetectsPlantedFaults` plants a stale watch, a snapshot that goes back, and an ignored condition.
+
+A review of the TypeScript client by a model found two faults, and each test failed before its fix. Node.js sends no PING after a GOAWAY, so `--max-connection-age` interrupted all
+watches of a connection after 10 s; they now move without a notice. And a slow loop could get a snapshot from before an interruption, which seemed to end it; that snapshot is now dropped.
+
+## First measurements
 
 Three storage nodes with 15 shards, one coordinator and the load shared four cores of a busy host.
 
@@ -83,12 +101,52 @@ Three storage nodes with 15 shards, one coordinator and the load shared four cor
 
 W6 limited the watchers by field to about 1,000 snapshots/s in total, so a hot key does not meet the delivery target.
 
+## Memory of a coordinator
+
+The following figures are from `internal/verify/watchload`, over gRPC. All processes shared four cores of a busy host.
+
+Each watch had a goroutine. Its stack grows during a read, and Go halves a stack only while less than a quarter is in use, which the frames of Connect's handler prevent.
+So a smaller stack could not meet the target. Many watches per stream would change the API, and need flow control for each. Instead an idle watch now has no goroutine:
+
+- `Session.OpenWatch` calls back where `WatchItems` waits. The coordinator then polls on a pooled goroutine.
+- `httpserver.ExtendReply` lets an HTTP/2 reply outlive its handler. HTTP/1.1 still needs a connection and its goroutines per watch.
+- One call of Connect's handler receives the request, and a second one writes the end of the stream. So only the envelope of a message is written here, for all three protocols.
+
+| 100,000 watches of two keys, resident MiB | Idle | After one change of each | Peak when one of three nodes restarts |
+|---|---|---|---|
+| A goroutine per watch | 2,660 | | |
+| None, first run | 848 | 1,034 | 1,486 |
+| None, with one context fewer per watch | 1,012 | 1,260 | 1,637 |
+| The same with `GOMEMLIMIT=900MiB` | 803 | 804 | 1,019 |
+
+Idle watches took 1.3 to 1.9% of a core. The live heap is about 3.3 KB per watch. The collector's target is three times the sum of that and the ballast, so the resident size depends on when it last ran,
+which hid the gain from the context. While a shard is unavailable, each of its watches has a goroutine again.
+
+32 watchers that received nothing while their values changed by 1 GiB in total kept the coordinator at 210 to 216 MiB.
+
+## Cost to the writers of a hot list
+
+64 writers change a list of 1,500 fields, alternately alone and with 1,500 watchers. Samples of equal settings differed by a factor of two on this host, and no idle machine was available.
+
+| Watchers | W6 | Snapshots/s | Pairs | Mean commits/s, alone and watched | Cost |
+|---|---|---|---|---|---|
+| Whole list | Counts only bytes | 500 | 3 | 9,883; 5,737 | 42% |
+| Whole list | Also one per 256 entries | 143 | 3 | 5,209; 4,365 | 16% |
+| Whole list | One per 100 entries | 59 | 3 | 10,982; 11,783 | None |
+| Whole list | One per 128 entries | 77 | 27 | 10,185; 8,980 | 12% |
+| Whole list | **The same, and Resolves stay batched at the limit** | 77 | 15 | 8,783; 8,094 | 8%, standard error about 7 points |
+| One field each | Before that change of Resolves | 1,000 | 6 | 9,195; 8,107 | 12% |
+| One field each | After it | 1,000 | 6 | 5,269; 4,815 | 9% |
+
+The means meet the target, but the noise does not establish that, nor the gain from the Resolves. The price is delay: each watcher of the whole list gets a snapshot every 20 s.
+
+Shared reads were not built. Real watchers differ in their condition, so equal requests are rare. One read with the union of the conditions would serve them all, but it must also
+merge and advance their sessions, and each snapshot is still converted and encoded for each watcher.
+
+From the acknowledgment, delivery took 0.8 to 1.3 ms at p50 and 2.5, 2.9 and 5.2 ms at p99. A read took 4.2, 4.1 and 5.6 ms at p99 in the same runs.
+
 ## What remains
 
-- Memory per watch. It has not been profiled; a goroutine with a grown stack and an HTTP stream per watch are the likely causes. Try many watches per stream, and reads on pooled goroutines.
-- W6 should count entries, not only bytes, and equal watches of one client could share a read. Its rate limit is too strict for watches by field.
+- Measure the hot list on an idle machine. If its writers have slack there, raise `entriesPerInvalidation`.
 - The limit on registrations is per shard, not per node. A coordinator charges a snapshot to its budget only after the read, so up to 256 large ones are unaccounted.
-- No watch has run on real processes through relays, on an outside store, or during a restore, and the history checker has no watch workload.
-- Node.js sends no PING after a GOAWAY. So the TypeScript client should move its watches at the GOAWAY of `--max-connection-age`; by its code, it reports an interruption about 10 s later.
-- The example board does not update live. A prototype sent an empty server-sent event per snapshot, and a script reloaded the lists. It showed new cards and kept the draft.
-  It missed the removal, because the page of a 403 uses the board's template. It also erases the leak that the browser test expects from the variant with two reads, so that test must check the response, not the page.
+- The audit does not use gRPC or the TypeScript client, and no watch has run on PostgreSQL.
