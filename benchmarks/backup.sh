@@ -2,6 +2,7 @@
 # Measures import, export, backup and restore, each case on a new cluster of 6 nodes and 30 shards.
 # Usage: benchmarks/backup.sh JUBILEE_BINARY CASE... It needs jq.
 #   commits                                 the closed-loop rate of commits of one key, and of 5 keys
+#   restore-cost                            the time and CPU of a restore of items with 600 random bytes, into each of TARGETS
 #   rates                                   the rates of the four commands on a cluster with no other load
 #   none, import, export, backup, restore   the latency of boards while that command runs
 # Every command has its default flags. The restore goes into a second cluster, on the last quarter of the cores.
@@ -27,6 +28,36 @@ print_rate() {
   local flags=()
   [ "$1" != import ] || flags=(--source=other)
   "${@:3}" "$binary" "$1" "${flags[@]}" "$2" | jq -r --arg name "$1" '"\($name): \(.item_count / .elapsed_seconds | round) items/s for \(.elapsed_seconds * 10 | round / 10) s"'
+}
+
+# sum_child_ticks PID prints the CPU time of the children of that process, in hundredths of a second.
+sum_child_ticks() { pgrep -P "$1" | while read -r pid; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'; }
+
+# Each element of TARGETS is NODES:SHARDS:PROCESSES. The backup has 30 shards.
+measure_restore_cost() {
+  head -c $((item_count * 450)) /dev/urandom | base64 -w 600 | awk '{ printf "{\"key\":\"item/%d\",\"value\":\"%s\"}\n", NR, $0 }' >"$directory/items.jsonl"
+  "$binary" import --source=other "$directory/items.jsonl" >/dev/null
+  rm "$directory/items.jsonl"
+  local byte_count target node_count shard_count process_count index flags pids TIMEFORMAT='%R %U %S'
+  byte_count=$("$binary" backup "$directory/output" | jq .byte_count)
+  for target in ${TARGETS:-6:30:1 6:24:1}; do
+    IFS=: read -r node_count shard_count process_count <<<"$target"
+    stop_clusters
+    start_cluster data --storage-nodes "$node_count" --shards "$shard_count" --coordinators 0 --base-port 0
+    pids=()
+    { time (
+      for ((index = 0; index < process_count; index++)); do
+        flags=()
+        [ "$process_count" = 1 ] || flags=("--shard-range=$((index * 30 / process_count))-$(((index + 1) * 30 / process_count - 1))")
+        "$binary" restore "${flags[@]}" "$directory/output" >/dev/null 2>&3 &
+        pids+=($!)
+      done
+      for index in "${pids[@]}"; do wait "$index" || exit; done
+    ); } 3>&2 2>"$directory/time"
+    awk -v target="$target" -v bytes="$byte_count" -v ticks="$(sum_child_ticks "${up_pids[0]}")" '{
+      printf "restore of %.1f GB into %s: %.0f MB/s; core-seconds per GB: %.1f in the command, %.1f on the nodes\n",
+        bytes / 1e9, target, bytes / 1e6 / $1, ($2 + $3) * 1e9 / bytes, ticks * 1e7 / bytes }' "$directory/time"
+  done
 }
 
 measure_latency() {
@@ -73,6 +104,7 @@ for case in "$@"; do
       stop_clusters
       start_six_nodes data 24
       print_rate restore "$directory/output" ;;
+    restore-cost) measure_restore_cost ;;
     none | import | export | backup | restore) measure_latency "$case" ;;
     *) echo "case $case is unknown" >&2; exit 2 ;;
   esac

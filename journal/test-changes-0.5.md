@@ -52,3 +52,7 @@ The helper of both counts resident bytes instead of loaded keys. `TestSplitReadE
 
 `TestInvalidTablesAreRefused` expects "3 or 5 distinct nodes". The planner's model checks that each shard is divided evenly among the zones, which for three replicas is its former check.
 The audit's faults of one node or disk apply to a minority, which for three replicas is still one.
+
+## Parallel restore
+
+`TestBackupWithoutIDListExpiresEveryIDThatItMayHold` called the restore's steps one by one, which no longer exist in that form. It now restores a recent backup of format 1 whole, and requires that an ID 10 minutes after its time is expired.

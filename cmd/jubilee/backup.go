@@ -27,15 +27,15 @@ type backupCommand struct {
 	ShardRange string `placeholder:"FIRST-LAST" help:"Copy only these shards. Other processes copy the rest with --resume."`
 }
 
-func (c *backupCommand) parseShardRange(shardCount int) (backup.ShardRange, error) {
-	if c.ShardRange == "" {
+func parseShardRange(text string, shardCount int) (backup.ShardRange, error) {
+	if text == "" {
 		return backup.ShardRange{Last: shardCount - 1}, nil
 	}
-	firstText, lastText, _ := strings.Cut(c.ShardRange, "-")
+	firstText, lastText, _ := strings.Cut(text, "-")
 	first, firstErr := strconv.Atoi(firstText)
 	last, lastErr := strconv.Atoi(lastText)
 	if firstErr != nil || lastErr != nil || first > last || last >= shardCount {
-		return backup.ShardRange{}, withExitCode(exitUsage, fmt.Errorf("--shard-range %q is not FIRST-LAST within 0-%d", c.ShardRange, shardCount-1))
+		return backup.ShardRange{}, withExitCode(exitUsage, fmt.Errorf("--shard-range %q is not FIRST-LAST within 0-%d", text, shardCount-1))
 	}
 	return backup.ShardRange{First: first, Last: last}, nil
 }
@@ -46,7 +46,7 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer cluster.Close()
-	shards, err := c.parseShardRange(config.ShardCount)
+	shards, err := parseShardRange(c.ShardRange, config.ShardCount)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,8 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 
 type restoreCommand struct {
 	transferFlags
-	Directory string `arg:"" help:"Directory of the backup."`
+	Directory  string `arg:"" help:"Directory of the backup."`
+	ShardRange string `env:"-" placeholder:"FIRST-LAST" help:"Restore only these shards of the backup. The cluster opens when other processes have restored the rest."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
@@ -75,13 +76,17 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return classifyTransferError(err)
 	}
+	shards, err := parseShardRange(c.ShardRange, source.ShardCount)
+	if err != nil {
+		return err
+	}
 	c.traffic.IsRestore = true
 	cluster, config, err := c.connectAsAdmin()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	options, err := c.getOptions(env, config, config.ShardCount)
+	options, err := c.getOptions(env, config, max(config.ShardCount*(shards.Last-shards.First+1)/source.ShardCount, 1))
 	if err != nil {
 		return err
 	}
@@ -91,11 +96,15 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer client.Close()
-	result, err := cluster.Restore(ctx, client, source, options)
+	result, err := cluster.Restore(ctx, client, source, shards, options)
 	if err != nil {
 		return classifyTransferError(err)
 	}
-	return env.printResult(result, formatTransfer("restored", result))
+	text := formatTransfer("restored", result.Result)
+	if result.MissingShardCount > 0 {
+		text += fmt.Sprintf("; the cluster stays closed until %d more shards of the backup are restored", result.MissingShardCount)
+	}
+	return env.printResult(result, text)
 }
 
 type verifyBackupCommand struct {

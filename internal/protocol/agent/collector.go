@@ -113,7 +113,7 @@ func (c *collector) proposeResolvedState() {
 
 // canDeleteTombstone implements G6 for an absent key without versions.
 func (c *collector) canDeleteTombstone(k *keyState) bool {
-	if c.pins.isTombstonePinned(k) {
+	if c.pins.isTombstonePinned(k) || k.restoreCount > 0 {
 		return false
 	}
 	resolvedState := c.shard.GetResolvedState()

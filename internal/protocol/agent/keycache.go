@@ -55,6 +55,8 @@ type keyState struct {
 	isDirty, isWriteRequested bool
 	// isWriteDelayed reports that the pacing interval of the previous CAS has not ended.
 	isWriteDelayed bool
+	// restoreCount is the number of requests that need the key to have a record, also without an item (S12).
+	restoreCount uint16
 	// isPreserving reports that a pre-image is being stored, and preservedTs is that of the last one (S3).
 	isPreserving bool
 	preservedTs  hlc.Timestamp

@@ -30,6 +30,10 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		r := &idRestore{decidedIDs: slices.Clone(body.DecidedIds)}
 		r.handler = r
 		return &r.request
+	case message.SnapshotRequest_RESTORE_ITEMS:
+		r := &itemRestore{body: body}
+		r.handler = r
+		return &r.request
 	case message.SnapshotRequest_EXPIRE_IDS:
 		r := &idExpiry{horizonMs: body.IdHorizonMs}
 		r.handler = r

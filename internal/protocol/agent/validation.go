@@ -24,7 +24,8 @@ func (v *requestValidator) validateRequest(m *message.Message) error {
 	case *message.Message_Begin:
 		return v.validateBegin(body.Begin, body.Begin.GetAttempt())
 	case *message.Message_Snapshot:
-		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot), validateFeedFields(body.Snapshot))
+		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot), validateFeedFields(body.Snapshot),
+			v.validateRestoredItems(body.Snapshot.GetItems()))
 	case *message.Message_Feed:
 		return validateTimestamp(max(body.Feed.GetAfterTs(), body.Feed.GetClockTs()))
 	case *message.Message_Commit:

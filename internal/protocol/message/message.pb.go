@@ -325,6 +325,8 @@ const (
 	SnapshotRequest_PURGE SnapshotRequest_Action = 13
 	// Stores feed_catalog unless the shard has a later one, and replies with the stored catalog once it is in effect (F1, F2).
 	SnapshotRequest_UPDATE_FEEDS SnapshotRequest_Action = 14
+	// Stores each of `items` whose key has none, while the restore of id_horizon_ms has the shard closed (S12).
+	SnapshotRequest_RESTORE_ITEMS SnapshotRequest_Action = 15
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -345,6 +347,7 @@ var (
 		12: "AWAIT_OUTCOMES",
 		13: "PURGE",
 		14: "UPDATE_FEEDS",
+		15: "RESTORE_ITEMS",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
 		"PROBE":          0,
@@ -362,6 +365,7 @@ var (
 		"AWAIT_OUTCOMES": 12,
 		"PURGE":          13,
 		"UPDATE_FEEDS":   14,
+		"RESTORE_ITEMS":  15,
 	}
 )
 
@@ -3560,6 +3564,8 @@ type SnapshotRequest struct {
 	DecidedIds  []*record.DecidedId    `protobuf:"bytes,7,rep,name=decided_ids,json=decidedIds,proto3" json:"decided_ids,omitempty"`
 	// For PIN: the barrier_timeout_ms of the pin.
 	BarrierTimeoutMs uint32 `protobuf:"varint,8,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
+	// For RESTORE_ITEMS, in key order. Their versions are ignored.
+	Items []*record.Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
 	// Restricts PIN, RENEW, SCAN or RELEASE to the pins and keys of that feed (F9).
 	FeedId      uint64              `protobuf:"fixed64,20,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	FeedCatalog *record.FeedCatalog `protobuf:"bytes,21,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
@@ -3653,6 +3659,13 @@ func (x *SnapshotRequest) GetBarrierTimeoutMs() uint32 {
 		return x.BarrierTimeoutMs
 	}
 	return 0
+}
+
+func (x *SnapshotRequest) GetItems() []*record.Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
 }
 
 func (x *SnapshotRequest) GetFeedId() uint64 {
@@ -4211,7 +4224,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\"\n" +
 	"\rscan_start_ts\x18\x05 \x01(\x06R\vscanStartTs\x12%\n" +
 	"\x0eblocking_shard\x18\x06 \x01(\rR\rblockingShard\x12\x19\n" +
-	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"\xd2\x05\n" +
+	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"\x94\x06\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -4223,10 +4236,11 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rid_horizon_ms\x18\x06 \x01(\x03R\vidHorizonMs\x12=\n" +
 	"\vdecided_ids\x18\a \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12,\n" +
-	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\x12\x17\n" +
+	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\x12-\n" +
+	"\x05items\x18\t \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12\x17\n" +
 	"\afeed_id\x18\x14 \x01(\x06R\x06feedId\x12A\n" +
 	"\ffeed_catalog\x18\x15 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\x128\n" +
-	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\"\xe0\x01\n" +
+	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\"\xf3\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -4244,7 +4258,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"EXPIRE_IDS\x10\v\x12\x12\n" +
 	"\x0eAWAIT_OUTCOMES\x10\f\x12\t\n" +
 	"\x05PURGE\x10\r\x12\x10\n" +
-	"\fUPDATE_FEEDS\x10\x0e\"\xad\x03\n" +
+	"\fUPDATE_FEEDS\x10\x0e\x12\x11\n" +
+	"\rRESTORE_ITEMS\x10\x0f\"\xad\x03\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
@@ -4366,8 +4381,8 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*record.FeedState)(nil),    // 46: jubilee.record.v1.FeedState
 	(*record.Change)(nil),       // 47: jubilee.record.v1.Change
 	(*record.DecidedId)(nil),    // 48: jubilee.record.v1.DecidedId
-	(*record.FeedCatalog)(nil),  // 49: jubilee.record.v1.FeedCatalog
-	(*record.Item)(nil),         // 50: jubilee.record.v1.Item
+	(*record.Item)(nil),         // 49: jubilee.record.v1.Item
+	(*record.FeedCatalog)(nil),  // 50: jubilee.record.v1.FeedCatalog
 	(*record.SnapshotPin)(nil),  // 51: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
@@ -4433,17 +4448,18 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	47, // 59: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
 	5,  // 60: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
 	48, // 61: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	49, // 62: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	50, // 63: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	48, // 64: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	51, // 65: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	49, // 66: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 67: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	49, // 62: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
+	50, // 63: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	49, // 64: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	48, // 65: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	51, // 66: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	50, // 67: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 68: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }

@@ -16,6 +16,13 @@ import (
 // ShardRange is the shards from First to Last, both included.
 type ShardRange struct{ First, Last int }
 
+func (r ShardRange) checkBounds(shardCount int) error {
+	if r.First < 0 || r.First > r.Last || r.Last >= shardCount {
+		return fmt.Errorf("%w: shard range %d-%d is not within 0-%d", ErrInvalidInput, r.First, r.Last, shardCount-1)
+	}
+	return nil
+}
+
 // WriteResult describes one run of WriteBackup.
 type WriteResult struct {
 	Result
@@ -34,8 +41,8 @@ type backupWriter struct {
 // WriteBackup copies shards of one snapshot to directory, which must be absent or empty. With
 // options.Resume it joins or continues the backup in directory instead.
 func (c *Cluster) WriteBackup(ctx context.Context, directory string, shards ShardRange, options SnapshotOptions) (WriteResult, error) {
-	if shards.First < 0 || shards.First > shards.Last || shards.Last >= c.shardCount {
-		return WriteResult{}, fmt.Errorf("%w: shard range %d-%d is not within 0-%d", ErrInvalidInput, shards.First, shards.Last, c.shardCount-1)
+	if err := shards.checkBounds(c.shardCount); err != nil {
+		return WriteResult{}, err
 	}
 	w := &backupWriter{c.newSnapshotReader("backup", options), directory, make([]bool, c.shardCount)}
 	selected := listShards(shards.First, shards.Last+1)

@@ -135,7 +135,7 @@ func TestRestoreClosesShardsAfterRestoreWithLaterTime(t *testing.T) {
 	earlierEnd := &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: time.Now().Add(time.Hour).UnixMilli()}
 	_, err := cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)
 	require.NoError(t, err)
-	restoreTimeMs, err := cluster.chooseRestoreTime(t.Context(), 0, newOptions().Options)
+	restoreTimeMs, err := cluster.chooseRestoreTime(t.Context(), newOptions().Options)
 	require.NoError(t, err)
 	require.NoError(t, cluster.supersedeSource(t.Context(), Snapshot{Time: time.Now()}, restoreTimeMs, newOptions().Options))
 	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, earlierEnd)

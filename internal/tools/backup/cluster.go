@@ -23,6 +23,8 @@ const (
 // ErrSnapshotLost means that a shard no longer has the states of the snapshot. Only a new one helps.
 var ErrSnapshotLost = errors.New("the snapshot is no longer available")
 
+var errRequestRefused = errors.New("refused the request")
+
 // Cluster sends snapshot requests to the agents of one cluster. It is safe for concurrent use.
 type Cluster struct {
 	id         string
@@ -93,7 +95,7 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 				return nil, errScanTimeout
 			}
 		case message.Failure_INVALID:
-			return nil, fmt.Errorf("shard %d refused the request: %s", shard, failure.Detail)
+			return nil, fmt.Errorf("shard %d %w: %s", shard, errRequestRefused, failure.Detail)
 		}
 		if err := wait.ForDuration(ctx, retryDelay); err != nil {
 			return nil, err

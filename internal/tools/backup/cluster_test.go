@@ -139,7 +139,7 @@ func (c *testCluster) restoreBackup(ctx context.Context, path string, options Sn
 	source, err := OpenDirectory(path)
 	if err == nil {
 		cluster, client := c.connectTraffic(&Traffic{IsRestore: true})
-		_, err = cluster.Restore(ctx, client, source, options.Options)
+		_, err = cluster.Restore(ctx, client, source, ShardRange{Last: source.ShardCount - 1}, options.Options)
 	}
 	return err
 }

@@ -68,36 +68,47 @@ func (d *Directory) visitBlocks(ctx context.Context, shard int, visit func(*reco
 	})
 }
 
-// Verify reads the whole backup, and returns an error unless every byte is as it was written.
-func (d *Directory) Verify(ctx context.Context, concurrency int, logger *slog.Logger) (Result, error) {
-	result, _, err := d.verifyBlocks(ctx, concurrency, logger)
-	return result, err
+// checkShardEnds finds a missing, foreign or truncated file quickly.
+func (d *Directory) checkShardEnds(_ context.Context, shard int) error {
+	file, err := os.Open(getShardPath(d.path, shard))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return checkFileEnds(file, file.Name(), info.Size(), d.getFirstChecksum(shard))
 }
 
-// verifyBlocks is Verify. It also returns the time from which the backup lists every ID that it holds (S9).
-func (d *Directory) verifyBlocks(ctx context.Context, concurrency int, logger *slog.Logger) (_ Result, idHorizonMs int64, _ error) {
-	return d.readShards(ctx, startMeter("verify", Options{Logger: logger}), concurrency,
-		func(*record.Item) error { return nil }, (*record.ItemBlock).GetIdHorizonMs)
+// getUnlistedIDHorizonMs bounds the IDs of a backup of format 1, which lists none. It is 0 for later formats.
+func (s Snapshot) getUnlistedIDHorizonMs() int64 {
+	if s.FormatVersion > 1 {
+		return 0
+	}
+	return s.Time.Add(unlistedIDLookahead).UnixMilli()
+}
+
+// Verify reads the whole backup, and returns an error unless every byte is as it was written.
+func (d *Directory) Verify(ctx context.Context, concurrency int, logger *slog.Logger) (Result, error) {
+	result, _, err := d.readShards(ctx, startMeter("verify", Options{Logger: logger}), concurrency, func(*record.Item) error { return nil })
+	return result, err
 }
 
 // NewExport returns the export of the items with prefixes. It reads and verifies the whole backup once.
 func (d *Directory) NewExport(ctx context.Context, prefixes []string, concurrency int, logger *slog.Logger) ItemExport {
 	return ItemExport{Prefixes: prefixes, VisitItems: func(consume func(*record.Item) error) (time.Time, error) {
-		//mutation:export.listedIDs replace getHighestIDTimeMs => (*record.ItemBlock).GetIdHorizonMs
-		_, timeMs, err := d.readShards(ctx, startMeter("export", Options{Logger: logger}), concurrency, consume, getHighestIDTimeMs)
+		_, timeMs, err := d.readShards(ctx, startMeter("export", Options{Logger: logger}), concurrency, consume)
 		return time.UnixMilli(timeMs + 1).UTC(), err
 	}}
 }
 
-// readShards passes all items to visit, concurrently, and returns the highest result of getIDTimeMs.
-// For a backup of format 1, which lists no IDs, it returns their bound instead.
+// readShards passes all items to visit, concurrently, and bounds the times of the backup's IDs.
 func (d *Directory) readShards(
-	ctx context.Context, meter *meter, concurrency int, visit func(*record.Item) error, getIDTimeMs func(*record.ItemBlock) int64,
-) (_ Result, idTimeMs int64, _ error) {
+	ctx context.Context, meter *meter, concurrency int, visit func(*record.Item) error,
+) (_ Result, highestIDTimeMs int64, _ error) {
 	timesMs := make([]int64, d.ShardCount)
-	if d.FormatVersion == 1 {
-		timesMs[0] = d.Time.Add(unlistedIDLookahead).UnixMilli()
-	}
 	meter.totalSteps.Store(int64(d.ShardCount))
 	err := visitShards(ctx, listShards(0, d.ShardCount), concurrency, func(ctx context.Context, shard int) error {
 		defer meter.completedSteps.Add(1)
@@ -105,9 +116,10 @@ func (d *Directory) readShards(
 			meter.countItems(1, item.SizeVT())
 			return visit(item)
 		}, func(block *record.ItemBlock) error {
-			timesMs[shard] = max(timesMs[shard], getIDTimeMs(block))
+			//mutation:export.listedIDs replace getHighestIDTimeMs(block) => block.IdHorizonMs
+			timesMs[shard] = max(timesMs[shard], getHighestIDTimeMs(block))
 			return nil
 		})
 	})
-	return meter.finishRun(), slices.Max(timesMs), err
+	return meter.finishRun(), max(slices.Max(timesMs), d.getUnlistedIDHorizonMs()), err
 }

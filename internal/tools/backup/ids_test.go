@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -115,19 +117,15 @@ func TestSettleDecidesNothingDuringRestore(t *testing.T) {
 
 func TestBackupWithoutIDListExpiresEveryIDThatItMayHold(t *testing.T) {
 	t.Parallel()
-	source, err := OpenDirectory("testdata/backup-v1")
-	require.NoError(t, err)
-	_, horizonMs, err := source.verifyBlocks(t.Context(), 1, newOptions().Logger)
-	require.NoError(t, err)
-	require.Greater(t, horizonMs, source.Time.Add(10*time.Minute).UnixMilli())
-
 	c := startCluster(t, 2)
-	cluster, _ := c.connectTraffic(&Traffic{IsRestore: true})
-	restoreTimeMs, err := cluster.chooseRestoreTime(t.Context(), time.Now().Add(9*time.Minute).UnixMilli(), newOptions().Options)
+	directory := &Directory{Snapshot: Snapshot{FormatVersion: 1, ShardCount: 1, Time: time.Now().Add(-time.Minute)}, path: t.TempDir()}
+	var content bytes.Buffer
+	require.NoError(t, writeBlock(&content, new(directory.getFirstChecksum(0)), nil))
+	require.NoError(t, os.WriteFile(getShardPath(directory.path, 0), content.Bytes(), 0o600))
+	cluster, client := c.connectTraffic(&Traffic{IsRestore: true})
+	_, err := cluster.Restore(t.Context(), client, directory, ShardRange{}, newOptions().Options)
 	require.NoError(t, err)
-	require.NoError(t, cluster.supersedeSource(t.Context(), source.Snapshot, restoreTimeMs, newOptions().Options))
-	_, err = cluster.callAllShards(t.Context(), testTimeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_END_RESTORE, IdHorizonMs: restoreTimeMs})
-	require.NoError(t, err)
+	require.ErrorIs(t, c.commitRequest(newIncrement(directory.Time.Add(10*time.Minute), 1)), jubilee.ErrIDOutOfRange)
 	increment := newIncrement(time.Now().Add(30*time.Second), 0)
 	require.ErrorIs(t, c.commitRequest(increment), jubilee.ErrIDOutOfRange)
 	c.commitWrites(increment.Writes...)

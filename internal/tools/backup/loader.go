@@ -53,8 +53,10 @@ type loader struct {
 	startPositions map[string][]byte
 	// lockKey, if set, is created and deleted with the progress item, and excludes the loads of other inputs.
 	lockKey string
-	// hasItemAtLockKey means that an item of the input replaces the lock. It then excludes other loads, and is not deleted.
+	// hasItemAtLockKey means that an item of the input has replaced the lock. It then excludes other loads, and is not deleted.
 	hasItemAtLockKey bool
+	// joinsOtherRuns continues an unfinished load of the input without Options.Resume.
+	joinsOtherRuns bool
 	// initialFields are further fields of a new progress item.
 	initialFields map[string][]byte
 	// sendRead is Session.Read, except in tests.
@@ -65,7 +67,7 @@ type loadItem struct {
 	jubilee.Write
 	position  int64
 	byteCount int
-	// shouldOverwrite means that the key holds the lock, or was read with different content, which the policy replaces.
+	// shouldOverwrite means that the key was read with different content, which the policy replaces.
 	shouldOverwrite bool
 }
 
@@ -76,6 +78,25 @@ func newLoader(client *jubilee.Client, operation string, digest []byte, policy C
 		progressKey: formatProgressKey(operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)), byteWindow: newByteWindow(options.Concurrency),
 		sendRead: (*jubilee.Session).Read,
 	}
+}
+
+// admitBatch waits for the rate limit, the concurrency and the byte window. The caller calls release when the batch has ended.
+func (l *loader) admitBatch(ctx context.Context, itemCount, byteCount int) (release func(), err error) {
+	if err := l.meter.waitForRate(ctx, itemCount, byteCount); err != nil {
+		return nil, err
+	}
+	if err := l.commitPermits.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	releaseBytes, err := l.byteWindow.admitBatch(ctx, byteCount)
+	if err != nil {
+		l.commitPermits.Release(1)
+		return nil, err
+	}
+	return func() {
+		releaseBytes()
+		l.commitPermits.Release(1)
+	}, nil
 }
 
 // retryCall repeats call until Options.Timeout, unless its error is about the request itself. It returns
@@ -128,7 +149,7 @@ func (l *loader) startLoad(ctx context.Context, prepare func() error) error {
 	switch {
 	case err != nil:
 		return err
-	case items[0].Exists && !l.options.Resume:
+	case items[0].Exists && !l.options.Resume && !l.joinsOtherRuns:
 		return fmt.Errorf("%w: the cluster has an unfinished %s of this input; continue it with --resume", ErrInvalidInput, l.operation)
 	case !items[0].Exists && l.options.Resume:
 		return fmt.Errorf("%w: the cluster has no unfinished %s of this input: it is complete, has not started, or the input has changed", ErrInvalidInput, l.operation)
@@ -167,9 +188,7 @@ func (l *loader) runLoad(ctx context.Context, validation Result, prepare, load f
 	l.meter.totalSteps.Store(validation.ItemCount)
 	err := l.startLoad(ctx, prepare)
 	if err == nil {
-		if err = load(); !errors.Is(err, errRestoreRefused) {
-			err = markInterrupted(err)
-		}
+		err = markInterrupted(load())
 	}
 	if err == nil {
 		err = markInterrupted(l.deleteProgress(ctx, jubilee.RequireKeyExists(l.progressKey)))
@@ -208,9 +227,6 @@ func parsePosition(field []byte) int64 {
 
 // addItem first commits the batch if item does not fit. It ignores an item that is already applied.
 func (p *partition) addItem(ctx context.Context, item *loadItem) error {
-	if p.lockKey != "" && item.Key == p.lockKey {
-		item.shouldOverwrite, p.hasItemAtLockKey = true, true
-	}
 	if len(p.batch) == p.batchSize || p.byteCount+item.byteCount > maxBatchBytes || p.batchKeys[item.Key] {
 		if err := p.commitBatch(ctx); err != nil {
 			return err
@@ -232,18 +248,11 @@ func (p *partition) commitBatch(ctx context.Context) error {
 	if len(p.batch) == 0 {
 		return nil
 	}
-	if err := p.meter.waitForRate(ctx, len(p.batch), p.byteCount); err != nil {
-		return err
-	}
-	if err := p.commitPermits.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer p.commitPermits.Release(1)
-	releaseBytes, err := p.byteWindow.admitBatch(ctx, p.byteCount)
+	release, err := p.admitBatch(ctx, len(p.batch), p.byteCount)
 	if err != nil {
 		return err
 	}
-	defer releaseBytes()
+	defer release()
 	maxItemCount := len(p.batch)
 	for firstPosition, endPosition := p.batch[0].position, p.batch[len(p.batch)-1].position; p.position < endPosition; {
 		startTime, items, nextPosition := time.Now(), p.batch, endPosition
@@ -313,7 +322,7 @@ func (p *partition) reconcileBatch(ctx context.Context) error {
 			remaining = append(remaining, item)
 		case bytes.Equal(existing.Value, item.Value) && maps.EqualFunc(existing.Fields, item.Fields, bytes.Equal) && maps.Equal(existing.Counters, item.Counters):
 			p.meter.unchangedCount.Add(1)
-		case p.policy == ConflictOverwrite || item.shouldOverwrite:
+		case p.policy == ConflictOverwrite:
 			item.shouldOverwrite = true
 			remaining = append(remaining, item)
 		case p.policy == ConflictSkip:

@@ -22,48 +22,42 @@ const (
 	emptinessLease = time.Minute
 )
 
-// Restore verifies the whole of source, and then commits its items through client, which belongs to
-// the same cluster. That cluster must be empty, unless options.Resume is set. c and client need the
-// Traffic of a restore, because the cluster serves no other until the last item is committed (S8).
-func (c *Cluster) Restore(ctx context.Context, client *jubilee.Client, source *Directory, options Options) (Result, error) {
-	verification, idHorizonMs, err := source.verifyBlocks(ctx, options.Concurrency, options.Logger)
-	if err != nil {
-		return Result{}, err
+// RestoreResult describes one run of Restore.
+type RestoreResult struct {
+	Result
+	// MissingShardCount is 0 if the cluster is open. Otherwise other runs must restore that many shards of the backup.
+	MissingShardCount int `json:"missing_shard_count"`
+}
+
+// Restore stores the items of some shards of source in the cluster, which must be empty unless options.Resume is set.
+// Runs with parts of the shards share one restore, and the last of them opens the cluster. client belongs to the same
+// cluster. It and c need the Traffic of a restore, because the cluster serves no other meanwhile (S8).
+func (c *Cluster) Restore(
+	ctx context.Context, client *jubilee.Client, source *Directory, shards ShardRange, options Options,
+) (result RestoreResult, err error) {
+	if err := shards.checkBounds(source.ShardCount); err != nil {
+		return result, err
 	}
-	// S8: the time that a resumption ends is read before its progress, so it is not that of a later restore.
-	highest, err := c.probeShards(ctx, options.Timeout)
-	if err != nil {
-		return Result{}, err
+	selected := listShards(shards.First, shards.Last+1)
+	if err := visitShards(ctx, selected, options.Concurrency, source.checkShardEnds); err != nil {
+		return result, err
 	}
 	digest := source.getFirstChecksum(0)
 	l := newLoader(client, "restore", digest[:], ConflictFail, options)
-	l.lockKey = restoreLockKey
-	lock := &restoreLock{cluster: c, loader: l, source: source.Snapshot, restoreTimeMs: highest.RestoreTimeMs, idHorizonMs: idHorizonMs}
-	return l.runLoad(ctx, verification, func() error { return lock.prepareLock(ctx) }, func() error {
-		if err := lock.closeEmptyCluster(ctx); err != nil {
-			return err
-		}
-		if err := visitShards(ctx, listShards(0, source.ShardCount), options.Concurrency, func(ctx context.Context, shard int) error {
-			return c.loadShard(ctx, l, source, shard)
-		}); err != nil {
-			return err
-		}
-		return lock.openShards(ctx) // Before the progress item is deleted, so that a resumption can repeat it.
-	})
-}
-
-func (c *Cluster) loadShard(ctx context.Context, l *loader, source *Directory, shard int) error {
-	p, position := l.newPartition(shard, getShardPath(source.path, shard)+": item"), int64(0)
-	err := source.visitBlocks(ctx, shard, func(item *record.Item) error {
-		position++
-		return p.addItem(ctx, &loadItem{Write: newPut(item), position: position, byteCount: item.SizeVT()})
-	}, func(block *record.ItemBlock) error {
-		return c.restoreIDs(ctx, block.DecidedIds, source.ShardCount, l.options)
-	})
-	if err != nil {
-		return err
+	defer func() { result.Result = l.meter.finishRun() }()
+	l.lockKey, l.joinsOtherRuns = restoreLockKey, len(selected) < source.ShardCount
+	lock := &restoreLock{cluster: c, loader: l, source: source.Snapshot}
+	if err := lock.acquireCluster(ctx); err != nil {
+		return result, err
 	}
-	return p.commitBatch(ctx)
+	err = (&itemLoader{restoreLock: lock, directory: source}).loadShards(ctx, selected)
+	if err == nil {
+		result.MissingShardCount, err = lock.finishRestore(ctx)
+	}
+	if errors.Is(err, ErrInvalidInput) {
+		err = fmt.Errorf("%w; the cluster stays closed until a run with --resume has read undamaged files", err)
+	}
+	return result, markInterrupted(err)
 }
 
 func newPut(item *record.Item) jubilee.Write {
@@ -82,6 +76,13 @@ func newPut(item *record.Item) jubilee.Write {
 func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 	r := c.newSnapshotReader("check the target", SnapshotOptions{Options: options, Lease: emptinessLease})
 	defer r.meter.finishRun()
+	// An agent refuses this if it is of 0.4.0, or the cluster has a feed (S12).
+	_, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_ITEMS})
+	if errors.Is(err, errRequestRefused) {
+		return fmt.Errorf("%w: a restore needs a cluster of this release without feeds: %w", ErrInvalidInput, err)
+	} else if err != nil {
+		return err
+	}
 	return r.repeatAfterLoss(func() error {
 		if err := r.pinSnapshot(ctx); err != nil {
 			return err
@@ -114,18 +115,10 @@ func (c *Cluster) probeShards(ctx context.Context, timeout time.Duration) (*mess
 	}
 }
 
-// chooseRestoreTime returns the time that identifies a new restore (S8). It is at least idHorizonMs.
-func (c *Cluster) chooseRestoreTime(ctx context.Context, idHorizonMs int64, options Options) (restoreTimeMs int64, err error) {
+// chooseRestoreTime returns the time that identifies a new restore (S8).
+func (c *Cluster) chooseRestoreTime(ctx context.Context, options Options) (restoreTimeMs int64, err error) {
 	highest, err := c.probeShards(ctx, options.Timeout)
-	if err != nil {
-		return 0, err
-	}
-	restoreTimeMs = max(highest.ClusterTimeMs, highest.RestoreTimeMs+1, idHorizonMs)
-	if restoreTimeMs > highest.ClusterTimeMs+time.Second.Milliseconds() {
-		options.Logger.Warn("the backup may hold transaction IDs that are ahead of the cluster time; earlier IDs are refused, but those that Jubilee generates are valid",
-			"first_valid_id_time", time.UnixMilli(restoreTimeMs).UTC())
-	}
-	return restoreTimeMs, nil
+	return max(highest.GetClusterTimeMs(), highest.GetRestoreTimeMs()+1), err
 }
 
 // estimateClock returns a timestamp above those that the cluster of s can have issued until timeMs.

@@ -26,7 +26,7 @@ func (c *testCluster) restoreWithHook(path string, isSelected func(*message.Mess
 			return false
 		}}, nil
 	})
-	_, err = cluster.Restore(c.t.Context(), client, source, newOptions().Options)
+	_, err = cluster.Restore(c.t.Context(), client, source, ShardRange{Last: source.ShardCount - 1}, newOptions().Options)
 	return err
 }
 
@@ -69,7 +69,7 @@ func TestRestoreExcludesOtherRestores(t *testing.T) {
 
 	// The other restore runs between the first check for items and the lock.
 	c = startCluster(t, 3)
-	require.ErrorIs(t, c.restoreWithHook(path, func(m *message.Message) bool { return m.GetBegin() != nil }, func() {
+	require.ErrorIs(t, c.restoreWithHook(path, func(m *message.Message) bool { return m.GetBegin() != nil || m.GetPrepare() != nil }, func() {
 		assert.NoError(t, c.restoreBackup(t.Context(), otherPath, newOptions()))
 	}), ErrInvalidInput)
 	require.Equal(t, sortLines(sampleLines), c.exportLines())

@@ -60,13 +60,10 @@ func readBlocks(file io.Reader, name string, chain checksum, visit func(*record.
 		payload, err := readBlock(input, &chain)
 		block := &record.ItemBlock{}
 		if err == nil {
-			err = block.UnmarshalVT(payload)
-		}
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			err = errors.New("the file is truncated")
+			err = block.UnmarshalVTUnsafe(payload)
 		}
 		if err != nil {
-			return fmt.Errorf("%w: %s: block at offset %d: %w", ErrInvalidInput, name, offset, err)
+			return describeBlockError(name, int64(offset), err)
 		}
 		if offset += 4 + len(payload) + len(chain); len(payload) == 0 {
 			if _, err := input.ReadByte(); !errors.Is(err, io.EOF) {
@@ -78,6 +75,38 @@ func readBlocks(file io.Reader, name string, chain checksum, visit func(*record.
 			return err
 		}
 	}
+}
+
+// checkFileEnds verifies the first blocks of a shard file of sizeBytes, and that its last block is an empty one that follows
+// the preceding checksum. That finds a foreign or truncated file without reading the rest.
+func checkFileEnds(file io.ReaderAt, name string, sizeBytes int64, chain checksum) error {
+	const checkedHeadBytes, emptyBlockBytes = 64 << 10, 4 + sha256.Size
+	errHeadChecked, headBytes := errors.New("the head is checked"), 0
+	err := readBlocks(io.NewSectionReader(file, 0, sizeBytes), name, chain, func(block *record.ItemBlock) error {
+		if headBytes += block.SizeVT(); headBytes >= checkedHeadBytes {
+			return errHeadChecked
+		}
+		return nil
+	})
+	if !errors.Is(err, errHeadChecked) {
+		return err
+	}
+	offset := sizeBytes - emptyBlockBytes
+	tail := io.NewSectionReader(file, offset-sha256.Size, sha256.Size+emptyBlockBytes)
+	if _, err := io.ReadFull(tail, chain[:]); err != nil {
+		return describeBlockError(name, offset, err)
+	}
+	if _, err := readBlock(tail, &chain); err != nil {
+		return describeBlockError(name, offset, errors.New("the file is truncated, or its end is damaged"))
+	}
+	return nil
+}
+
+func describeBlockError(name string, offset int64, err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the file is truncated")
+	}
+	return fmt.Errorf("%w: %s: block at offset %d: %w", ErrInvalidInput, name, offset, err)
 }
 
 func readBlock(input io.Reader, chain *checksum) ([]byte, error) {

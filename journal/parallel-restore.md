@@ -1,0 +1,54 @@
+# A restore by many processes, without transactions
+
+The rules are S8 and S12 of [snapshots.md](../docs/internals/protocol/snapshots.md).
+
+## Problem
+
+A restore was one process, which read the backup twice and committed each batch as a transaction with a condition per key. It took 12 to 15 core-seconds per GB, so 20 TB would take 17 hours or more.
+On the nodes, each value was written twice, as a version and as a base, and each key was also listed in an intent record.
+
+## Storing an item
+
+| Option | Verdict |
+|---|---|
+| Transactions of one shard each | Still two copies of each value, and an intent record. |
+| One CAS that creates the record with its item | **Wrong.** That was my first plan. A delayed copy of it can apply after the application has deleted the key and G6 its tombstone, and the deleted item is back. Transactions are safe because their creating CAS has only an unresolved version. |
+| The same, and never delete the tombstones of restored keys | Garbage in proportion to the backup, forever. |
+| Raw CASes beside the key cache | The scan of G8 can load a key between two CASes. The cache then answers "absent" after the shard has opened. |
+| Table files that the nodes ingest | The store knows only Get, CAS and Scan. |
+| A blank record first, and a second CAS with the item, both through the key cache | Chosen. The first has about 10 bytes. |
+
+## Safety argument
+
+Claim: after the shard has opened, no CAS of a restore stores an item.
+
+1. A CAS with an item expects the store version v of a record without one, which existed before an ownership check passed. At that check, the agent owned the shard, and it had the shard closed afterwards.
+2. So v was written before the shard opened. The cluster was empty when it was closed, and a closed shard deletes no item, so the key had no item before v.
+3. The restore opens the shards only after an agent has stored an item of that key. That write follows v, and store versions do not repeat. So the CAS fails from then on.
+
+A delayed creating CAS leaves a blank record, which is an absent key and which G8 deletes. Without the check of step 1, a deposed agent could load that blank record and fill it.
+Each clause of S12 has a mutation that a scripted test detects. The random simulation does not run restores of items.
+
+An item's version is a commitTs of its own shard, so T1 and V1 treat it as any loaded base. A snapshot that was pinned below it finds no pre-image, and fails by S5.
+
+## Sharing the work
+
+A file's items may be sent any number of times, so its position is only saved every 5 s. A process that has loaded a file commits a field for it, and reads all fields after its last file. The last one to commit therefore sees all.
+Processes that start together each check that the cluster is empty, which exceeds the four pinned snapshots. They retry after a random delay, and join once the progress item exists.
+
+The backup's bound on transaction IDs is at the end of each file, but the restore's time used to include it from the start. It is now applied just before the shards open, as a later restore time that every process derives from the same fields.
+
+Reading once gives up a released property: all damage was found before the first write. The first 64 KiB and the last checksum of each file are still checked first, which finds missing, foreign and truncated files.
+
+## Measurements
+
+`benchmarks/backup.sh restore-cost` with a million items of 600 random bytes, six nodes, one run each on a 32-core machine with a load average of 60. Only the CPU times are comparable.
+
+| Build | Shards of the target; processes | Core-seconds per GB: command | Nodes | MB/s |
+|---|---|---|---|---|
+| 0.4.0 | 30; 1 | 12.6 | 74 | 82 |
+| This | 30; 1 | 4.3 | 45 | 184 |
+| This | 30; 3 | 5.3 | 46 | 160 |
+| This | 31; 1 | 5.1 | 54 | 139 |
+
+Three processes restored 400,000 items from 12 shards into 7 while each was killed twice and each storage node once. The export of the result equalled that of the backup.
