@@ -18,7 +18,10 @@ The measured round trip is short there. For the same reason, a read that may tak
 
 Safety does not depend on the length: the ceiling bounds it, and a Prepare waits for it.
 
-## Reverted
+## Reverted, and restored
 
 The change is commit 495aece7, which a later commit reverts. It gained no latency, and its cost for closures was not measured. With it, `TestCutOffShardCausesNoRefusalOnAHealthyKey`
-also no longer detected the mutation `Q6.behindBacklog`. Another attempt needs a scripted test of that clause first.
+also no longer detected the mutation `Q6.behindBacklog`. `TestLockBehindBacklogOfAnotherKeyCountsAsStalled` now detects that directly.
+
+The lookahead is back, with up to two CASes. At full scale, 2.5 CASes alone raise the one-round reads from 71.4 to 73.0%, and save 0.3 messages per transaction.
+It helps only keys without undecided versions. [The other changes](overlapping-queries.md) address the rest.

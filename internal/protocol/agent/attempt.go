@@ -57,11 +57,15 @@ type attemptState struct {
 	// undecidedAtTs is a reading of this agent's clock. The attempt was undecided after that reading,
 	// and will commit above it (R2). requiredTs is the value that waiting requests need.
 	undecidedAtTs, requiredTs hlc.Timestamp
+	// commitsAboveTs is only a bound on the commitTs. The attempt may have been acknowledged before this clock reached it.
+	commitsAboveTs hlc.Timestamp
 	// isOverdue reports that a waiter has asked for the outcome, before it may abort the attempt.
 	isOverdue, isAbortRequested bool
 	// queryQueue is set while the attempt is in that queue or in one of its queries, since queriedAt.
 	queryQueue *queryQueue
 	queriedAt  time.Duration
+	// lastQuery is the latest of those queries, unless the attempt is in the queue.
+	lastQuery *query
 }
 
 type attemptTable struct {

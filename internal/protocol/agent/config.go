@@ -44,7 +44,7 @@ type Config struct {
 	// OrphanTimeout, and CeilingLookahead, by which a takeover advances the clocks.
 	CommitWindow time.Duration
 	// ValidityLookaheadPercent is how far the validUntilTs of a read may exceed the clock, in percent of the
-	// mean duration of a CAS (R3). MaxValidityLookahead bounds it.
+	// mean duration of a CAS and a round trip (R3). MaxValidityLookahead bounds it.
 	ValidityLookaheadPercent int
 	MaxValidityLookahead     time.Duration
 	// RequestTimeout is how long a request may wait before it fails as BLOCKED.
@@ -127,7 +127,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		GuardWindow:              400 * time.Millisecond,
 		CommitWindow:             1500 * time.Millisecond,
 		ValidityLookaheadPercent: 100,
-		MaxValidityLookahead:     25 * time.Millisecond,
+		MaxValidityLookahead:     50 * time.Millisecond,
 		RequestTimeout:           2 * time.Second,
 		Watches:                  watch.NewTableConfig(),
 		Feeds:                    feedlog.NewConfig(),

@@ -42,6 +42,9 @@ type harness struct {
 	ticketRequest *message.Message
 	// resolvedState is the gossiped state of shard 1.
 	resolvedState *record.ResolvedState
+	// holdsQueries makes the harness append status queries to heldQueries, instead of answering them.
+	holdsQueries bool
+	heldQueries  []*message.Message
 	// interceptBatch, if set, reports whether it has taken the batch.
 	interceptBatch func(kv.Batch, func([]kv.Result, error)) bool
 }
@@ -111,6 +114,10 @@ func (h *harness) SendRequest(request *message.Message, isRetry bool) {
 		if !isRetry {
 			h.events = append(h.events, fmt.Sprintf("T%d %s", query.Attempt.Nonce, kind))
 		}
+	}
+	if h.holdsQueries {
+		h.heldQueries = append(h.heldQueries, request)
+		return
 	}
 	h.completions = append(h.completions, func() { h.agent.Receive(0, newStatusReply(request)) })
 }

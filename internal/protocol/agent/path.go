@@ -99,6 +99,8 @@ const (
 	pathOrderRequired
 	pathRequiredOrderMissed
 	pathBeginEmbedded
+	pathTicketReceived
+	pathKnownTicketReported
 	pathCount
 )
 
@@ -107,6 +109,8 @@ var pathNames = [pathCount]string{
 	pathOrderRequired:             "N7 order required",
 	pathRequiredOrderMissed:       "N7 unordered attempt aborted",
 	pathBeginEmbedded:             "C12 Begin inside a Prepare",
+	pathTicketReceived:            "N1 ticket received",
+	pathKnownTicketReported:       "N5 known ticket reported",
 	pathTakeover:                  "O1 takeover",
 	pathCeilingWait:               "O2 reply waited for the ceiling",
 	pathAbortedReportedAsExpired:  "O3 aborted reported as expired",

@@ -29,9 +29,14 @@ type query struct {
 	retryCount, redirectCount int
 	// isAcknowledged reports that the status agent has answered IN_PROGRESS since the last retransmission.
 	isAcknowledged bool
+	// isHalfDone reports that the query has been in flight for half of a slow round trip.
+	isHalfDone bool
 }
 
-// queryQueue holds the attempts to ask one status shard about. A slow shard has one query in flight, so
+// mayBeOverlapped reports whether a further query may follow before the answer to q, which may be nil.
+func (q *query) mayBeOverlapped() bool { return q != nil && q.isHalfDone && q.retryCount == 0 }
+
+// queryQueue holds the attempts to ask one status shard about. A shard with a backlog has one query in flight, so
 // its queries do not grow with its backlog. journal/status-queries.md has the measurements.
 type queryQueue struct {
 	shard      int
@@ -74,15 +79,19 @@ func (a *Agent) requestAbort(attempt *attemptState) {
 }
 
 func (a *Agent) queueQuery(attempt *attemptState) {
-	if isNeeded := attempt.isAbortRequested || attempt.requiredTs > attempt.undecidedAtTs; !isNeeded || attempt.queryQueue != nil {
+	isNeeded := attempt.isAbortRequested || attempt.requiredTs > attempt.undecidedAtTs
+	if !isNeeded || attempt.queryQueue != nil && !attempt.needsOverlappingQuery() {
 		return
+	}
+	if attempt.queryQueue == nil {
+		attempt.queriedAt = a.now
 	}
 	queue := a.queryQueues[attempt.statusShard]
 	if queue == nil {
 		queue = &queryQueue{shard: attempt.statusShard}
 		a.queryQueues[queue.shard] = queue
 	}
-	queue.attempts, attempt.queryQueue, attempt.queriedAt = append(queue.attempts, attempt), queue, a.now
+	queue.attempts, attempt.queryQueue, attempt.lastQuery = append(queue.attempts, attempt), queue, nil
 	if a.canSendQuery(queue) {
 		a.markSendable(queue)
 	} else {
@@ -90,10 +99,18 @@ func (a *Agent) queueQuery(attempt *attemptState) {
 	}
 }
 
+// needsOverlappingQuery reports whether a read should not wait for the answer to the attempt's first query before it asks again.
+// It would have to include every commit until then (R3), and so need a second round. journal/overlapping-queries.md has the measurements.
+func (s *attemptState) needsOverlappingQuery() bool {
+	//mutation:R3.overlappingQuery false
+	//mutation:R3.overlapsFirstQuery true 1 of 3
+	return s.undecidedAtTs == 0 && s.lastQuery.mayBeOverlapped() && s.requiredTs > s.lastQuery.message.GetStatus().ReadTs
+}
+
 // canSendQuery permits several queries to a fast shard, because one may wait for a commit CAS.
 func (a *Agent) canSendQuery(queue *queryQueue) bool {
 	//mutation:R1.queryLimit true
-	return len(queue.inFlight) == 0 ||
+	return len(queue.inFlight) == 0 || len(queue.inFlight) == 1 && queue.inFlight[0].mayBeOverlapped() ||
 		len(queue.inFlight) < maxFastShardQueries && a.isFast(max(queue.lastRoundTrip, a.now-queue.inFlight[0].sentAt))
 }
 
@@ -136,11 +153,29 @@ func (a *Agent) sendQuery(queue *queryQueue) {
 	}}
 	for index, attempt := range q.attempts {
 		request.Queries[index] = &message.StatusQuery{Attempt: attempt.encoded, ShouldAbort: attempt.isAbortRequested}
+		attempt.lastQuery = q
 	}
 	queue.inFlight, queue.attempts = append(queue.inFlight, q), append([]*attemptState(nil), queue.attempts[count:]...)
 	a.queries[a.lastQueryID] = q
 	a.environment.SendRequest(q.message, false)
 	a.scheduleRetransmission(a.lastQueryID, a.getQueryTimeout(q))
+	// A longer round trip suggests a backlog, to which more queries would add.
+	//mutation:R3.overlapsBacklog true 2 of 2
+	if roundTrip := max(a.queryRoundTrip, queue.lastRoundTrip); !a.isFast(roundTrip) && roundTrip < a.config.RetryInterval {
+		a.scheduleAfter(roundTrip/2, func() { q.permitOverlap(a) })
+	}
+}
+
+func (q *query) permitOverlap(a *Agent) {
+	if q.isHalfDone = true; a.queries[q.message.RequestId] != q {
+		return
+	}
+	for _, attempt := range q.attempts {
+		if attempt.lastQuery == q && !attempt.isEnded {
+			a.queueQuery(attempt)
+		}
+	}
+	a.markSendable(q.queue)
 }
 
 // getQueryTimeout follows the round trips to the shard of q, or to all shards if those are longer.
@@ -216,8 +251,11 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {
-		//mutation:R1.queryAgain skip init
-		if attempt.queryQueue = nil; attempt.isEnded {
+		if attempt.lastQuery == q {
+			//mutation:R1.queryAgain skip
+			attempt.queryQueue, attempt.lastQuery = nil, nil
+		}
+		if attempt.isEnded {
 			continue
 		}
 		switch outcome := reply.Outcomes[index]; outcome.GetState() {
@@ -233,6 +271,8 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 			}
 			//mutation:R1.freshAnswer replace q.message.GetStatus().ReadTs => attempt.requiredTs
 			attempt.undecidedAtTs = max(attempt.undecidedAtTs, q.message.GetStatus().ReadTs)
+			//mutation:R2.boundAsRefresh before attempt.undecidedAtTs = max(attempt.undecidedAtTs, outcome.CommitsAboveTs)
+			attempt.commitsAboveTs = max(attempt.commitsAboveTs, outcome.CommitsAboveTs)
 			a.markAttemptKeysChanged(attempt)
 			a.queueQuery(attempt)
 		}

@@ -168,46 +168,6 @@ func (r *readRequest) waitForConcurrentCheck() bool {
 	return r.agent.waitForOwnershipCheck(&r.task)
 }
 
-// extendValidity raises validUntilTs as far as the states are known to hold (R3). The keys of a
-// read are served at different times, and this saves the second round at those that were early.
-func (r *readRequest) extendValidity() {
-	reply := r.reply.GetReadReply()
-	//mutation:O6.extension false 4 of 4
-	if reply == nil || r.snapshotTs != 0 || r.wasReloaded() || r.hasUnverifiedStatus() {
-		return
-	}
-	a := r.agent
-	//mutation:R3.leadCeiling replace a.storedShard.CeilingTs => hlc.Infinity
-	untilTs := min(a.clock.Read()+hlc.ConvertDuration(a.getValidityLookahead()), a.storedShard.CeilingTs)
-	for _, pin := range r.pins {
-		k := pin.key
-		if len(k.undecided) > 0 { // A Prepare may be waiting for the clock to pass validUntilTs.
-			//mutation:R3.leadStarvation skip
-			untilTs = min(untilTs, a.clock.Read())
-		}
-		//mutation:R3.extendPastFolded false 1,2 of 3
-		if k.base.GetTs() > r.refreshTs || k.base.GetFloorTs() > r.refreshTs || len(k.committed) > 0 {
-			return
-		}
-		for _, v := range k.undecided {
-			//mutation:R3.extendPastUndecided replace max(v.getLowerBound(), 1)-1 => max(v.getLowerBound(), hlc.Infinity)
-			if untilTs = min(untilTs, max(v.getLowerBound(), 1)-1); untilTs <= r.refreshTs {
-				return
-			}
-		}
-	}
-	reply.ValidUntilTs = max(reply.ValidUntilTs, untilTs)
-	for _, pin := range r.pins {
-		pin.key.validUntilTs = max(pin.key.validUntilTs, untilTs)
-	}
-}
-
-// getValidityLookahead returns how far validUntilTs may exceed the clock (R3). A write that follows the
-// read spends about that long on its CAS anyway. journal/hot-cards.md has the measurements.
-func (a *Agent) getValidityLookahead() time.Duration {
-	return min(a.writeLatency*time.Duration(a.config.ValidityLookaheadPercent)/100, a.config.MaxValidityLookahead)
-}
-
 func (r *readRequest) pinKeys() {
 	r.pins, r.footprints = makeSlice(&r.inlinePin, len(r.body.Keys)), makeSlice(&r.inlineFootprint, len(r.body.Keys))
 	for index, read := range r.body.Keys {

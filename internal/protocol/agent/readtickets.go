@@ -37,6 +37,9 @@ func (r *readRequest) addTicketBounds() {
 	//mutation:N5.readTs replace reply.ReadTs => hlc.Infinity
 	bounds.KnownTicket = tickets.FindTicketBefore(reply.ReadTs)
 	bounds.KnownTicket = max(bounds.KnownTicket, min(checkedTicket, r.stateTickets.GetKnownTicket(bounds.Sequencer)))
+	if bounds.KnownTicket != 0 {
+		r.agent.countPath(pathKnownTicketReported)
+	}
 	reply.TicketBounds, reply.IsOrdering = bounds.EncodeBounds(), tickets.IsOrdering()
 }
 

@@ -28,3 +28,22 @@ func TestOnlyValidationsAndConditionsRenewOriginTs(t *testing.T) {
 		require.Equal(t, test.isRenewed, prepareAndGetOriginTs() > firstOriginTs, name)
 	}
 }
+
+func TestReadOfOtherFieldReportsOriginOfVersion(t *testing.T) {
+	h := newHarness(nil)
+	t1.sendPrepare(setField("a")).run(h)
+	originTs := h.agent.findKey(testKey).undecided[0].OriginTs
+	t1.sendCommit().run(h)
+	t2.sendRead(noLock, "b").run(h)
+	require.Equal(t, originTs, h.lastReply.GetReadReply().OriginTs)
+}
+
+func TestConditionReportsOriginOfUnfoldedWrite(t *testing.T) {
+	h := newHarness(nil)
+	t1.sendPrepare(deleteField("b")).run(h)
+	t2.sendPrepare(deleteField("a"), deleteField("b")).run(h)
+	h.advanceTime(time.Millisecond)
+	t2.sendCommit().run(h)
+	t3.sendPrepare(requireAbsent("a")).run(h)
+	require.Equal(t, h.agent.findKey(testKey).committed[0].OriginTs, h.lastReply.GetPrepareReply().OriginTs)
+}

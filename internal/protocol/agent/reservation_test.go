@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -157,4 +159,15 @@ func TestReservations(t *testing.T) {
 			t3.sendRead(exclusive).expect("T3 LOCK_QUEUE_FULL"),
 		}},
 	})
+}
+
+func TestLockBehindBacklogOfAnotherKeyCountsAsStalled(t *testing.T) {
+	for _, waitedForBacklog := range []bool{false, true} {
+		h := newHarness(nil)
+		t1.sendRead(message.KeyRead_EXCLUSIVE).run(h)
+		t2.sendRead(message.KeyRead_EXCLUSIVE).run(h)
+		t1.sendPrepare(setField("a"), func(request *message.PrepareRequest) { request.WaitedForBacklog = waitedForBacklog }).run(h)
+		t1.sendCommit().run(h)
+		require.Equal(t, waitedForBacklog, h.agent.findKey(testKey).load.stalledCount == 1)
+	}
 }

@@ -119,6 +119,14 @@ func (b *Base) FindKnownTicket(snapshotTs hlc.Timestamp, footprint *Footprint, i
 	return knownTicket
 }
 
+// FindNextCommitTs returns the least commitTs above snapshotTs, or hlc.Infinity. snapshotTs must be at least GetFloorTs.
+func (b *Base) FindNextCommitTs(snapshotTs hlc.Timestamp) hlc.Timestamp {
+	if index := b.undoLog.countRecordsUpTo(snapshotTs); index < len(b.undoLog.records) {
+		return b.undoLog.records[index].commitTs
+	}
+	return hlc.Infinity
+}
+
 // HasWriteAbove reports whether a folded write has a commitTs above snapshotTs that matches. snapshotTs must be at least GetFloorTs.
 func (b *Base) HasWriteAbove(snapshotTs hlc.Timestamp, matches func(commitTs hlc.Timestamp) bool) bool {
 	for index := b.undoLog.countRecordsUpTo(snapshotTs); index < len(b.undoLog.records); index++ {

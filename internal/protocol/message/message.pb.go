@@ -2817,9 +2817,11 @@ type Outcome struct {
 	// With UNDECIDED: the ID may be below idHorizon, so a delayed CAS may have recreated the record (O6).
 	MayBeRecreated bool `protobuf:"varint,7,opt,name=may_be_recreated,json=mayBeRecreated,proto3" json:"may_be_recreated,omitempty"`
 	// With COMMITTED, optionally (N4).
-	TicketBounds  *TicketBounds `protobuf:"bytes,12,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TicketBounds *TicketBounds `protobuf:"bytes,12,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
+	// With UNDECIDED: the attempt commits only above this timestamp. It may have been acknowledged at any time after the query was sent (R2).
+	CommitsAboveTs uint64 `protobuf:"fixed64,13,opt,name=commits_above_ts,json=commitsAboveTs,proto3" json:"commits_above_ts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -2906,6 +2908,13 @@ func (x *Outcome) GetTicketBounds() *TicketBounds {
 		return x.TicketBounds
 	}
 	return nil
+}
+
+func (x *Outcome) GetCommitsAboveTs() uint64 {
+	if x != nil {
+		return x.CommitsAboveTs
+	}
+	return 0
 }
 
 // StatusReply has one outcome per query, in order.
@@ -4160,7 +4169,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fshould_abort\x18\x02 \x01(\bR\vshouldAbort\"c\n" +
 	"\rStatusRequest\x129\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1f.jubilee.message.v1.StatusQueryR\aqueries\x12\x17\n" +
-	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xaa\x03\n" +
+	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xd4\x03\n" +
 	"\aOutcome\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.jubilee.message.v1.Outcome.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
@@ -4169,7 +4178,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\ris_superseded\x18\x05 \x01(\bR\fisSuperseded\x12&\n" +
 	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12(\n" +
 	"\x10may_be_recreated\x18\a \x01(\bR\x0emayBeRecreated\x12E\n" +
-	"\rticket_bounds\x18\f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\"?\n" +
+	"\rticket_bounds\x18\f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12(\n" +
+	"\x10commits_above_ts\x18\r \x01(\x06R\x0ecommitsAboveTs\"?\n" +
 	"\x05State\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

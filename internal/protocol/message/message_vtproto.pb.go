@@ -2526,6 +2526,12 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitsAboveTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitsAboveTs))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.TicketBounds != nil {
 		size, err := m.TicketBounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4742,6 +4748,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.TicketBounds != nil {
 		l = m.TicketBounds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitsAboveTs != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10298,6 +10307,16 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitsAboveTs", wireType)
+			}
+			m.CommitsAboveTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommitsAboveTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

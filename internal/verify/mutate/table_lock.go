@@ -41,7 +41,7 @@ var lockMutations = []mutation{
 	{name: "Q6.stall", detector: "TestStallIsNotOverload"},
 	{name: "Q6.interruptedLock", detector: "TestCutOffShardCausesNoRefusalOnAHealthyKey"},
 	{name: "Q6.backlog", detector: "TestCutOffShardCausesNoRefusalOnAHealthyKey"},
-	{name: "Q6.behindBacklog", detector: "TestCutOffShardCausesNoRefusalOnAHealthyKey"},
+	{name: "Q6.behindBacklog", detector: "TestLockBehindBacklogOfAnotherKeyCountsAsStalled", testPackage: agentPackage},
 	{name: "Q6.readers", detector: "TestReadersOfAnUpdatedKeyAreNotRefused"},
 	{name: "Q6.relativeGrowth", detector: "TestSmallRelativeGrowthOfALongQueueIsNotOverload"},
 	{name: "Q6.delayedBurst", detector: "TestDelayedBurstIsNotOverload"},

@@ -21,14 +21,14 @@ type process struct {
 	timerAt        time.Duration
 	// lastArrivals keeps the order of the messages to each process, as a connection does.
 	lastArrivals map[agent.Address]time.Duration
-	// messageCount counts the measured messages that the process has sent or received.
-	messageCount int
+	// messageCounts counts the measured messages that the process has sent or received, by kind.
+	messageCounts map[string]float64
 }
 
 func newProcess(c *cluster, m *machine, address int) process {
 	return process{
 		machine: m, cluster: c, address: agent.Address(address), timerAt: writer.Never,
-		lastArrivals: map[agent.Address]time.Duration{},
+		lastArrivals: map[agent.Address]time.Duration{}, messageCounts: map[string]float64{},
 	}
 }
 
@@ -41,7 +41,7 @@ func (p *process) isMeasuring() bool {
 
 func (p *process) SendRequest(request *message.Message, _ bool) {
 	if p.isMeasuring() {
-		p.requestCounts[getRequestKind(request)]++
+		p.requestCounts[getMessageKind(request)]++
 	}
 	if request.GetTicket() != nil && request.Shard == sequencer.RootShard && p.cluster.isSequencerCutOff(p.now) {
 		return
@@ -49,23 +49,23 @@ func (p *process) SendRequest(request *message.Message, _ bool) {
 	p.sendMessage(&p.cluster.shards[request.Shard].process, request)
 }
 
-func getRequestKind(request *message.Message) string {
+func getMessageKind(m *message.Message) string {
 	switch {
-	case request.GetRead().GetSnapshotTs() != 0:
+	case m.GetRead().GetSnapshotTs() != 0:
 		return "ReadAt"
-	case request.GetPrepare().GetIsValidation():
+	case m.GetPrepare().GetIsValidation():
 		return "repeated Prepare"
 	}
-	return reflect.TypeOf(request.Body).Elem().Name()[len("Message_"):]
+	return reflect.TypeOf(m.Body).Elem().Name()[len("Message_"):]
 }
 
 // sendMessage encodes m, since its sender may modify it while another thread runs target.
 func (p *process) sendMessage(target *process, m *message.Message) {
 	encoded, _ := m.MarshalVT() // It has no failing case.
-	isMeasured := p.isMeasuring()
+	isMeasured, kind := p.isMeasuring(), getMessageKind(m)
 	if isMeasured {
 		p.counts[countMessages]++
-		p.messageCount++
+		p.messageCounts[kind]++
 	}
 	hopCount := p.cluster.countHops(p.machine, target.machine)
 	if m.GetTicket() != nil || m.GetTicketReply() != nil { // They use no relay.
@@ -80,7 +80,7 @@ func (p *process) sendMessage(target *process, m *message.Message) {
 			panic(err)
 		}
 		if isMeasured {
-			target.messageCount++
+			target.messageCounts[kind]++
 		}
 		target.receiveMessage(p.address, received)
 	})

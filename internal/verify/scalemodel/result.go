@@ -59,6 +59,7 @@ type result struct {
 	BatchesPerTransaction         float64            `json:"store_batches_per_transaction"`
 	CASesPerTransaction           float64            `json:"cases_per_transaction"`
 	BusiestShardMessagesPerSecond float64            `json:"busiest_shard_messages_per_second"`
+	BusiestShardMessagesByKind    map[string]float64 `json:"busiest_shard_messages_by_kind"`
 	RequestsPerTransaction        map[string]float64 `json:"requests_per_transaction"`
 	PathCounts                    map[string]float64 `json:"path_counts"`
 }
@@ -136,7 +137,14 @@ func (c *cluster) summarizeMeasurements(pathCounts map[string]float64) *result {
 		r.LatenciesMs[name] = percentiles{getPercentile(50), getPercentile(99), getPercentile(100)}
 	}
 	for _, host := range c.shards {
-		r.BusiestShardMessagesPerSecond = max(r.BusiestShardMessagesPerSecond, divideRounded(float64(host.messageCount), seconds))
+		rates, totalRate := map[string]float64{}, 0.0
+		for kind, count := range host.messageCounts {
+			rates[kind] = math.Round(count / seconds)
+			totalRate += rates[kind]
+		}
+		if totalRate > r.BusiestShardMessagesPerSecond {
+			r.BusiestShardMessagesPerSecond, r.BusiestShardMessagesByKind = totalRate, rates
+		}
 	}
 	return r
 }
