@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
+	"jubilee.example/jubilee/internal/verify/ticketuse"
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
@@ -131,6 +132,9 @@ func (c testCluster) checkLoadDuringFaults(restartStore func()) {
 		require.NoError(t, err)
 	}
 
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, ticketuse.WaitForUse(ctx, c.administrator))
 	require.NoError(t, c.StorageNodes[0].Kill())
 	c.waitUntilServing("without a killed agent")
 	require.NoError(t, c.StorageNodes[0].Start())

@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/server/externalstore"
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/ticketuse"
 )
 
 const (
@@ -154,6 +155,18 @@ func (c *cluster) waitForStatus(ctx context.Context, flag string, isExpected fun
 		}
 		return err
 	})
+}
+
+// waitForTickets requires running reads.
+func (c *cluster) waitForTickets(ctx context.Context) error {
+	client, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return ticketuse.WaitForUse(ctx, client)
 }
 
 // waitForRecovery waits until every shard serves, and all its replicas vote.

@@ -110,7 +110,7 @@ func (r *auditRun) runTraffic(ctx context.Context) error {
 	workers.Wait()
 	err := errors.Join(faultErr, rotationErr)
 	if err == nil {
-		err = r.load.waitForProgress(ctx)
+		err = errors.Join(r.load.waitForProgress(ctx), cluster.waitForTickets(ctx))
 	}
 	if err != nil {
 		abandonWatches()

@@ -56,6 +56,9 @@ func (t *traffic) observeBackup(ctx context.Context, parent *injector, b backup)
 	if err != nil {
 		return err
 	}
+	if err := target.waitForTickets(ctx); err != nil {
+		return err
+	}
 	stopProbes()
 	t.observeExport(b.call, output)
 	items, _ := decodeExport(output) // observeExport has recorded an error.

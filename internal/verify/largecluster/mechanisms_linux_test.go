@@ -30,6 +30,7 @@ var mechanisms = []mechanism{
 	{"detachedTask", "base/eventloop/loop.go", "l.runStages(stages[index+1:])"},
 	{"announcedPeriod", "network/transport/period.go", "queuedBytes := len(*c.queue)"},
 	{"sharedReadRound", "storage/pipeline.go", "r.startReadRound(l.proposals[proposalCount].index)"},
+	{"knownTicket", "protocol/agent/readtickets.go", "r.agent.countPath(pathKnownTicketReported)"},
 	{"missedKey", "storage/engine/load.go", "defer l.files.releaseFiles()"},
 	{"delayedRaftFrame", "storage/lazyfollower.go", "s.delayedSince = time.Now()"},
 }

@@ -87,6 +87,13 @@ var ticketRaces = map[string]ticketRace{
 		s.advanceClock(sequencer.RootShard, time.Hour)
 		s.requestTickets()
 	}},
+	"sequencer whose successor has lower tickets, as after an accepted loss": {
+		beforeRead: func(s *scenario, _ *client) {
+			s.holdShardRecord(sequencer.RootShard)
+			s.advanceClock(sequencer.RootShard, time.Hour)
+		},
+		beforeRemoval: func(s *scenario, _ *client) { s.restartAgent(sequencer.RootShard) },
+	},
 	"deposed agent of the list with a reused check and a new ticket": {
 		beforeRemoval: func(s *scenario, reader *client) {
 			s.advanceClock(listShard, time.Minute)

@@ -21,6 +21,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
+	"jubilee.example/jubilee/internal/verify/ticketuse"
 )
 
 // loadDuration is the least time for which the load runs on each mix of releases, and under each partition.
@@ -93,8 +94,11 @@ func (o *operator) runUpgrade() {
 	for _, err := range o.runGatedCommands() {
 		require.ErrorContains(o.t, err, "jubilee upgrade finalize")
 	}
+	ticketCounts, _ := ticketuse.GetCounts(o.t.Context(), o.admin)
+	require.Zero(o.t, ticketCounts)
 	o.runStep(func() { require.NoError(o.t, o.finalizeUpgrade()) })
 	o.requireState(version.Finalized)
+	o.waitForSuccess(func(ctx context.Context) error { return ticketuse.WaitForUse(ctx, o.admin) })
 	o.replaceNodes(zones[0], o.newExecutable) // The old clients must also connect to a finalized node.
 	o.requireState(version.Finalized)
 	require.NoError(o.t, errors.Join(o.runGatedCommands()...))
