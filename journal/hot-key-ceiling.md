@@ -3,7 +3,7 @@
 A key took 1,024 versions divided by their lifetime. With hops of 14 ms, `hot-list` committed 4,088 of 5,000 writes per second on real processes.
 A plain limit of 4,096 had been [worse on saturated nodes](small-clients.md), and we had guessed that the rewrite of all versions by each CAS was the cause.
 
-We tried 8,192, and [went back to 1,024](#why-the-limit-stays). The reductions of cost remain.
+We tried 8,192, [went back to 1,024](#why-the-limit-stayed), and raised it again once we had found [why goodput fell](#why-goodput-fell).
 
 ## What grew with the backlog
 
@@ -43,7 +43,7 @@ In profiles of the hot node, its second refresh took 28% of the agents' Flush. W
 - Reads with the same raised timestamp now share the refresh. The clock had reached that timestamp when the first started it, so versions added later commit above it. A reload replaces the versions, and discards the refresh.
 - The reads of one Flush share the bound of N5. It stays true for the versions that it has covered. One whose Prepare replies afterwards is acknowledged above flushTs, which caps the shared bound. A load changes flushTs.
 
-## Why the limit stays
+## Why the limit stayed
 
 54a39a80 has those two changes, the limit of 8,192 and tickets. Each row ran on 8 or 12 cores, beside the other two, three times alternately.
 
@@ -55,6 +55,39 @@ In profiles of the hot node, its second refresh took 28% of the agents' Flush. W
 
 The target of 15,000 commits per second is missed. The higher limit always commits more, but under overload most reads fail too. Probably the low limit refuses writes before the node saturates.
 So the default is 1,024 again, at which the intervals apply only to a full key. We did not measure that final state. The next step is a limit that rises only while the node reports no queueing.
+
+## Why goodput fell
+
+That next step was not needed. Profiles and counters of a saturated hot node showed two causes.
+
+**A read cost more the slower the key was.** Four passes visited the writes since the read's timestamp, or within one commit latency: the state, the difference (V2), the origin and the known ticket (N5).
+They took 44% of the node's CPU time. A read that gave up its optional refresh (R1) also copied the list of all undecided versions, and each ReadAt visited them.
+
+| Work | Change |
+|---|---|
+| Origin of a state | Each undo record has the maximum of itself and its predecessors |
+| Known ticket | Each has the minimum of itself and its successors |
+| State and difference of named fields | A log of 32 records gets an index by name |
+| State of a key with puts | It starts from the first put above the timestamp |
+| Skipped versions | The reads of one refresh share one copy |
+| Refresh of a ReadAt | From 128 versions on, it shares one at a later timestamp. The clock had reached that when it started, so it covers every version that can commit below. |
+
+**No client saw the queue.** With the passes gone, 18,000 offered transactions per second on four cores still had medians of 2.6 and 3.3 s. A shard reported the latency of its store requests, whose results
+pass the agent's runnable tasks. So the windows stayed open, and 26,000 ReadAts arrived after their history had been trimmed. A shard now also reports the wait of its oldest runnable task, times the three waits of a request.
+
+These runs had 50 shards, 8 clients, random IDs, two keys per commit, proxies of 14 ms and 16 cores of an idle machine, beside another run. Each lasted 5 s after 3 s of warm-up, so a rate above the offered one is the warm-up's backlog.
+As many reads as commits succeeded, except in the first row, where all did. No run had a violation.
+
+| Limit; nodes | Offered commits per second | Commits per second | Commit p50, ms | Read p50, ms |
+|---|---|---|---|---|
+| 1,024; 6 | 15,000 | 5,953; 6,138; 6,355 | 341; 347; 342 | 136; 134; 134 |
+| 8,192; 3 | 15,000 | 15,702; 15,674; 15,065 | 213; 230; 189 | 224; 234; 165 |
+| 8,192; 6 | 15,000 | 13,554; 14,498; 14,839 | 448; 692; 188 | 384; 696; 172 |
+| 8,192; 6 | 22,500 | 13,221; 15,790; 16,015 | 348; 482; 1,121 | 390; 455; 1,223 |
+| 8,192; 6 | 45,000 | 11,619; 14,660; 15,717 | 441; 333; 355 | 519; 431; 416 |
+
+The first run of each row was on a machine that waited for its host, and refused calls even at 15,000. Three times the capacity leaves 86 to 98% of the best rate of the same repetition.
+The limit is now the hot agent's one core. A quarter of its time goes to the 1% of reads that fetch the whole list, which still revert each write since their timestamp.
 
 ## A list at its size limit
 

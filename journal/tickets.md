@@ -146,11 +146,12 @@ Two earlier pairs at 3,000/s gave 1,064 and 1,177 per core-second with tickets, 
 
 - With hops of 15 ms, most commits were ordered. Shard 0 was then cut off for 7 s, beside a client of release 0.4.0. N7 aborted 16 attempts in all. The read median rose from 70 to 115 ms, and was back within 2 s of the return.
 - `contractor` ran on four nodes under kills, pauses, empty disks and cut-off shards. At 700/s, 0.05 and 1.0% of the calls failed with tickets, and 0.26 and 1.2% without; the commit medians were 16 and 50 ms against 13 and 25.
-  At 1,500/s, which overloaded it, 26% failed against 17%, in one run each. I have not separated those differences from the machine's noise.
+  At 1,500/s, which overloaded it, 26% failed against 17%, in one run each. That was noise: see the next item.
+- On an idle machine, `contractor` ran on four nodes and two cores under the same faults, twelve times with equal seeds for each build. At 3,000/s, a median of 15.5% of the calls failed with tickets (8.8 to 49.6), and 16.8% without (5.3 to 53.0).
+  At 7,000/s, it was 72.0% (67.1 to 83.1) against 76.8% (69.4 to 87.9). No run had a violation.
 
 ## Open
 
-- 80% of reads in one round, and 17 messages per transaction, are missed. Fewer raised Reads would help both.
+- [Later changes](overlapping-queries.md) reached 80% of reads in one round, although I doubted that above.
 - Shard 0 and the aggregators can share a node with a hot key. Nothing moves the sequencer elsewhere while shard 0 is cut off.
 - Conditions (V4) use no tickets.
-- Restores and `accept-loss` have no test with many tickets in use. They rest on the argument that nothing is stored.

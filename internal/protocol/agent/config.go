@@ -87,8 +87,7 @@ type Config struct {
 	MaxTasksPerFlush int
 	// MaxOvertakingDistance is the number of conflicting older Prepares from which a Prepare waits for one of them (Q1).
 	MaxOvertakingDistance int
-	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait. 8192 nearly doubles a key's commits on a slow
-	// network, but an overloaded key then fails its reads too. Raise it once that is fixed (journal/hot-key-ceiling.md).
+	// MaxKeyVersions bounds the unfolded versions of one key. Further Prepares wait.
 	MaxKeyVersions int
 	// MinIndexedVersions is the number of undecided versions from which a key indexes them by name.
 	MinIndexedVersions int
@@ -148,7 +147,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		MaxPendingRequests:       16384,
 		MaxTasksPerFlush:         1024,
 		MaxOvertakingDistance:    128,
-		MaxKeyVersions:           1024,
+		MaxKeyVersions:           8192,
 		MinIndexedVersions:       128,
 		MaxUnresolvedVersions:    1024,
 		MaxMarkedAttempts:        maxMarkedAttempts,
