@@ -156,7 +156,7 @@ func (s *storeClient) changeLeader(call *shardCall) {
 	leader := call.reply.Leader
 	if leader == 0 {
 		replicas := s.placement.GetReplicas(int(call.request.Shard))
-		leader = replicas[(slices.Index(replicas[:], call.target)+1)%len(replicas)]
+		leader = replicas[(slices.Index(replicas, call.target)+1)%len(replicas)]
 	}
 	s.leaders[call.request.Shard].CompareAndSwap(call.target, leader)
 }
