@@ -175,9 +175,10 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isNewDetour boo
 }
 
 // CheckPath makes the Sender look for a detour to node, unless that answers directly. It does not block.
-// A relayed node is checked only after destinationTimeout, or every origin would dial a node that has stalled.
+// In a large cluster, a relayed node is checked only after destinationTimeout, or every origin would dial a node that has stalled.
 func (s *Sender) CheckPath(node topology.NodeID) {
-	if m := s.grid.Load().members[node]; m == nil || m.isDialled.Load() && !s.isActive.Load() {
+	g := s.grid.Load()
+	if m := g.members[node]; m == nil || g.isOnlyForCrowds || m.isDialled.Load() && !s.isActive.Load() {
 		s.detours.checkPath(node)
 	}
 }

@@ -57,14 +57,17 @@ type Sender struct {
 	// lossRefilledAt is the time.Duration at which lossReportBurst reports are permitted again.
 	lossRefilledAt atomic.Int64
 	detours        detourTable
+	crowding       crowdDetector
 	getElapsed     func() time.Duration
 }
 
-// grid is the part of a Sender that the set of nodes determines. It is empty in a small cluster.
+// grid is the part of a Sender that the set of nodes determines. It is empty in a node of a small cluster.
 type grid struct {
-	division [][]topology.NodeID
-	cells    []*cell
-	members  map[topology.NodeID]*member
+	// isOnlyForCrowds is set in a client of a small cluster.
+	isOnlyForCrowds bool
+	division        [][]topology.NodeID
+	cells           []*cell
+	members         map[topology.NodeID]*member
 	// neighbors are the first relays of a storage node, and the other nodes of its cell.
 	neighbors   []topology.NodeID
 	connectOnce sync.Once
@@ -88,11 +91,13 @@ func (s *Sender) SetPlacement(placement *topology.Placement) {
 	next := &grid{members: map[topology.NodeID]*member{}}
 	if nodes := placement.GetNodes(); len(nodes) >= s.tuning.RelayMinNodes {
 		next.division = divideNodes(nodes, s.tuning.RelayCellSize)
+	} else if s.config.Self == 0 && len(nodes) > 0 {
+		next.isOnlyForCrowds, next.division = true, divideNodes(nodes, crowdCellSize)
 	}
-	if slices.EqualFunc(next.division, s.grid.Load().division, slices.Equal) {
+	if current := s.grid.Load(); next.isOnlyForCrowds == current.isOnlyForCrowds && slices.EqualFunc(next.division, current.division, slices.Equal) {
 		return
 	}
-	s.detours.isLargeCluster.Store(len(next.division) > 0)
+	s.detours.isLargeCluster.Store(len(next.division) > 0 && !next.isOnlyForCrowds)
 	selfIndex := -1
 	for _, nodes := range next.division {
 		selfIndex = max(selfIndex, slices.Index(nodes, s.config.Self))
@@ -149,20 +154,20 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	if relay := s.detours.getRelay(node); relay != 0 && isRelayable(request) {
 		return sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
-	m := g.members[node]
+	m := s.findMember(g, node)
 	isTicket := request.GetTicket() != nil // Aggregators already merge these, and commits wait for their latency (N6).
 	if m == nil || isTicket || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
-	chosen := m.choosePath(s.getElapsed(), !s.isActive.Load(), request.GetResolve() == nil, network)
+	chosen := m.choosePath(s.getElapsed(), !g.isOnlyForCrowds && !s.isActive.Load(), request.GetResolve() == nil, network)
 	if chosen.isDestinationSilent {
 		s.detours.checkPath(node)
 	}
 	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil && s.takeLossReport() {
 		go s.config.OnRelayLoss(m.cell.listOtherNodes(chosen.failedRelay))
 	}
-	if s.config.Self == 0 {
+	if s.config.Self == 0 && !g.isOnlyForCrowds { // With one relay, the requests of a round share a packet without a wait.
 		s.countRequest(network.GetPeerPeriod(cmp.Or(chosen.relay, node)))
 		maxDelay = max(maxDelay, chosen.relayLoad.getBatchDelay())
 	}
@@ -191,11 +196,11 @@ func (s *Sender) GetFailure(node topology.NodeID) error {
 
 // DrawRelay returns the relay of a random cell, or zero in a small cluster. A message to it rarely needs a new connection.
 func (s *Sender) DrawRelay() topology.NodeID {
-	cells := s.grid.Load().cells
-	if len(cells) == 0 {
+	g := s.grid.Load()
+	if len(g.cells) == 0 || g.isOnlyForCrowds {
 		return 0
 	}
-	return cells[rand.IntN(len(cells))].getRelay()
+	return g.cells[rand.IntN(len(g.cells))].getRelay()
 }
 
 // ReceiveReplies passes each relayed reply among frames to consume, with the node that has answered.

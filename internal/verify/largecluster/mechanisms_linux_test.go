@@ -24,7 +24,7 @@ type mechanism struct{ name, file, statement string }
 
 var mechanisms = []mechanism{
 	{"forwardedRequest", "network/relay/server.go", "executeRequest(connection, received.address, received, handler)"},
-	{"relayedReplyInClient", "client/router/client.go", "c.receiver.ReceiveReplies(relayed)"},
+	{"relayedReplyInClient", "client/router/client.go", "c.deliverReplies(relayed)"},
 	{"relayedReplyInAgent", "server/node/relay.go", "h.node.agents.Deliver(0, replies)"},
 	{"cycleInterval", "base/eventloop/loop.go", "l.waitForEvent(remaining, false)"},
 	{"detachedTask", "base/eventloop/loop.go", "l.runStages(stages[index+1:])"},
