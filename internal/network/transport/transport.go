@@ -28,9 +28,10 @@ var ErrClosed = errors.New("connection closed locally")
 
 const (
 	// maxPendingHandshakes bounds unauthenticated connections. A further one replaces one that has exceeded its grace period, or waits.
-	maxPendingHandshakes = 512
-	acceptRetryDelay     = 50 * time.Millisecond
-	refusalLogInterval   = time.Second
+	maxPendingHandshakes  = 512
+	acceptRetryDelay      = 50 * time.Millisecond
+	refusalLogInterval    = time.Second
+	recentConnectionCount = 2048
 )
 
 // Handler consumes the frames of one read from connection. Calls are concurrent and must not block.
@@ -112,6 +113,10 @@ type Transport struct {
 	// largeQueueCount is the number of connections that share largeQueueBytes.
 	largeQueueCount                                   atomic.Int64
 	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
+
+	// recentConnections holds the newest open one of connections for each remainder of the ID. Each reply needs a
+	// lookup, which in connections takes several cache misses.
+	recentConnections [recentConnectionCount]atomic.Pointer[Connection]
 }
 
 // New returns a Transport that dials each storage node when it first sends to it.
@@ -174,6 +179,7 @@ func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *C
 	connection.sendTask = t.loop.NewTask(eventloop.Send, connection.flushQueue)
 	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
 	t.connections.Store(connection.id, connection)
+	t.recentConnections[connection.id%recentConnectionCount].Store(connection)
 	t.connectionCount.Add(1)
 	return connection
 }
@@ -202,6 +208,9 @@ func (t *Transport) GetFailure(node NodeID) error {
 
 // GetConnection returns the open connection with the given ID, or nil.
 func (t *Transport) GetConnection(id uint64) *Connection {
+	if recent := t.recentConnections[id%recentConnectionCount].Load(); recent != nil && recent.id == id {
+		return recent
+	}
 	value, _ := t.connections.Load(id)
 	connection, _ := value.(*Connection)
 	return connection
