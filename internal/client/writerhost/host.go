@@ -13,6 +13,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,7 @@ const (
 	// A further stripe is used for every callsPerStripe calls in progress. Below minConcentratedCapacity of MaxInFlight
 	// per stripe all are used, because the first would reach its limit of parked requests early.
 	callsPerStripe, minConcentratedCapacity = 32, 1024
+	prefetchReplyCount                      = 16
 	// maxLargeCommitBytes bounds the large commits in progress. Further ones would hold versions while their Prepares wait.
 	maxLargeCommitBytes = 32 << 20
 )
@@ -175,7 +177,7 @@ func (h *Host) Close() error {
 // CancelRequest ends the call that awaits the reply to requestID, with cause in its error. Package
 // jubileetest uses it to inject an unknown outcome.
 func (h *Host) CancelRequest(requestID uint64, cause error) {
-	s := h.stripes[requestID&uint64(len(h.stripes)-1)]
+	s := h.getStripe(requestID)
 	s.mutex.Lock()
 	s.writer.CancelRequest(requestID, cause)
 	s.unlockWriter()
@@ -199,11 +201,18 @@ func (h *Host) GetTokens() *token.Codec { return h.cluster.Tokens }
 // ReceiveReplies implements router.Receiver.
 func (h *Host) ReceiveReplies(replies []*message.Message) {
 	h.hasRecentReply.Store(true)
-	for _, reply := range replies {
-		s := h.stripes[reply.RequestId&uint64(len(h.stripes)-1)]
-		s.mutex.Lock()
-		s.writer.Receive(reply)
-		s.unlockWriter()
+	for chunk := range slices.Chunk(replies, prefetchReplyCount) {
+		for step := range writer.PrefetchStepCount {
+			for _, reply := range chunk {
+				h.getStripe(reply.RequestId).writer.PrefetchReply(reply.RequestId, step)
+			}
+		}
+		for _, reply := range chunk {
+			s := h.getStripe(reply.RequestId)
+			s.mutex.Lock()
+			s.writer.Receive(reply)
+			s.unlockWriter()
+		}
 	}
 }
 
@@ -231,6 +240,10 @@ func (h *Host) ExplainError(err error) error {
 }
 
 func (h *Host) getElapsed() time.Duration { return time.Since(h.origin) }
+
+func (h *Host) getStripe(requestID uint64) *stripe {
+	return h.stripes[requestID&uint64(len(h.stripes)-1)]
+}
 
 // chooseStripe uses no more stripes than the calls in progress need, since each has its own timer and cache lines.
 func (h *Host) chooseStripe() *stripe {
