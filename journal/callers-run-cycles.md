@@ -33,3 +33,5 @@ Cells are medians and ranges. CPU is that of the benchmark's process, in µs per
 - Commits got faster although they do not poll. I did not find the reason. Some are closures, which read first.
 - Polling through commits would gain 8% of their latency for 77% more client CPU. It is not used.
 - The client is not what bounds 32 callers: their commits take 7 ms, nearly all of it in the nodes' cycles and syncs.
+
+**Leaders that poll** for 250 µs while a read's heartbeat is unanswered changed one caller's read by -9%, +18% and -11% in three pairs of runs. That decides nothing, and it is not kept.

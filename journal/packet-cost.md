@@ -20,8 +20,9 @@ Cells are the CPU of the benchmark's process in µs per transaction. The host wa
 
 In a profile, the runtime's monitor thread took 16%, and the goroutines of timers 7%.
 
-- **Reads were not raw.** A transfer above 16 KiB notifies the Go scheduler, which wakes its monitor thread. The size of a read was that of the TLS buffer, which never shrinks. So after one
-  large input, every read of that connection woke the monitor. Nodes had the same cost. The first read of a cycle is now limited to 16 KiB.
+- **Reads were not raw.** A transfer above 16 KiB notified the Go scheduler, which wakes its monitor thread. The size of a read was that of the TLS buffer, which never shrinks. So after one
+  large input, every read of that connection woke the monitor. Nodes had the same cost. The table's build limited the first read of a cycle to 16 KiB.
+  Now every transfer is raw, since none blocks and none exceeds about 256 KiB.
 - **The watchdog** of the event loop fired every 10 ms. It exists for disks and agents, so clients no longer have one.
 - **Writers.** Each of up to 32 writers has a timer, which a small client set for almost every call. A client now uses one writer per 32 calls in progress. The gain is within the noise.
 
@@ -35,3 +36,36 @@ In a profile, the runtime's monitor thread took 16%, and the goroutines of timer
 | A queue of tasks with a constant-time pop; one object for a connection's receiving state; prefetches of it and of the TLS state; reads on the bare descriptor | 30.3 | 21.3 |
 
 The kernel has 60% of what remains, and no function outside it more than 5%.
+
+A node also finds the connection of a reply in an array now. The lookup in a `sync.Map` had been 1.1% of a node, on one machine and on 42. The gain was not timed.
+
+## Relays in a small cluster
+
+Nodes with one core each, on an idle 32-core VM: `jubilee bench --config cluster.yaml --workload boards --keys 30000 --duration 4s --closed-loop 2000 --clients N`, with 3,000 callers on six nodes.
+Three checked runs. The variants of one series ran in turn, and those of the others at the same time on separate cores. CPU is µs per transaction, and writes are the nodes' per transaction.
+
+| Series | Clients; path | Transactions/s | CPU: nodes; clients (medians) | Writes |
+|---|---|---|---|---|
+| Three nodes, before the changes above | 16; direct | 12,158; 13,060; 14,383 | 209; 189 | 1.0 |
+| | 1,000; direct | 5,924; 7,570; 7,254 | 386; 508 | 6.1 |
+| | 1,000; direct, and replies wait 15 ms | 8,130; 7,282; 7,571 | 367; 436 | 4.5 |
+| | 1,000; one relay per client | 8,528; 7,875; 8,270 | 330; 390 | 2.7 |
+| Three nodes, with those changes | 16; direct | 9,874; 10,804; 11,206 | 250; 198 | 0.9 |
+| | 1,000; direct | 4,816; 7,235; 7,218 | 386; 478 | 6.0 |
+| | **1,000; relays while crowded** | 5,729; 7,754; 8,016 | 349; 353 | 2.7 |
+| | The same, and replies wait up to 45 ms instead of 20 | 5,924; 6,896; 7,249 | 395; 343 | 2.2 |
+| Six nodes | 1,000; direct | 7,636; 9,037; 8,812 | 625; 725 | 8.4 |
+| | **1,000; relays while crowded** | 7,421; 9,918; 9,838 | 556; 464 | 3.4 |
+
+The host delayed the first run of the last two series. With 3,000 callers, up to 8% of the calls of that run were refused on either path, and up to 0.2% in the others.
+
+With one relay, a round of a transaction is one packet in each direction. So a small client now uses relays in any cluster, while replies report at least 60 clients and 10 ms of queueing.
+Without a queue the two further hops would only add latency. The rule regulates itself: a client returns to direct requests 2 s after the last such report. Release 0.4.0 serves the envelopes in a cluster of any size.
+
+**The peak with 1,000 clients is 0.58 to 0.72 of that with 16, and the target was 0.8.** The relays leave 1.8 packets per transaction in each direction, which is the number of its rounds, and double the frames.
+
+### What I did not build
+
+- **A relay that writes when the client's last outstanding request is answered.** The writes are already at the number of rounds. In a large cluster a link has about six requests outstanding, so the count would seldom reach zero.
+- **A third hop for 400 nodes,** from each client to one node. By calculation a node would have 6,100 packets/s in each direction instead of 6,200, since its 39 links to other cells replace its 100 to clients.
+  With cells of 20 and waits of 10 ms on all links between nodes it would have 4,200, and a round would take about 20 ms longer.
