@@ -1,6 +1,6 @@
 # The last calls of a backlog can time out on slow disks
 
-State: open after an attempt.
+State: fixed.
 
 - **Found by** a model running the test of [the earlier fix](bug-parked-backlog-times-out-on-idle-cluster.md), which failed in about 1 of 150 runs.
 - **Symptom.** 400 commits with a timeout of 10 s wait 4 s for their shards, which return with syncs of 200 ms. Rarely, 1 or 2 time out on an otherwise idle cluster.
@@ -23,6 +23,6 @@ Those are [suspected of refusing healthy calls](bug-replay-refuses-healthy-calls
 | Syncs of 120 ms | 8.6, 9.4 s | 8.2, 8.8 s |
 | Syncs of 200 ms | 8.9, 9.5 s | 8.5, 9.1 s |
 
-**Left to try.** A delay that reserves the measured latency of a commit. The delay protects other calls from the backlog, so a change needs measurements under load.
+**Fix.** The nodes [no longer report a step in their latency as a queue](overload-latency.md), so the backlog does not yield to it. A resumed commit also omits its status query.
 
-**Test.** `TestWholeBacklogResumesOnIdleNodesWithSlowSyncs` requires all commits at 120 ms, and 95% at 200 ms. Its assertion of all commits at 200 ms may fail.
+**Test.** `TestWholeBacklogResumesOnIdleNodesWithSlowSyncs` now requires all commits at both durations, and passed 800 of 800 runs. We did not determine which change matters.

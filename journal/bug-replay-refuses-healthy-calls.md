@@ -1,6 +1,6 @@
 # Healthy calls were refused when a shard returned
 
-State: open after an attempt.
+State: fixed.
 
 Found by a model testing a cluster under load.
 
@@ -56,3 +56,7 @@ refused 8 of 5,738 healthy commits with the fix. We suspect those queries.
 
 At b1dfc132, on a lightly loaded host, 50 of 5,305 healthy commits failed after the return at 80% load, and none during the cut (one run). No further fix was tried.
 `TestHealthyCallsSucceedWhenShardsReturnAtHighLoad` is expected to fail. It cuts off a sixth of the shards, and lost 4 to 14% of the healthy calls in six runs. Without the cut it passed six.
+
+## Fixed
+
+The suspected queries were one of [three causes](overload-latency.md#after-an-outage). That test then passed 100 of 100 runs, and is no longer allowed to fail.

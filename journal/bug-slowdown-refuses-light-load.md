@@ -1,6 +1,6 @@
 # A light load is refused until a slowdown counts as normal
 
-State: not reached.
+State: fixed.
 
 Found by a model reviewing the fix of [replication-latency-never-relearned](bug-replication-latency-never-relearned.md).
 
@@ -10,4 +10,6 @@ Found by a model reviewing the fix of [replication-latency-never-relearned](bug-
 
 Nodes now [time their own syncs](sync-service-time.md), which ends this for slow syncs of the bundled store. The test delays reads too, as a slow link does.
 
-**Test.** `TestLightLoadIsNotRefusedWhenDisksBecomeSlower` is expected to fail.
+**Fix.** [A step in the latency](overload-latency.md) counts as normal at once. A gradual slowdown still takes the former time.
+
+**Tests.** `TestLightLoadIsNotRefusedWhenDisksBecomeSlower` passed 60 of 60 runs, and `TestStepInLatencyIsNoQueue` has the conditions.

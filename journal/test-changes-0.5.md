@@ -56,3 +56,12 @@ The audit's faults of one node or disk apply to a minority, which for three repl
 ## Parallel restore
 
 `TestBackupWithoutIDListExpiresEveryIDThatItMayHold` called the restore's steps one by one, which no longer exist in that form. It now restores a recent backup of format 1 whole, and requires that an ID 10 minutes after its time is expired.
+
+## With [shorter queues in an overload](overload-latency.md)
+
+| Test | Change |
+|---|---|
+| `TestBaseRisesOnlyWhileRequestsAreFew`, `TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest`, `TestOnlyALargeWindowFollowsItsOwnReplies` | Each adds an intermediate latency, since a step is no longer a queue. Their assertions stay. |
+| `TestSheddingRefusesACallBehindOneThatHasWaitedTooLong` | It expects the refusal of the oldest waiting call too. |
+| `TestParkedOperationsResumeThroughAdmission` | The commit sends no status query. |
+| `knownbug.AllowFailure` | Removed with its cases. Its two users now require success. |

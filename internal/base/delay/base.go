@@ -15,6 +15,9 @@ const (
 	minAssumptionDuration = 5 * time.Second
 	// A run of withdrawalDuration plus twice the assumed latency ends an assumption.
 	withdrawalDuration = 2 * time.Second
+	// A step is a rise to stepFactor times the previous latency plus minStepDelay. It must also be twice the time
+	// between the two requests, which counts up to maxStepInterval. The queue of an overload grows more slowly.
+	stepFactor, minStepDelay, maxStepInterval = 3, 2 * minRunDelay, 100 * time.Millisecond
 	// assumedExcessWeight multiplies the excess over an assumed latency, so that a wrong assumption adds little to a queue.
 	assumedExcessWeight = 2
 )
@@ -28,7 +31,12 @@ type Base struct {
 	// assumedLatency counts as normal while it exceeds latency. See reviewAssumption.
 	assumedLatency time.Duration
 	run            delayRun
+	previous       sample
+	// Until probationEndsAt, the assumption rests on one step, and any run withdraws it.
+	probationEndsAt time.Duration
 }
+
+type sample struct{ startedAt, latency time.Duration }
 
 type delayRun struct {
 	startedAt, minLatency time.Duration
@@ -42,6 +50,7 @@ func (b *Base) MeasureDelay(latency time.Duration, requestCount int, maxQueueDel
 	if b.assumedLatency = min(b.assumedLatency, latency); b.latency == 0 || latency < b.latency {
 		b.latency = max(latency, 1)
 	}
+	b.detectStep(sample{now - latency, latency}, now)
 	if b.loadedCount = max(b.loadedCount-1, 0); requestCount >= MinQueueLength {
 		b.loadedCount = idleSampleCount
 	} else if b.loadedCount == 0 {
@@ -55,6 +64,17 @@ func (b *Base) MeasureDelay(latency time.Duration, requestCount int, maxQueueDel
 
 func (b *Base) getExcess(latency time.Duration) time.Duration {
 	return max(min(latency-2*b.latency, assumedExcessWeight*(latency-2*b.assumedLatency)), 0)
+}
+
+// detectStep assumes that a latency is normal if it has risen before any queue could form.
+func (b *Base) detectStep(next sample, now time.Duration) {
+	previous := b.previous
+	b.previous = next
+	interval := min(next.startedAt-previous.startedAt, maxStepInterval)
+	isStep := next.latency-stepFactor*previous.latency > minStepDelay+2*max(interval, 0)
+	if isStep && previous.latency > 0 && b.getExcess(previous.latency) < minStepDelay {
+		b.assumedLatency, b.run, b.probationEndsAt = next.latency, delayRun{}, now+withdrawalDuration
+	}
 }
 
 // reviewAssumption assumes that a persistent delay is normal, which admits more requests. A slow resource then keeps its
@@ -71,7 +91,7 @@ func (b *Base) reviewAssumption(latency, maxQueueDelay, now time.Duration) {
 	b.run.length, b.run.minLatency = b.run.length+1, min(b.run.minLatency, latency)
 	switch duration, isAssumed := now-b.run.startedAt, b.assumedLatency > b.latency; {
 	case b.run.length < minRunLength:
-	case isAssumed && duration >= withdrawalDuration+2*b.assumedLatency:
+	case isAssumed && (now < b.probationEndsAt || duration >= withdrawalDuration+2*b.assumedLatency):
 		b.assumedLatency, b.run = 0, delayRun{}
 	case !isAssumed && duration >= b.getAssumptionDuration(maxQueueDelay):
 		b.assumedLatency, b.run = b.run.minLatency, delayRun{}

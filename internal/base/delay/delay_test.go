@@ -30,6 +30,7 @@ func TestMeterRisesWithTimeAndFallsAtOnce(t *testing.T) {
 func TestBaseRisesOnlyWhileRequestsAreFew(t *testing.T) {
 	var b Base
 	require.Zero(t, b.MeasureDelay(10*time.Millisecond, MinQueueLength, maxQueueDelay, 0))
+	require.Positive(t, b.MeasureDelay(65*time.Millisecond, MinQueueLength, maxQueueDelay, 0), "the queue grows gradually")
 	for range 100 {
 		require.Equal(t, 980*time.Millisecond, b.MeasureDelay(time.Second, MinQueueLength, maxQueueDelay, 0))
 	}
@@ -66,4 +67,23 @@ func TestSustainedQueueDoesNotBecomeNormal(t *testing.T) {
 		}
 		require.Less(t, latency, 3*target)
 	}
+}
+
+// measureDelays returns the result for the last of latencies, whose requests start at intervals.
+func measureDelays(interval time.Duration, latenciesMs ...time.Duration) (delay time.Duration) {
+	var b Base
+	for index, latencyMs := range latenciesMs {
+		latency := latencyMs * time.Millisecond
+		delay = b.MeasureDelay(latency, 100, maxQueueDelay, time.Duration(index)*interval+latency)
+	}
+	return delay
+}
+
+func TestStepInLatencyIsNoQueue(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	require.Zero(t, measureDelays(interval, 5, 300, 320, 290, 500))
+	require.Equal(t, 90*time.Millisecond, measureDelays(10*interval, 5, 100), "a queue can grow that much between the two")
+	require.Equal(t, 890*time.Millisecond, measureDelays(interval, 5, 30, 60, 900), "a queue precedes the step")
+	require.Equal(t, 890*time.Millisecond, measureDelays(interval, 5, 300, 700, 800, 900), "the latency keeps growing")
+	require.Equal(t, 50*time.Millisecond, measureDelays(interval, 5, 300, 5, 30, 60), "it was a stall")
 }

@@ -47,6 +47,7 @@ func getWaitError(ctx context.Context) error {
 type shedder struct {
 	waitingCount atomic.Int64
 	waitingBound int64
+	severity     *severity
 	// sheddingUntil has a time.Duration for each result of getTimeoutClass.
 	sheddingUntil [timeoutClassCount]atomic.Int64
 }
@@ -71,12 +72,15 @@ func (s *shedder) extendShedding(timeout, now time.Duration) {
 	s.sheddingUntil[getTimeoutClass(timeout)].Store(int64(now + sheddingDuration))
 }
 
-// tryShed reports whether a call with timeout is refused instead of waiting at a gate for expectedWait. measuredWait, that of
-// the oldest call there, does not start shedding: a few callers of slow nodes wait as long, without any growth of the queue.
-func (s *shedder) tryShed(expectedWait, measuredWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
-	maxWait := max(minSheddingWait, timeout/4)
-	if s.isShedding(timeout, now) {
-		expectedWait, maxWait = max(expectedWait, measuredWait), sheddingWait
+// tryShed reports whether a call with timeout is refused instead of waiting at target for expectedWait. The wait of the oldest call
+// there starts shedding only if the queue grows: a few callers of slow nodes wait as long.
+func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
+	maxWait, isShedding := max(minSheddingWait, timeout/4), s.isShedding(timeout, now)
+	if isShedding {
+		maxWait = time.Duration(float64(sheddingWait) / s.severity.getFactor())
+	}
+	if isShedding || target.isGrowing() {
+		expectedWait = max(expectedWait, target.measureWait())
 	}
 	isShed := isOverloaded && expectedWait > maxWait || expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound
 	if isShed {
@@ -98,8 +102,15 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	if len(shards) == 0 { // It ends work that others wait for.
 		return reserved, nil
 	}
+	now := h.getElapsed()
+	reserved, err := h.passGates(ctx, reserved, shards, arrivedAt, deadline-arrivedAt, now)
+	h.gate.severity.countCall(errors.Is(err, writer.ErrOverloaded), now)
+	return reserved, err
+}
+
+func (h *Host) passGates(ctx context.Context, reserved []*node, shards []int, arrivedAt, timeout, now time.Duration) ([]*node, error) {
 	// One rank serves all nodes, so they refuse the same calls.
-	rank, now, timeout := rand.Float64(), h.getElapsed(), deadline-arrivedAt
+	rank := rand.Float64()
 	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
@@ -114,9 +125,11 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	}
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
-		if !h.shedder.tryShed(longestWait, full.measureWait(), timeout, h.isOverloaded(full, 1, now), now) {
+		if h.shedder.tryShed(full, longestWait, timeout, h.isOverloaded(full, 1, now), now) {
+			full.evictOldCalls(getTimeoutClass(timeout))
+		} else {
 			h.shedder.waitingCount.Add(1)
-			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now)
+			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now, getTimeoutClass(timeout))
 			h.shedder.waitingCount.Add(-1)
 			// estimateWait is too low for a gate with few replies, so a wait that really was too long also starts shedding.
 			if endedAt := h.getElapsed(); errors.Is(err, errQueueTimeout) && endedAt-now >= minSheddingWait {

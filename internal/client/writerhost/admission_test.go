@@ -171,14 +171,14 @@ func TestWaitingCallEndsByCancellationTimeoutOrClose(t *testing.T) {
 		a := &gate{}
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		err := a.waitForRoom(canceled, requestCost, time.Second)
+		err := a.waitForRoom(canceled, requestCost, time.Second, 0)
 		require.ErrorIs(t, err, context.Canceled)
-		err = a.waitForRoom(t.Context(), requestCost, time.Second)
+		err = a.waitForRoom(t.Context(), requestCost, time.Second, 0)
 		require.ErrorIs(t, err, writer.ErrOverloaded)
 		require.Zero(t, a.queue.Len())
 
 		time.AfterFunc(time.Millisecond, a.admitAll)
-		err = a.waitForRoom(t.Context(), requestCost, time.Second)
+		err = a.waitForRoom(t.Context(), requestCost, time.Second, 0)
 		require.NoError(t, err)
 	})
 }
@@ -219,7 +219,7 @@ func TestSheddingRefusesACallBehindOneThatHasWaitedTooLong(t *testing.T) {
 		c.host.shedder.extendShedding(defaultTimeout, c.getElapsed())
 		c.startCall()
 		synctest.Wait()
-		assert.EqualValues(t, 1, c.refusedCount.Load())
+		assert.EqualValues(t, 2, c.refusedCount.Load(), "the new call, and the one that has waited longest")
 	})
 }
 
@@ -242,4 +242,39 @@ func TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes(t *testing.T) {
 		assert.Positive(t, refusalCounts[shortTimeout])
 		assert.Zero(t, refusalCounts[defaultTimeout])
 	})
+}
+
+func TestOnlyAGrowingQueueAdmitsItsNewestCall(t *testing.T) {
+	const callCount = 2 * minPeakLength
+	for idleDuration, expectedIndex := range map[time.Duration]int{0: callCount - 1, growthInterval: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			g, admittedIndexes := &gate{}, make(chan int, callCount)
+			defer g.admitAll()
+			for index := range callCount {
+				go func() {
+					assert.NoError(t, g.waitForRoom(context.Background(), requestCost, time.Hour, 0))
+					admittedIndexes <- index
+				}()
+				time.Sleep(sheddingWait / 10)
+			}
+			time.Sleep(idleDuration)
+			g.removeCost(requestCost)
+			require.Equal(t, expectedIndex, <-admittedIndexes)
+		})
+	}
+}
+
+func TestSeverityFollowsTheShareOfRefusedCalls(t *testing.T) {
+	var s severity
+	now := time.Duration(0)
+	for _, test := range []struct {
+		refusedPercent int
+		expectedFactor float64
+	}{{5, 1}, {30, 3}, {90, maxSeverity}, {0, 1}} {
+		for index := range 3000 {
+			now += time.Millisecond
+			s.countCall(index*test.refusedPercent%100 < test.refusedPercent, now)
+		}
+		require.InDelta(t, test.expectedFactor, s.getFactor(), 0.1, test.refusedPercent)
+	}
 }

@@ -19,8 +19,9 @@ const (
 // this process or on the way: those delay all replies. It ignores service times, which vary with the store operations of a request.
 type clientGate struct {
 	gate
-	delays []time.Duration
-	meter  delay.Meter
+	delays   []time.Duration
+	meter    delay.Meter
+	severity severity
 }
 
 // observeReply adds a reply that was in transit for transitDelay longer than is normal for its node.

@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -172,6 +170,26 @@ func TestManySmallClientsDoNotOverloadTheCluster(t *testing.T) {
 		calls.requireNoCollapse(t)
 		assert.Less(t, getPercentile(calls.latencies, 90), 2*time.Second)
 		assert.Equal(t, 1.0, laterCalls.getDoneShare())
+	})
+}
+
+func TestAdmittedCallsStayFastAtTwiceTheCapacity(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 2000
+		m := newModel(t, 3, 16)
+		m.offerLoad(rate, baselineDuration, nil)
+		m.halveCapacity()
+		_, firstCalls := m.offerLoad(rate, 4*time.Second, nil)
+		_, calls := m.offerLoad(rate, 4*time.Second, nil)
+		m.offerLoad(rate/3, 2*time.Second, nil)
+		_, laterCalls := m.offerLoad(rate*2/5, 2*time.Second, nil)
+		m.group.Wait()
+		t.Log(firstCalls, calls, laterCalls)
+		assert.Less(t, getPercentile(firstCalls.latencies, 90), time.Second)
+		assert.Greater(t, calls.getDoneShare(), 0.85/2)
+		assert.Less(t, getPercentile(calls.latencies, 90), 300*time.Millisecond)
+		assert.Equal(t, 1.0, laterCalls.getDoneShare(), "the short queues do not sustain the refusals")
 	})
 }
 
@@ -368,8 +386,6 @@ func TestLightLoadIsNotRefusedWhenDisksBecomeSlower(t *testing.T) {
 		}
 		_, calls := m.offerLoad(rate, 10*time.Second, nil)
 		m.group.Wait()
-		knownbug.ExpectFailure(t, "slowdown-refuses-light-load", func(t require.TestingT) {
-			assert.Equal(t, 1.0, calls.getDoneShare(), calls.String())
-		})
+		assert.Equal(t, 1.0, calls.getDoneShare(), calls.String())
 	})
 }

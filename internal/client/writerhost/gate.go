@@ -13,29 +13,42 @@ const (
 	rateInterval, maxReplyGap = 250 * time.Millisecond, 50 * time.Millisecond
 	// minReplyCount is the least estimate of the replies of rateInterval. A lower one is too uncertain to refuse calls.
 	minReplyCount = 25
+	// A queue counts as growing for growthInterval after it has reached a new peak. That of a burst, or of a fixed
+	// number of callers, soon stops growing.
+	growthInterval = 500 * time.Millisecond
+	// A queue of up to minPeakLength calls reaches new peaks by chance.
+	minPeakLength = 16
+	// maxEvictionCount is the number of old calls that one refusal removes from a queue.
+	maxEvictionCount = 8
 )
 
-// gate is a window, and the calls that wait for it in arrival order. It is safe for concurrent use.
+// gate is a window, and the calls that wait for it. It is safe for concurrent use.
 type gate struct {
 	// Calls pass or are refused without the mutex. With n goroutines waiting for one mutex, the garbage collector of
 	// Go 1.26 takes time in n² to shrink their stacks. queueLength includes the calls that wait for the mutex.
 	queueLength, recentReplyCount atomic.Int64
 	// oldestCall is the front of queue, or nil.
 	oldestCall atomic.Pointer[queuedCall]
+	// peakCall is the latest call that raised peakLength.
+	peakCall atomic.Pointer[queuedCall]
 
 	mutex sync.Mutex
 	window
 	queue    list.List // Of *queuedCall.
 	isClosed bool
+	// peakLength is the greatest length of queue since it was last empty.
+	peakLength int
 	// replyCount estimates the replies of rateInterval, and recentReplyCount is its copy.
 	replyCount float64
 	repliedAt  time.Duration
 }
 
 type queuedCall struct {
-	cost     int64
-	queuedAt time.Time
-	admitted chan struct{}
+	cost         int64
+	queuedAt     time.Time
+	timeoutClass int
+	// result receives nil or errShed when the call leaves the queue.
+	result chan error
 }
 
 func (g *gate) removeCost(cost int64) {
@@ -74,42 +87,74 @@ func (g *gate) measureWait() time.Duration {
 	return 0
 }
 
-// waitForRoom adds cost to the window, which the caller must remove.
-func (g *gate) waitForRoom(ctx context.Context, cost int64, timeout time.Duration) error {
-	admitted := make(chan struct{}, 1)
+func (g *gate) isGrowing() bool {
+	peak := g.peakCall.Load()
+	return peak != nil && time.Since(peak.queuedAt) < growthInterval
+}
+
+// waitForRoom adds cost to the window, which the caller must remove. timeoutClass is that of the whole call.
+func (g *gate) waitForRoom(ctx context.Context, cost int64, timeout time.Duration, timeoutClass int) error {
+	call := &queuedCall{cost, time.Now(), timeoutClass, make(chan error, 1)}
 	g.queueLength.Add(1)
 	g.mutex.Lock()
-	element := g.queue.PushBack(&queuedCall{cost, time.Now(), admitted})
+	element := g.queue.PushBack(call)
+	if g.queue.Len() == 1 {
+		g.peakLength = minPeakLength
+	} else if g.queue.Len() > g.peakLength {
+		g.peakLength = g.queue.Len()
+		g.peakCall.Store(call)
+	}
 	g.admitCalls()
 	g.mutex.Unlock()
 
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
-	case <-admitted:
-		return nil
+	case err := <-call.result:
+		return err
 	case <-timer.C:
 	case <-ctx.Done():
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(admitted) > 0 {
-		return nil
+	if len(call.result) == 0 {
+		g.removeCall(element, getWaitError(ctx))
 	}
-	g.queue.Remove(element)
-	g.queueLength.Add(-1)
-	g.publishOldestCall()
-	return getWaitError(ctx)
+	return <-call.result
 }
 
-// admitCalls gives the room in the window to the oldest waiting calls.
+// admitCalls gives the room in the window to the oldest waiting calls. While a long queue keeps growing, it takes the
+// newest instead: the others will be refused if the overload lasts, and otherwise start when it has ended.
 func (g *gate) admitCalls() {
 	for g.queue.Len() > 0 && (g.hasRoom() || g.isClosed) {
-		call := g.queue.Remove(g.queue.Front()).(*queuedCall)
-		g.usedCost.Add(call.cost)
-		call.admitted <- struct{}{}
-		g.queueLength.Add(-1)
+		next := g.queue.Front()
+		if g.measureWait() > sheddingWait && g.isGrowing() {
+			next = g.queue.Back()
+		}
+		g.usedCost.Add(next.Value.(*queuedCall).cost)
+		g.removeCall(next, nil)
 	}
+	g.publishOldestCall()
+}
+
+// evictOldCalls follows the refusal of a call of timeoutClass. It refuses a few of those that were queued before shedding
+// began, unless they have longer timeouts. So the queue becomes short, but only while new calls replace them.
+func (g *gate) evictOldCalls(timeoutClass int) {
+	isOld := func(call *queuedCall) bool {
+		return call != nil && call.timeoutClass <= timeoutClass && time.Since(call.queuedAt) > 2*sheddingWait
+	}
+	if !isOld(g.oldestCall.Load()) || !g.mutex.TryLock() {
+		return
+	}
+	defer g.mutex.Unlock()
+	for count := 0; count < maxEvictionCount && isOld(g.oldestCall.Load()); count++ {
+		g.removeCall(g.queue.Front(), errShed)
+	}
+}
+
+func (g *gate) removeCall(element *list.Element, result error) {
+	g.queue.Remove(element).(*queuedCall).result <- result
+	g.queueLength.Add(-1)
 	g.publishOldestCall()
 }
 

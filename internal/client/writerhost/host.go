@@ -123,6 +123,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	h.gate.limit.Store(initialLimit)
 	h.resumeGate.limit.Store(minLimit)
 	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
+	h.shedder.severity = &h.gate.severity
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
 		return &found.peer, expectedReplyInterval

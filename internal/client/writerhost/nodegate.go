@@ -69,7 +69,7 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 		n.transitTime.Store(int64(slices.Min(n.transitTimes[:])))
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
-		sample.Queueing = max(sample.Queueing, replyDelay/2)
+		sample.Queueing = max(sample.Queueing, min(replyDelay/2, 2*sample.Queueing)) // The rest was an outage or a lost message.
 	}
 	load := n.computeLoad(sample, now)
 	if n.usedCost.Load() > initialLimit {
@@ -88,7 +88,7 @@ func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) f
 	n.reportedAt.Store(int64(now))
 	n.clientCount.Store(sample.ClientCount)
 	size := math.Log2(float64(min(max(n.usedCost.Load(), minLimit), initialLimit))/minLimit) / math.Log2(initialLimit/minLimit)
-	return float64(sample.Queueing) / (float64(sparseTarget) - size*float64(sparseTarget-denseTarget))
+	return n.client.severity.getFactor() * float64(sample.Queueing) / (float64(sparseTarget) - size*float64(sparseTarget-denseTarget))
 }
 
 // hasManyClients reports whether the least windows of the node's clients can form a queue. Otherwise the windows suffice.
@@ -101,10 +101,12 @@ func (n *nodeGate) hasManyClients() bool {
 // Unless isShedding, that takes twice the queueing, which a burst or a stall seldom causes, and more if the timeout leaves time to wait.
 func (n *nodeGate) getAdmittedShare(timeout time.Duration, isShedding bool, now time.Duration) float64 {
 	target := min(sparseTarget, max(timeout/4, denseTarget))
-	excess := time.Duration(n.queueing.Load()) - target
-	if excess <= 0 || !isShedding && (excess < max(target, min(timeout/queueingsPerTimeout, minSheddingWait)-target) || n.limit.Load() > minLimit) {
+	queueing := time.Duration(n.queueing.Load())
+	if !isShedding && (queueing < max(2*target, min(timeout/queueingsPerTimeout, minSheddingWait)) || n.limit.Load() > minLimit) {
 		return 1
 	}
-	excess = min(excess, maxHalvings*halvingDelay) - max(now-time.Duration(n.reportedAt.Load())-reportLifetime, 0)/2
-	return math.Exp2(-float64(max(excess, 0)) / float64(halvingDelay))
+	queueing -= max(now-time.Duration(n.reportedAt.Load())-reportLifetime, 0) / 2
+	// The share follows the queue less closely than a window, and would leave a node with a very short one idle.
+	excess := math.Sqrt(n.client.severity.getFactor())*float64(queueing) - float64(target)
+	return math.Exp2(-min(max(excess, 0)/float64(halvingDelay), maxHalvings))
 }

@@ -52,7 +52,8 @@ func (h *Host) admitResumedCall(ctx context.Context, w *waiter, parkedAt, deadli
 		if h.resumeGate.usedCost.Load() == 0 && h.resumeGate.queueLength.Load() == 0 { // An unused limit says nothing about the present load.
 			h.resumeGate.limit.Store(minLimit)
 		}
-		if timeout := end - h.getElapsed(); timeout <= 0 || len(w.events) > 0 || ctx.Err() != nil || h.resumeGate.waitForRoom(ctx, requestCost, timeout) != nil {
+		if timeout := end - h.getElapsed(); timeout <= 0 || len(w.events) > 0 || ctx.Err() != nil || h.resumeGate.waitForRoom(ctx, requestCost, timeout, 0) != nil {
+			h.yieldUntil(ctx, w, parkedAt, (h.getElapsed()+deadline)/2, h.isBelowSaturation)
 			return func() {}
 		}
 		if h.hasSpareCapacity(w.shards, h.getElapsed()) {
@@ -90,9 +91,11 @@ func getYieldEnd(parkedAt, deadline, now time.Duration) time.Duration {
 // yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity. An old one may
 // reach its deadline first. It joins no queue, where it would cause the shedding of new calls.
 func (h *Host) yieldToNewCalls(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) {
-	now := h.getElapsed()
-	end := getYieldEnd(parkedAt, deadline, now)
-	for ; now < end && len(w.events) == 0 && !h.hasSpareCapacity(w.shards, now); now = h.getElapsed() {
+	h.yieldUntil(ctx, w, parkedAt, getYieldEnd(parkedAt, deadline, h.getElapsed()), h.hasSpareCapacity)
+}
+
+func (h *Host) yieldUntil(ctx context.Context, w *waiter, parkedAt, end time.Duration, mayResume func([]int, time.Duration) bool) {
+	for now := h.getElapsed(); now < end && len(w.events) == 0 && !mayResume(w.shards, now); now = h.getElapsed() {
 		if wait.ForDuration(ctx, min(rand.N(min(maxYieldInterval, (now-parkedAt)/8+1)), end-now)) != nil {
 			return
 		}
@@ -112,6 +115,15 @@ func (h *Host) hasNewCalls(now time.Duration) bool { return int64(now) < h.newCa
 func (h *Host) isSlowInTransit(shard int) bool {
 	found, _ := h.findNode(shard)
 	return time.Duration(found.transitTime.Load()) > maxSpareQueueing
+}
+
+// isBelowSaturation is the weaker condition for an operation that has yielded long enough. Without it, the
+// operation would raise the queue to the point at which new calls are refused.
+func (h *Host) isBelowSaturation(shards []int, now time.Duration) bool {
+	return !h.hasNewCalls(now) || !slices.ContainsFunc(shards, func(shard int) bool {
+		found, _ := h.findNode(shard)
+		return now-time.Duration(found.reportedAt.Load()) < reportLifetime && time.Duration(found.queueing.Load()) > sparseTarget
+	})
 }
 
 // hasSpareCapacity reports whether a resumed operation may use the nodes of shards. A node's window and report also follow a disk that has

@@ -12,7 +12,6 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -96,15 +95,7 @@ func TestWholeBacklogResumesOnIdleNodesWithSlowSyncs(t *testing.T) {
 			}
 			m.isDropped.Store(nil)
 			m.group.Wait()
-			requireAllDone := func(t require.TestingT) {
-				require.Equal(t, 1.0, calls.getDoneShare(), "sync of %s: %s", syncDuration, calls)
-			}
-			if syncDuration == 120*time.Millisecond {
-				requireAllDone(t)
-				return
-			}
-			require.GreaterOrEqual(t, calls.getDoneShare(), 0.95, "sync of %s: %s", syncDuration, calls)
-			knownbug.AllowFailure(t, "backlog-tail-times-out", requireAllDone)
+			require.Equal(t, 1.0, calls.getDoneShare(), "sync of %s: %s", syncDuration, calls)
 		})
 	}
 }
@@ -152,9 +143,7 @@ func TestHealthyCallsSucceedWhenShardsReturnAtHighLoad(t *testing.T) {
 		_, healthyCalls := m.offerLoad(rate, 8*time.Second, m.nodes[0])
 		m.group.Wait()
 		require.NotEmpty(t, healthyCalls.latencies)
-		knownbug.AllowFailure(t, "replay-refuses-healthy-calls", func(t require.TestingT) {
-			require.GreaterOrEqual(t, healthyCalls.getDoneShare(), 0.999, healthyCalls.String())
-		})
+		require.GreaterOrEqual(t, healthyCalls.getDoneShare(), 0.999, healthyCalls.String())
 	})
 }
 

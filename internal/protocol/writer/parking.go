@@ -96,6 +96,13 @@ func (t *task) interruptReservations(s *reservations) {
 	t.releaseReservations(s, nil)
 }
 
+// needsAdmission reports whether the resumed r is a Read, or only stands for the next attempt of its commit. That attempt
+// then replaces it: the queries of a backlog would saturate a shard that has just returned.
+func (r *request) needsAdmission() bool {
+	commit, isCommit := r.task.operation.(*Commit)
+	return r.message.GetRead() != nil || isCommit && commit.phase == phaseProbing && commit.blockedKey == nil
+}
+
 // requestAdmission reports whether the task is admitted. If not, it must wait for Writer.Resume.
 func (t *task) requestAdmission() bool {
 	if t.admission == admissionReleased {
@@ -122,13 +129,14 @@ func (w *Writer) Resume(operation Operation, refusal error) {
 		return
 	}
 	t.admission = admissionHeld
-	for _, r := range t.requests {
-		if r.isLive && r.isResumed && !r.isParked {
-			r.sendCopy(false)
-		}
-	}
 	if commit, isCommit := operation.(*Commit); isCommit {
 		commit.startAttempt()
+	} else {
+		for _, r := range t.requests {
+			if r.isLive && r.isResumed && !r.isParked {
+				r.sendCopy(false)
+			}
+		}
 	}
 	t.releaseIfParked()
 }

@@ -176,7 +176,6 @@ func TestParkedOperationsResumeThroughAdmission(t *testing.T) {
 		h.writer.Start(read, Call{Deadline: Never, Admission: &log})
 		h.writer.Start(commit, Call{Deadline: Never, Admission: &log})
 		h.replyOutcome(h.expectMessages("Probe 1")[0], &message.Outcome{State: message.Outcome_EXPIRED})
-		h.replyOutcome(h.waitForMessages("Status 1")[0], &message.Outcome{})
 		h.waitForMessages()
 		require.Equal(t, admissionLog{"release", "release", "request", "request"}, log)
 

@@ -87,7 +87,7 @@ func (t *task) runTimers() {
 	for _, r := range t.requests {
 		switch {
 		case r.retransmitAt > w.now:
-		case r.isResumed && r.message.GetRead() != nil && !t.requestAdmission():
+		case r.isResumed && r.needsAdmission() && !t.requestAdmission():
 			r.retransmitAt = Never
 		default:
 			r.handleTimeout()

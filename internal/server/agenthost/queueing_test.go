@@ -25,8 +25,10 @@ func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
 	}
 	require.Zero(t, addLatencies(500*time.Millisecond), "a very slow disk")
 	require.Zero(t, addLatencies(100*time.Millisecond), "a slow disk")
+	require.Equal(t, 50*time.Millisecond, addLatencies(250*time.Millisecond))
 	require.Equal(t, 300*time.Millisecond, addLatencies(500*time.Millisecond))
 	require.Zero(t, addLatencies(50*time.Millisecond), "a faster disk")
+	require.Equal(t, 50*time.Millisecond, addLatencies(150*time.Millisecond))
 	require.Equal(t, 400*time.Millisecond, addLatencies(500*time.Millisecond))
 	write.Operations[0].Value = make([]byte, agent.MaxSmallItemBytes+1)
 	require.Nil(t, meter.findMeter(write))

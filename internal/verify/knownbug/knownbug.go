@@ -15,27 +15,13 @@ import (
 // ExpectFailure runs check, and fails t unless an assertion in it fails. bugName is the NAME of journal/bug-NAME.md.
 func ExpectFailure(t testing.TB, bugName string, check func(t require.TestingT)) {
 	t.Helper()
-	if !runCheck(t, bugName, check) {
-		t.Errorf("the check of known bug %s passes: remove its mark, and its row in docs/known-issues.md", bugName)
-	}
-}
-
-// AllowFailure is ExpectFailure for a bug that depends on timing: t also passes if check passes.
-func AllowFailure(t testing.TB, bugName string, check func(t require.TestingT)) {
-	t.Helper()
-	if !runCheck(t, bugName, check) {
-		t.Logf("known bug %s did not occur in this run", bugName)
-	}
-}
-
-func runCheck(t testing.TB, bugName string, check func(t require.TestingT)) (hasFailed bool) {
-	t.Helper()
 	var recorder failureRecorder
 	recorder.recordFailures(check)
 	if recorder.hasFailed {
 		t.Logf("expected failure of known bug %s: %s", bugName, strings.Join(recorder.messages, "\n"))
+	} else {
+		t.Errorf("the check of known bug %s passes: remove its mark, and its row in docs/known-issues.md", bugName)
 	}
-	return recorder.hasFailed
 }
 
 // failureRecorder is a require.TestingT for one goroutine.

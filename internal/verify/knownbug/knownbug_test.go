@@ -23,15 +23,13 @@ func TestOnlyADeterministicCheckFailsByPassing(t *testing.T) {
 		panic("the check continued after FailNow")
 	}
 	for index, test := range []struct {
-		mark               func(testing.TB, string, func(require.TestingT))
 		check              func(require.TestingT)
 		expectedErrorCount int
 	}{
-		{ExpectFailure, passingCheck, 1}, {ExpectFailure, failingCheck, 0}, {ExpectFailure, abortingCheck, 0},
-		{AllowFailure, passingCheck, 0}, {AllowFailure, failingCheck, 0}, {AllowFailure, abortingCheck, 0},
+		{passingCheck, 1}, {failingCheck, 0}, {abortingCheck, 0},
 	} {
 		markedTest := &recordingTest{TB: t}
-		test.mark(markedTest, "example", test.check)
+		ExpectFailure(markedTest, "example", test.check)
 		assert.Equal(t, test.expectedErrorCount, markedTest.errorCount, "case %d", index)
 	}
 }
