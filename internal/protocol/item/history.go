@@ -31,7 +31,7 @@ type undoRecord struct {
 	knownTicket sequencer.Ticket
 }
 
-// undoLog holds its records in the order of their commitTs, which is unique.
+// undoLog holds its records in the order of their commitTs. The parts of a split version (G4) have the same one.
 type undoLog struct {
 	records []undoRecord
 	// lastWholeTs is the largest commitTs of a put or delete.
@@ -130,19 +130,26 @@ func (l *undoLog) iterateBackward(startTs, endTs hlc.Timestamp, footprint *Footp
 		//mutation:R3.indexOmitsWhole true 3 of 4
 		if end-start >= minIndexedRecords && footprint.HasOnlyNames() && l.lastWholeTs <= startTs && len(footprint.names) < end-start {
 			for _, commitTs := range slices.Backward(l.listCommitTimestamps(startTs, endTs, footprint.names)) {
-				if !yield(&l.records[l.countRecordsUpTo(commitTs)-1]) {
+				//mutation:G4.splitRecords replace l.countRecordsUpTo(commitTs-1) => l.countRecordsUpTo(commitTs)-1
+				if !visitBackward(l.records[l.countRecordsUpTo(commitTs-1):l.countRecordsUpTo(commitTs)], footprint, yield) {
 					return
 				}
 			}
 			return
 		}
-		for index := end - 1; index >= start; index-- {
-			//mutation:N5.emptySelection false 1 of 3
-			if undo := &l.records[index]; (undo.footprint.IsWhole() || undo.footprint.Overlaps(footprint)) && !yield(undo) {
-				return
-			}
+		visitBackward(l.records[min(start, end):end], footprint, yield)
+	}
+}
+
+// visitBackward calls visit for the records that put or delete the item, or overlap footprint. It returns false once visit has.
+func visitBackward(records []undoRecord, footprint *Footprint, visit func(*undoRecord) bool) bool {
+	for index := len(records) - 1; index >= 0; index-- {
+		//mutation:N5.emptySelection false 1 of 3
+		if undo := &records[index]; (undo.footprint.IsWhole() || undo.footprint.Overlaps(footprint)) && !visit(undo) {
+			return false
 		}
 	}
+	return true
 }
 
 // listCommitTimestamps returns those above startTs and up to endTs of the records that have one of names, in ascending order.

@@ -99,3 +99,26 @@ func TestLongHistoryEqualsReplay(t *testing.T) {
 		require.Zero(t, base.undoLog)
 	}
 }
+
+// G4 folds the unblocked names of a version before the others, so two records can have one commitTs.
+func TestLongHistoryRevertsEachPartOfASplitWrite(t *testing.T) {
+	base := NewBase(New(nil), 1, 0)
+	foldField := func(name string, commitTs uint64) {
+		write := NewWrite([]*record.Operation{{Kind: record.Operation_SET_FIELD, Name: name}})
+		write.CommitTs = commitTs
+		base.Fold(&write, 0)
+	}
+	foldField("free", 2)
+	foldField("blocked", 2)
+	for index := range uint64(minIndexedRecords) {
+		foldField("other", 3+index)
+	}
+	for _, names := range [][]string{{"free"}, {"blocked"}, {"blocked", "free"}} {
+		footprint := NewNamesFootprint(names)
+		for _, name := range names {
+			require.Nil(t, base.GetStateAt(1, nil, &footprint).Item.GetEntry(name), "field %s of %v", name, names)
+		}
+		writtenNames, _ := base.ListWrittenNames(1, base.GetTs(), nil, &footprint)
+		require.Equal(t, names, writtenNames)
+	}
+}

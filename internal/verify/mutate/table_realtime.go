@@ -11,6 +11,7 @@ var realTimeMutations = []mutation{
 	{name: "V1.otherNames", detector: "TestReadOfOtherFieldReportsOriginOfVersion", testPackage: agentPackage},
 	{name: "V1.laterRecords", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},
 	{name: "R3.indexOmitsWhole", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},
+	{name: "G4.splitRecords", detector: "TestLongHistoryRevertsEachPartOfASplitWrite", testPackage: itemPackage},
 	{name: "V4.evicted", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},
 	{name: "V4.folded", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},
 	{name: "V4.unfolded", detector: "TestConditionReportsOriginOfUnfoldedWrite", testPackage: agentPackage},
