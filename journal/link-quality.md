@@ -30,7 +30,17 @@ Each node therefore discards the samples that overlap its own late tick. A pause
 
 All comparisons are with another link, so a uniformly bad network moves nothing. The reference rate is at least the mean of 60 s, since one of three equal links is often free of stalls for 10 s.
 
-The report is one new flag in a frame, which needs cluster version 5. Safety is not involved: the rules only start or omit ordinary handovers.
+The report is one new flag in a frame, which needs cluster version 5. Safety is not involved: the rules only start or omit ordinary handovers and elections.
+
+## Heavy loss
+
+With 30% of one node's outgoing packets lost, the first version let 1% of 40 s of calls fail in 1 of 20 runs, all in the first 5 s. Its last shard left after 1.5 to 4.2 s (12 runs):
+the notice and the handover both cross the lossy links, and an election needed both followers to hear nothing at the same time. Three changes brought that to 0.6 to 1.5 s:
+
+- A degraded node hands over without notice.
+- A follower with an unstable link to the leader joins the other follower's election, and campaigns if its log is longer. It forgets the leader exactly as after a lost connection.
+  No read or commit relies on a leader's lease, so an election is safe at any time.
+- A preferred replica that has seen repeated stalls follows for 5 s instead of 1 s before it asks to lead. In 1 of those 12 runs, it still took its shards back once.
 
 ## Options
 

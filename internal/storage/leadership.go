@@ -18,6 +18,8 @@ const (
 	handoverRetryTicks = 10 * electionTicks
 	// stableTicks is how long the preferred replica must be a healthy follower before it asks to lead.
 	stableTicks = 2 * electionTicks
+	// lossyStableTicks replaces it after repeated stalls, so that the leader has time to find the link unstable.
+	lossyStableTicks = 5 * stableTicks
 	// stallPenaltyTicks extends that time after its disk has stalled.
 	stallPenaltyTicks = 20 * electionTicks
 	// maxSuccessorLag is the number of entries that a successor may have left to append or apply.
@@ -218,9 +220,33 @@ func (r *replica) balanceLeadership() {
 		r.campaignIfPreferred()
 		r.campaignAfterLoss()
 	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 && r.getRole() == RoleFollower &&
-		!r.incarnation.links.IsDegraded() && tick >= max(r.stableSinceTick, r.incarnation.catchUpTick)+stableTicks:
+		isStableFollower(r):
 		r.raft.TransferLeader(r.incarnation.config.NodeID)
 	}
+}
+
+// isStableFollower reports whether r has followed its leader for long enough to ask for the leadership.
+func isStableFollower(r *replica) bool {
+	inc, minTicks := r.incarnation, uint64(stableTicks)
+	if leader := r.findPeer(r.leader); leader != nil && leader.session.link.HasRepeatedStalls() {
+		minTicks = lossyStableTicks
+	}
+	return !inc.links.IsDegraded() && inc.tickCount >= max(r.stableSinceTick+minTicks, inc.catchUpTick+stableTicks)
+}
+
+// abandonUnstableLeader precedes a vote request of candidate, which no longer hears the leader. If the link of r to the
+// leader is unstable too, r does not wait until both stall at once. It campaigns itself if it has the longer log.
+func abandonUnstableLeader(r *replica, candidate *replicaPeer, candidateLastIndex uint64) {
+	leader := r.findPeer(r.leader)
+	//mutation:leaders.unstableLeader true
+	if leader == nil || leader == candidate || !leader.session.link.IsUnstable() {
+		return
+	}
+	_ = r.raft.ForgetLeader()
+	if candidateLastIndex < r.log.last.Index && r.canCampaign() {
+		_ = r.raft.Campaign()
+	}
+	r.markDirty()
 }
 
 // campaignIfPreferred spares a group that has just started the election timeout. Its pre-votes do

@@ -34,15 +34,15 @@ func TestLeadershipReturnsOnlyAfterRepeatedStallsEnd(t *testing.T) {
 	}
 }
 
-// stallLinks delays the frames to and from the selected nodes periodically, as a retransmission by TCP does.
+// stallLinks delays the frames of the selected links periodically, as a retransmission by TCP does.
 // The period is no multiple of the heartbeat interval, so the stalls meet every phase of it.
-func (c *cluster) stallLinks(isSelected func(NodeID) bool) {
+func (c *cluster) stallLinks(isSelected func(link) bool) {
 	const stallDuration, period = 3 * testTick, 87 * testTick / 10
 	var mutex sync.Mutex
 	queues, startTime := map[link][]sentMessage{}, time.Now()
 	c.network.setFilter(func(sent sentMessage) bool {
 		remaining := stallDuration - time.Since(startTime)%period
-		if remaining <= 0 || !isSelected(sent.from) && !isSelected(sent.to) {
+		if remaining <= 0 || !isSelected(sent.link) {
 			return true
 		}
 		mutex.Lock()
@@ -81,7 +81,7 @@ func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
 		c.waitUntilBalanced()
 		advanceClock(t, observationTicks*testTick)
 		var isUniform atomic.Bool
-		c.stallLinks(func(id NodeID) bool { return id == lossyNode || isUniform.Load() })
+		c.stallLinks(func(l link) bool { return l.from == lossyNode || l.to == lossyNode || isUniform.Load() })
 		advanceClock(t, 200*testTick)
 		require.Equal(t, []int{3, 3, 0}, []int{countLeaders(1), countLeaders(2), countLeaders(lossyNode)})
 		require.True(t, c.getNode(lossyNode).IsSlow())
@@ -95,5 +95,23 @@ func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
 		terms = listTerms()
 		advanceClock(t, observationTicks*testTick)
 		require.Equal(t, terms, listTerms(), "terms during the loss of all nodes")
+	})
+}
+
+// Node 2 no longer hears the leader and lags, so only node 3 can be elected, which still hears it.
+func TestFollowerAbandonsALeaderOnlyIfItsOwnLinkIsUnstableToo(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1, func(config *Config) { config.DemotionTimeout = time.Hour })
+		c.waitUntilBalanced()
+		term := c.getStatus(3).Shards[0].Term
+		c.network.blockLinks([]NodeID{1}, []NodeID{2})
+		c.createKeys(0, "key", 1)
+		advanceClock(t, quietPeriod)
+		require.Equal(t, term, c.getStatus(3).Shards[0].Term)
+
+		c.stallLinks(func(l link) bool { return l == link{from: 1, to: 3} })
+		advanceClock(t, 200*testTick)
+		require.True(t, c.getStatus(3).Shards[0].IsReadyLeader)
+		c.requireKeys(0, "key", 1)
 	})
 }

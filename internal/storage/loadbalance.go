@@ -164,7 +164,11 @@ func (b *loadBalancer) evacuateAvoidedLeaders() {
 		if len(recipients) > 0 {
 			recipient := chooseRecipient(recipients, r.preference.preferred)
 			recipient.peerLoad.addedRate += r.leadership.requestRate + 1 // Idle shards are spread too.
-			r.planHandover(recipient.peer)
+			if b.isDegraded {
+				r.startHandover(recipient.peer)
+			} else {
+				r.planHandover(recipient.peer)
+			}
 		}
 	}
 }

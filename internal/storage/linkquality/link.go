@@ -93,6 +93,9 @@ func (l *Link) GetShortestRoundTrip() time.Duration { return l.floor }
 // stall alike, the fault may be this node's, and none is unstable.
 func (l *Link) IsUnstable() bool { return l.isUnstable }
 
+// HasRepeatedStalls is IsUnstable without the comparison to other links.
+func (l *Link) HasRepeatedStalls() bool { return l.countRecentStalls() >= minStallCount }
+
 func (l *Link) isSilent() bool {
 	return l.receiveTick == 0 || l.monitor.tickCount > l.receiveTick+l.monitor.SilenceTicks
 }

@@ -12,5 +12,6 @@ var linkMutations = []mutation{
 	{name: "sendWindow.limit", detector: "TestQueuedEntriesOfSeveralShardsCauseNoElection", testPackage: storagePackage},
 	{name: "sendWindow.peerRestart", detector: "TestWaitingAppendsDoNotReachARestartedPeer", testPackage: storagePackage},
 	{name: "sendWindow.earlyAcknowledgment", detector: "TestHalfAWindowIsAcknowledgedBeforeItsSync", testPackage: storagePackage},
+	{name: "leaders.unstableLeader", detector: "TestFollowerAbandonsALeaderOnlyIfItsOwnLinkIsUnstableToo", testPackage: storagePackage},
 	{name: "leaders.degradedNode", detector: "TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter", testPackage: storagePackage},
 }
