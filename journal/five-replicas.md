@@ -29,6 +29,7 @@ Raft sees a fourth voter that never answers. `VoterSet.GetQuorumSize` is the onl
 | F5. A leader steps down if one of three or four voters of five restarts. | The reset in place would pass through a quorum of two. |
 | F6. R9 applies once the empty voters are as many as a quorum. | A move needs a quorum, so otherwise a voter with data knows of it. |
 | F7. With the setting, a learner of more than three voters ignores a silent assigned one. | The rule that it replaces protects availability only. |
+| F8. A unanimous voter whose log ends before the configuration's entry is incomplete, as one of two is. | I first omitted it, since the floor keeps the shard safe. But if the creator of a forced configuration then lost its disk, the shard stalled, and `accept-loss` saw no outage. |
 
 R3 is unchanged: a restart needs the report of every voter, and a demotion ends that wait after 6 s.
 
@@ -69,5 +70,8 @@ Without the setting, `accept-loss` resumes such a shard and loses nothing, unles
 `Settings.replica_count` is the goal, and each shard gets there by one move without a source. The controller stores everything in the table, so an interruption changes nothing.
 A change back cancels an unfinished one, and prefers to drop the nodes that are down. Release 0.4.0 refuses a table with five replicas, so the command needs a finalized
 upgrade and no old client. I rejected a second list of replicas for old clients: they would also need moves that name only the first three.
+
+On 399 modeled nodes, the change to five takes 1,999 moves for 1,995 shards, and leaves a median of 11 Raft peers per node, at most 27. A new cluster has 8. The change back leaves 2, at most 6.
+I expected fewer if peers ranked before load until a node reaches the mean. That gave 29, at most 54, and 2,109 moves, so I reverted it.
 
 The client's admission keeps its threshold of four overloaded nodes. A slow follower delays only the leaders whose quorums prefer it, which are two of five.

@@ -225,6 +225,27 @@ func TestForcedConfigurationOfFiveReplicasNeedsThreeVoters(t *testing.T) {
 	})
 }
 
+// Nodes 2 and 3 lag, and lose the source of their copy. The operator must be able to accept that loss too.
+func TestLossOfTheOnlyDiskOfAForcedConfigurationIsReported(t *testing.T) {
+	runWithFiveReplicas(t, 0, func(s *simulation) {
+		s.waitUntilConverged()
+		s.partitionNodes(s.nodes[1:3], s.nodes)
+		s.waitForWrite(progressTimeout)
+		s.waitForWrite(progressTimeout)
+		s.crashNodes(s.nodes[3:]...)
+		s.network = simulatedNetwork{}
+		s.blockLinks(s.nodes[1:3], s.nodes[:1])
+		s.forceConfiguration(s.nodes[0], s.nodes[1], s.nodes[2])
+		s.runForDuration(time.Second)
+		s.network = simulatedNetwork{}
+		s.replaceHost(s.nodes[0])
+		s.runUntil("node 1 reports the loss", progressTimeout, func() bool { return s.nodes[0].getStatus().IsQuorumIncomplete })
+		s.forgetWrites()
+		s.forceConfiguration(s.nodes[1], s.nodes[0], s.nodes[2])
+		s.waitForWrite(progressTimeout)
+	})
+}
+
 // The candidate has the vote of an empty disk. The original of that disk returns with later commits before the last vote arrives.
 func TestVoteOfAReplacedDiskElectsNoLeaderOfAForcedConfiguration(t *testing.T) {
 	runWithFiveReplicas(t, 0, func(s *simulation) {

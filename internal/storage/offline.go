@@ -184,7 +184,9 @@ func SelectOfflineReplica(replicas []*OfflineReplica) (selected *OfflineReplica,
 		}
 		latest = selectLatest(latest, r.stored.configuration)
 	}
-	isComplete = intersectsEveryQuorum(replicas, latest)
+	// A quorum of the previous configuration has committed the entries through Position, so these voters may lack them.
+	//mutation:offline.position true 2 of 2
+	isComplete = intersectsEveryQuorum(replicas, latest) && !selected.stored.log.last.IsBefore(latest.Position.DecodePosition())
 	for _, r := range replicas { // A proposed configuration may have committed after r stopped.
 		switch proposed := r.stored.membership.proposed; {
 		//mutation:offline.unknownConfiguration false

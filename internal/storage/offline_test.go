@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
 func TestOfflineSelectionIsCompleteOnlyWithAnIntactVoterOfEveryQuorum(t *testing.T) {
@@ -60,6 +62,34 @@ func TestOfflineSelectionIsIncompleteIfAnotherConfigurationMayHaveCommitted(t *t
 		for _, nodeID := range test.nodes {
 			log := &replicaLog{last: position{Term: 1, Index: 5}}
 			stored := &replica{log: log, configuration: test.committed, membership: membershipDriver{proposed: test.proposed}}
+			replicas = append(replicas, &OfflineReplica{nodeID: nodeID, stored: stored})
+		}
+		_, isComplete := SelectOfflineReplica(replicas)
+		assert.Equal(t, test.isComplete, isComplete, name)
+	}
+}
+
+func TestOfflineSelectionUsesTheQuorumAndPositionOfItsConfiguration(t *testing.T) {
+	five := newInitialConfiguration([]NodeID{1, 2, 3, 4, 5})
+	five.Generation = 1
+	unanimous := newSuccessor(enterJoint(five, []NodeID{1, 2, 3}))
+	// The outgoing voters 2 and 3 have committed this entry, and node 1 has only received a notice of it.
+	demotion := enterJoint(newInitialConfiguration(testNodeIDs), []NodeID{1, 2})
+	demotion.Position = storagepb.EncodePosition(position{Term: 1, Index: 6})
+	for name, test := range map[string]struct {
+		committed  *configuration
+		nodes      []NodeID
+		isComplete bool
+	}{
+		"two of five":              {five, []NodeID{1, 2}, false},
+		"three of five":            {five, []NodeID{1, 2, 5}, true},
+		"one unanimous voter":      {unanimous, []NodeID{3}, true},
+		"two demoted voters":       {unanimous, []NodeID{4, 5}, false},
+		"log before configuration": {demotion, []NodeID{1}, false},
+	} {
+		var replicas []*OfflineReplica
+		for _, nodeID := range test.nodes {
+			stored := &replica{log: &replicaLog{last: position{Term: 1, Index: 5}}, configuration: test.committed}
 			replicas = append(replicas, &OfflineReplica{nodeID: nodeID, stored: stored})
 		}
 		_, isComplete := SelectOfflineReplica(replicas)

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func (m *model) setReplicaCount(replicaCount uint32) error {
@@ -99,5 +101,28 @@ func TestRandomHistoriesWithBothReplicaCountsFinish(t *testing.T) {
 			m.addNode("0", 0)
 			m.requireCompletion()
 		})
+	}
+}
+
+func TestFiveReplicasNeedAFinalizedUpgrade(t *testing.T) {
+	gate := &version.Gate{}
+	for replicaCount, isRefused := range map[uint32]bool{3: false, 5: true} {
+		err := checkFeatures(gate, newSettingsChange(&topologypb.Change_SetSettings{ReplicaCount: &replicaCount}))
+		require.Equal(t, isRefused, err != nil, "replica count %d: %v", replicaCount, err)
+	}
+}
+
+// With -v this test prints the figures of journal/five-replicas.md.
+func TestLargeClusterKeepsFewPeersWithFiveReplicas(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	m := newModel(t, 1, 399, 1995, 3)
+	for _, replicaCount := range []uint32{5, 3} {
+		require.NoError(t, m.setReplicaCount(replicaCount))
+		moveCount, peerCounts := m.runUntilFinal(), m.measureNodes(m.countPeers)
+		t.Logf("%d replicas: %d moves; peers median %d, max %d", replicaCount, moveCount, peerCounts[len(peerCounts)/2], slices.Max(peerCounts))
+		require.LessOrEqual(t, moveCount, 1995*11/10)
+		require.LessOrEqual(t, peerCounts[len(peerCounts)/2], 3*int(replicaCount))
+		require.LessOrEqual(t, getSpread(m.measureNodes(m.countReplicas)), 1)
 	}
 }

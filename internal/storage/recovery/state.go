@@ -57,9 +57,12 @@ func (s *State) NewReport(log Log) *Report {
 
 // IsIncomplete reports whether the replica knows that log may lack entries that it has acknowledged, and has no bound of them.
 func (s *State) IsIncomplete(log Log) bool {
-	switch c := log.Configuration; {
-	case log.IsVoter && c.HasTwoVoters() && log.Last.IsBefore(c.Position.DecodePosition()):
-		return true // That entry needed the acknowledgments of both voters.
+	c := log.Configuration
+	//mutation:five.lostCreator false 2,3 of 3
+	needsEveryVoter := c.HasTwoVoters() || (c.IsUnanimous && !c.IsJoint())
+	switch {
+	case log.IsVoter && needsEveryVoter && log.Last.IsBefore(c.Position.DecodePosition()):
+		return true // That entry needed the acknowledgment of this voter.
 	case s.IsCaughtUp:
 		return false
 	case log.Last.Index == 0 && (log.Term < max(c.HistoryId, 1) || c.Position.GetIndex() > 0):

@@ -31,6 +31,8 @@ var recoveryMutations = []mutation{
 	{name: "learner.jointDemotion", detector: "TestReturnDuringJointDemotionDoesNotMarkARebootedVoterAsLost", testPackage: storagePackage},
 	{name: "record.abandonedCommit", detector: "TestAbandonedLogAddsNoCommitToTheRecordOfALaterHistory", testPackage: recoveryPackage},
 	{name: "five.twoEmptyVoters", detector: "TestTwoEmptyDisksOfFiveNeedNoPlacementTable", testPackage: storagePackage},
+	{name: "five.lostCreator", detector: "TestLossOfTheOnlyDiskOfAForcedConfigurationIsReported", testPackage: storagePackage},
+	{name: "offline.position", detector: "TestOfflineSelectionUsesTheQuorumAndPositionOfItsConfiguration", testPackage: storagePackage},
 	{name: "five.absentVoter", detector: "TestThreeVotersOfFiveNeedEachOther", testPackage: storagePackage},
 	{name: "five.quorumSize", detector: "TestThreeVotersOfFiveNeedEachOther", testPackage: storagePackage},
 	{name: "five.forcedQuorum", detector: "TestThreeVotersOfFiveNeedEachOther", testPackage: storagePackage},

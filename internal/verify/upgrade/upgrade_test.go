@@ -96,6 +96,7 @@ func (o *operator) runUpgrade() {
 	}
 	ticketCounts, _ := ticketuse.GetCounts(o.t.Context(), o.admin)
 	require.Zero(o.t, ticketCounts)
+	o.requireFiveReplicasRefused()
 	o.runStep(func() { require.NoError(o.t, o.finalizeUpgrade()) })
 	o.requireState(version.Finalized)
 	o.waitForSuccess(func(ctx context.Context) error { return ticketuse.WaitForUse(ctx, o.admin) })
@@ -105,6 +106,7 @@ func (o *operator) runUpgrade() {
 	status := o.requireCommand(o.newExecutable, "status", "--config", o.configPath)
 	require.Regexp(o.t, `old clients +\d+ connections from release 0.4.0`, status)
 	o.t.Log(status)
+	o.requireFiveReplicasRefused()
 	stopLoad()
 	o.checkOldNodeIsRefused()
 }
@@ -124,6 +126,14 @@ func (o *operator) runGatedCommands() (results []error) {
 		results = append(results, err)
 	}
 	return results
+}
+
+// requireFiveReplicasRefused requires that an old client is connected.
+func (o *operator) requireFiveReplicasRefused() {
+	if o.config.Store == nil {
+		_, err := o.runCommand(o.newExecutable, "node", "configure", "--replica-count=5", "--config", o.configPath)
+		require.ErrorContains(o.t, err, "clients of release 0.4.0, which cannot use five replicas")
+	}
 }
 
 func (o *operator) requireState(expected version.State) {
