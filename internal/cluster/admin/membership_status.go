@@ -27,7 +27,7 @@ type Membership struct {
 }
 
 // Move is the replacement of one replica of Shard. Target equals Source if the move is being undone.
-// Source is 0 if the move changes the replica count, and so is Target if it only removes replicas.
+// A change of the replica count has one Move without a Source for each added replica, and one without a Target for each removed one.
 type Move struct {
 	Shard  int             `json:"shard"`
 	Source topology.NodeID `json:"source"`
@@ -56,12 +56,13 @@ func (s *ClusterStatus) addMembership(table *topologypb.Table, leaders []*adminp
 		if shard.GetMove() == nil {
 			continue
 		}
-		targets := topology.ListMoveTargets(shard)
-		if len(targets) == 0 {
-			targets = []topology.NodeID{0}
-		}
-		for _, target := range targets {
+		for _, target := range topology.ListMoveTargets(shard) {
 			s.Membership.Moves = append(s.Membership.Moves, Move{index, shard.Move.Source, target, leaders[index].GetSnapshotBytes()})
+		}
+		if topology.IsResizing(shard) {
+			for _, source := range topology.ListHolders(shard)[len(shard.Replicas):] {
+				s.Membership.Moves = append(s.Membership.Moves, Move{Shard: index, Source: source})
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
 
 // The nodes from 1 run, the last emptyCount of them without data, and the others are down.
@@ -48,4 +49,14 @@ func TestTwoOfFiveReplicasAreStoppable(t *testing.T) {
 func TestFiveReplicasAreRefusedWhileOldClientsAreConnected(t *testing.T) {
 	require.NoError(t, (&ClusterStatus{}).checkClientsAreUpgraded())
 	require.ErrorIs(t, (&ClusterStatus{OldClientConnectionCount: 1}).checkClientsAreUpgraded(), ErrRefused)
+}
+
+func TestStatusListsEachAddedAndRemovedReplica(t *testing.T) {
+	table := &topologypb.Table{Shards: []*topologypb.Shard{
+		{Replicas: []uint32{1, 2, 3, 4, 5}, Move: &topologypb.Move{}},
+		{Replicas: []uint32{1, 2, 3}, Move: &topologypb.Move{AbandonedTargets: []uint32{6, 7}}},
+	}}
+	status := &ClusterStatus{}
+	status.addMembership(table, make([]*adminpb.ReplicaStatus, 2))
+	require.Equal(t, []Move{{Target: 4}, {Target: 5}, {Shard: 1, Source: 6}, {Shard: 1, Source: 7}}, status.Membership.Moves)
 }

@@ -128,7 +128,13 @@ func (w *watchTrial) waitUntilCurrent(ctx context.Context) {
 			return
 		}
 		var output reply
-		w.runStep(func() { _, output = w.recordCall(ctx, w.target, callTimeout, methodRead, w.body, nil) })
+		requestTime := time.Now()
+		w.runStep(func() {
+			if !availableSince.IsZero() { // A pause of the traffic also keeps the watch from recording its snapshots.
+				availableSince = availableSince.Add(time.Since(requestTime))
+			}
+			_, output = w.recordCall(ctx, w.target, callTimeout, methodRead, w.body, nil)
+		})
 		switch {
 		case output.result == resultUnknown:
 			availableSince = time.Time{}
