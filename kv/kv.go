@@ -48,7 +48,9 @@ const (
 
 // Operation is one operation on one key. Keys are arbitrary non-empty byte strings.
 type Operation struct {
-	Kind            OperationKind
+	Kind OperationKind
+	// IsNewContent is an optional hint that Value has little in common with the value that it replaces.
+	IsNewContent    bool
 	Key             string
 	ExpectedVersion Version
 	Value           []byte

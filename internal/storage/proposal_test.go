@@ -80,6 +80,8 @@ func TestRestartedFollowerAppliesDeltasToValuesOnDisk(t *testing.T) {
 	}
 	c.requireEqualReplicas()
 	require.False(t, hasSentValue.Load(), "an unchanged range was replicated again")
+	c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: "key", ExpectedVersion: version, Value: value, IsNewContent: true})
+	require.True(t, hasSentValue.Load(), "a value with IsNewContent was sent as a delta")
 	require.Zero(t, c.getStatus(3).DiskFailureCount)
 }
 

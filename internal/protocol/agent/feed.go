@@ -42,7 +42,9 @@ func (e feedEnvironment) selectQueue(isBulk bool) *operationList {
 }
 
 func (e feedEnvironment) ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version)) {
-	e.agent.queueOwnRecord(e.selectQueue(isBulk), storeKey, expected, block, done)
+	write := encodeCAS(storeKey, expected, block)
+	write.IsNewContent = true
+	e.agent.queueOwnRecord(e.selectQueue(isBulk), write, done)
 }
 
 func (e feedEnvironment) CreateRecord(storeKey string, block *record.ChangeBlock, isBulk bool, done func()) {

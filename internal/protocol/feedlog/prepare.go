@@ -21,9 +21,11 @@ type Attempt struct {
 	// catalog is the one for which this agent has logged the attempt, or nil.
 	catalog       *record.FeedCatalog
 	unstoredCount int
-	// firstEntry and inlineEntries save allocations: nearly every attempt has one entry.
+	// These save allocations: most attempts have one entry, with one write.
 	firstEntry    entry
 	inlineEntries [1]*entry
+	firstWrite    record.KeyWrite
+	inlineWrites  [1]*record.KeyWrite
 }
 
 // IsStored reports whether a Prepare of a may be acknowledged (F3). a may be nil.
@@ -71,8 +73,7 @@ func (l *Log) IsLogging() bool { return len(l.stored.GetLogs()) > 0 }
 
 // LogPrepare implements F3 for a Prepare that has executed. A large one gets records of its own.
 func (l *Log) LogPrepare(prepare *message.PrepareRequest, getAttempt func() *Attempt) {
-	writes, sizeBytes := l.selectLoggedWrites(prepare)
-	if len(writes) == 0 {
+	if !slices.ContainsFunc(prepare.Keys, l.isLoggedWrite) {
 		return
 	}
 	attempt := getAttempt()
@@ -81,6 +82,7 @@ func (l *Log) LogPrepare(prepare *message.PrepareRequest, getAttempt func() *Att
 		return
 	}
 	attempt.catalog = l.stored.Catalog
+	writes, sizeBytes := l.selectLoggedWrites(prepare, attempt)
 	if l.openBytes+sizeBytes > l.config.TargetRecordBytes {
 		l.WriteOpenRecord()
 	}
@@ -99,13 +101,24 @@ func (l *Log) LogPrepare(prepare *message.PrepareRequest, getAttempt func() *Att
 	}
 }
 
-func (l *Log) selectLoggedWrites(prepare *message.PrepareRequest) (writes []*record.KeyWrite, sizeBytes int) {
+func (l *Log) isLoggedWrite(key *message.KeyPrepare) bool {
+	hasKey := func(feed *record.Feed) bool { return strings.HasPrefix(key.Key, feed.KeyPrefix) }
+	return len(key.Operations) > 0 && slices.ContainsFunc(l.stored.Catalog.Feeds, hasKey)
+}
+
+func (l *Log) selectLoggedWrites(prepare *message.PrepareRequest, attempt *Attempt) (writes []*record.KeyWrite, sizeBytes int) {
 	for _, key := range prepare.Keys {
-		hasKey := func(feed *record.Feed) bool { return strings.HasPrefix(key.Key, feed.KeyPrefix) }
-		if len(key.Operations) > 0 && slices.ContainsFunc(l.stored.Catalog.Feeds, hasKey) {
-			write := &record.KeyWrite{Key: key.Key, Operations: key.Operations}
-			writes, sizeBytes = append(writes, write), sizeBytes+write.SizeVT()
+		if !l.isLoggedWrite(key) {
+			continue
 		}
+		write := &attempt.firstWrite
+		if write.Key == "" {
+			writes = attempt.inlineWrites[:0]
+		} else {
+			write = &record.KeyWrite{}
+		}
+		write.Key, write.Operations = key.Key, key.Operations
+		writes, sizeBytes = append(writes, write), sizeBytes+write.SizeVT()
 	}
 	return writes, sizeBytes
 }
@@ -169,7 +182,9 @@ func (l *Log) writeRecord(isBulk bool) {
 		written.storeVersion, written.firstTs = version, written.unwritten[0].change.Timestamp
 		for _, e := range written.unwritten {
 			e.attempt.unstoredCount--
-			e.attempt.Waiter.WakePrepares()
+			if waiter := e.attempt.Waiter; waiter != nil {
+				waiter.WakePrepares()
+			}
 		}
 		clear(written.unwritten)
 		written.unwritten = written.unwritten[:0]
@@ -202,6 +217,7 @@ func (l *Log) finishEntry(finished *entry) {
 
 // ResolveAttempt applies the outcome of attempt. commitTs is 0 if it has aborted or expired (F4).
 func (l *Log) ResolveAttempt(attempt *Attempt, commitTs hlc.Timestamp) {
+	attempt.Waiter = nil // The entries would keep its memory until they are sealed.
 	for _, e := range attempt.entries {
 		if commitTs < e.change.Timestamp { // Or else the attempt has committed without this copy, as in G2.
 			l.finishEntry(e)
