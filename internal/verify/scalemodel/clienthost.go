@@ -33,7 +33,7 @@ func newClientHost(c *cluster, m *machine, index int) *clientHost {
 	for shard, host := range c.shards {
 		config.ShardClocks.RecordWatermark(shard, host.owner, hlc.ConvertDuration(c.now))
 	}
-	if float64(index) < c.OldClientFraction*float64(c.Clients) {
+	if index < c.countOldClients() {
 		config.VersionGate = &version.Gate{}
 	}
 	h.writer = writer.New(config, h)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -73,6 +74,10 @@ func (c *cluster) runUntil(endTime time.Duration) {
 
 func (c *cluster) isSequencerCutOff(now time.Duration) bool {
 	return now >= c.loadTime+c.OutageAt && now < c.loadTime+c.OutageAt+c.Outage
+}
+
+func (c *cluster) countOldClients() int {
+	return int(math.Ceil(c.OldClientFraction * float64(c.Clients)))
 }
 
 // countHops returns 0 within a node, 1 within a cell, and 2 through a relay.

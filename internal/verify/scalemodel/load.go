@@ -89,6 +89,14 @@ func (l *load) estimateRetainedFraction() float64 {
 	return float64(retainedCount) / calibrationCount
 }
 
+func (l *load) drawClient(c *cluster, transaction *workload.Transaction) *clientHost {
+	clients := c.clients
+	if l.OldClientsOnlyWrite && transaction.Kind == workload.Read {
+		clients = clients[min(c.countOldClients(), len(clients)-1):]
+	}
+	return clients[l.random.IntN(len(clients))]
+}
+
 // offerUntil runs c under the load until endTime.
 func (l *load) offerUntil(c *cluster, endTime time.Duration) {
 	drawInterval := func() time.Duration { return time.Duration(l.random.ExpFloat64() * float64(time.Second) / l.Rate) }
@@ -96,7 +104,7 @@ func (l *load) offerUntil(c *cluster, endTime time.Duration) {
 		stepEndTime := min(c.now+4*c.Hop, endTime)
 		for startTime := c.now + drawInterval(); startTime < stepEndTime; startTime += drawInterval() {
 			if transaction := l.drawTransaction(); transaction != nil {
-				client := c.clients[l.random.IntN(len(c.clients))]
+				client := l.drawClient(c, transaction)
 				client.scheduleAfter(startTime-c.now, func() { client.startTransaction(&writer.Session{}, transaction) })
 			}
 		}

@@ -26,17 +26,18 @@ type options struct {
 	Duration time.Duration `group:"Simulated time" default:"400ms" help:"Length of the measurement."`
 	CoolDown time.Duration `group:"Simulated time" default:"300ms" help:"Load after the measurement."`
 
-	Shards            int           `group:"Cluster" default:"2000" help:"Number of shards. A node has five."`
-	Clients           int           `group:"Cluster" default:"1000" help:"Number of clients."`
-	Hop               time.Duration `group:"Cluster" default:"7ms" help:"Mean latency of one network hop."`
-	Fsync             time.Duration `group:"Cluster" default:"5ms" help:"Mean latency of an fsync."`
-	Cycle             time.Duration `group:"Cluster" default:"1ms" help:"Period of an agent's Flush."`
-	Slowdown          float64       `group:"Cluster" default:"1" help:"Factor on the hops to and from the slow nodes."`
-	SlowNodeFraction  float64       `group:"Cluster" default:"1" help:"Fraction of the nodes that are slow."`
-	SlowdownAt        time.Duration `group:"Cluster" help:"Time since the start of the load from which those nodes are slow."`
-	Outage            time.Duration `group:"Cluster" help:"How long the sequencer receives no request."`
-	OutageAt          time.Duration `group:"Cluster" help:"Time since the start of the load at which that begins."`
-	OldClientFraction float64       `group:"Cluster" help:"Fraction of the clients that send only messages of the previous release."`
+	Shards              int           `group:"Cluster" default:"2000" help:"Number of shards. A node has five."`
+	Clients             int           `group:"Cluster" default:"1000" help:"Number of clients."`
+	Hop                 time.Duration `group:"Cluster" default:"7ms" help:"Mean latency of one network hop."`
+	Fsync               time.Duration `group:"Cluster" default:"5ms" help:"Mean latency of an fsync."`
+	Cycle               time.Duration `group:"Cluster" default:"1ms" help:"Period of an agent's Flush."`
+	Slowdown            float64       `group:"Cluster" default:"1" help:"Factor on the hops to and from the slow nodes."`
+	SlowNodeFraction    float64       `group:"Cluster" default:"1" help:"Fraction of the nodes that are slow."`
+	SlowdownAt          time.Duration `group:"Cluster" help:"Time since the start of the load from which those nodes are slow."`
+	Outage              time.Duration `group:"Cluster" help:"How long the sequencer receives no request."`
+	OutageAt            time.Duration `group:"Cluster" help:"Time since the start of the load at which that begins."`
+	OldClientFraction   float64       `group:"Cluster" help:"Fraction of the clients that send only messages of the previous release."`
+	OldClientsOnlyWrite bool          `group:"Cluster" help:"Give the reads of those clients to the others."`
 
 	CPUProfile string `type:"path" placeholder:"FILE" help:"Write a CPU profile of the model."`
 }
