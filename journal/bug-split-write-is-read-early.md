@@ -9,3 +9,5 @@ separately, so two records can have one commitTs. A read of the first part's nam
 That needs a half-full key behind an unreachable status shard, and 32 folded writes above the snapshot. The replay test drew only distinct timestamps.
 
 **Fix.** The lookup visits all records of that commitTs. `TestLongHistoryRevertsEachPartOfASplitWrite` failed before it.
+
+No seed reaches that index. A temporary build that indexes every undo log passed 12,000 seeds after the fix.

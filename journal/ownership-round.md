@@ -35,5 +35,5 @@ The second and third prove less than the protocol uses:
 ## Why not
 
 The last design is sound as it is, but saves one hop of four, and needs a connection from each client to each follower. At scale, with relays, it saves one of six.
-On 42 machines the cost of a transaction followed [its packets](zones-on-42-machines.md). All three designs add one or two to each shard of a read, which has 5.6 on average, and remove none while any write or query needs a heartbeat.
+In a large cluster, [packets fill the nodes](scaling.md). All three designs add one or two to each shard of a read, which has 5.6 on average, and remove none while any write or query needs a heartbeat.
 So only a small and lightly loaded cluster would gain, by at most about 0.2 ms per read.
