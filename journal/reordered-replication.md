@@ -84,6 +84,17 @@ The constant delay is 14 ms between a client and a node too, where the random on
 **The tail under loss misses its target** of three times that of the constant delay: it is 2.5 to 3.1 times with 2 clients, and 3.8 to 4.6 with 100. The p99 of reads rises even more, so the
 likely cause is the clients' retransmission timeout. It grows with the gaps between replies, and its samples include earlier timeouts. That is unconfirmed.
 
+**Early copies under loss.** A client now detects lost messages: the node had answered a later request by the timeout, and its service time shows that it had only the retransmission.
+After two such losses, at least 1 s apart, its small requests get the early copies of Q9 for 30 s, unless their node is congested. Shorter timeouts for all were not tried: TCP loses no single
+message, and a sparse client would then repeat its requests at each stall of a node. `benchmarks/message-faults.sh` ran once per row at 400/s, on four cores of a host with a load average above 100:
+
+| Clients | Commit p99 without loss | With loss, before | With early copies |
+|---|---|---|---|
+| 2 | 177 | 521 | 358 |
+| 50 | 175-187 | 950 | 436 |
+
+No call failed with loss. One control without loss, with 2 clients and the new code, had a p99 of 862 ms and 136 failures. The host's load is the likely cause.
+
 Without faults, at 10,000/s, the nodes used 372 to 378 µs per transaction before, and 373 to 381 µs now. The commit median was 14 to 25 ms before, and 19 to 23 ms now; it followed the VM's waits for its host.
 Three more pairs, alone on a VM, had 354 to 382 against 356 to 371 µs, medians of 9.1 to 11.5 against 8.6 to 10.1 ms, and a p99 of 16 to 33 against 16 to 21 ms.
 

@@ -41,6 +41,7 @@ type Config struct {
 	ResolveLog *ResolveLog
 	// OverloadTable may be shared by Writers with one origin of elapsed time.
 	OverloadTable *OverloadTable
+	LossDetector  *LossDetector
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
 	FindPeer PeerFinder
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
@@ -71,6 +72,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		RequestIDStride:   1,
 		IDClock:           idClock,
 		ShardClocks:       make(ShardClocks, shardCount),
+		LossDetector:      &LossDetector{},
 		SuspectedShards:   make([]atomic.Bool, shardCount),
 		ResolveLog:        newResolveLog(shardCount),
 		OverloadTable:     &OverloadTable{},

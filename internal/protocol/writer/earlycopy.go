@@ -1,7 +1,7 @@
 package writer
 
-// This file holds the early retransmissions of a commit for whose locks other transactions probably wait (Q9). They are no
-// timeouts: they start no probe, and change neither the route nor the window.
+// This file holds the early retransmissions of a commit for whose locks other transactions probably wait (Q9), and of
+// any request on a lossy network. They are no timeouts: they start no probe, and change neither the route nor the window.
 
 const (
 	// earlyCopyDivisor is the ratio of MinTimeout to the least delay of an early copy.
@@ -11,7 +11,8 @@ const (
 
 func (r *request) scheduleEarlyCopy() {
 	w := r.task.writer
-	if r.earlyCopyAt = Never; r.task.hasLocks && r.earlyCopyCount < w.config.MaxEarlyCopies && r.byteCount <= maxEarlyCopyBytes {
+	isNeeded := r.task.hasLocks || w.config.LossDetector.isLossy(w.now) && (r.peer.Observer == nil || !r.peer.Observer.IsCongested(w.now))
+	if r.earlyCopyAt = Never; isNeeded && r.earlyCopyCount < w.config.MaxEarlyCopies && r.byteCount <= maxEarlyCopyBytes {
 		r.earlyCopyAt = w.now + max(w.config.MinTimeout/earlyCopyDivisor, 2*r.peer.latency.median.getValue())<<r.earlyCopyCount
 		r.task.scheduleTimer(r.earlyCopyAt)
 	}

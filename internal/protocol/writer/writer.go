@@ -150,6 +150,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		return
 	}
 	if reply.GetFailure() == nil && r.timeoutCount > 0 {
+		w.config.LossDetector.observeResult(r, reply, w.now)
 		r.discardSampleAfterLoss()
 	}
 	w.observeReply(&r.transmission, reply)
