@@ -39,6 +39,21 @@ The kernel has 60% of what remains, and no function outside it more than 5%.
 
 A node also finds the connection of a reply in an array now. The lookup in a `sync.Map` had been 1.1% of a node, on one machine and on 42. The gain was not timed.
 
+## Common ticks
+
+A frame between a small client and a busy relay [waits 20 ms](small-clients.md#small-clients) after the first one in its queue. A round has requests on about five links, of which one nearly always has an empty queue.
+So every round waited the full 20 ms, and each link woke the client separately. All links of a client now write at common ticks, 30 ms apart. A round then waits 15 ms on average.
+
+Twelve nodes, each its own cell, in builds whose relays always count as busy. Both builds of the client ran at the same time with 90 transactions/s, which gives a link the 71 frames/s that it has among 400 nodes.
+The host was busy. Cells are three checked runs of 10 s, and the writes are from a fourth.
+
+| | Commit p50, ms | Read p50, ms | Client CPU, µs | Writes of the client |
+|---|---|---|---|---|
+| 20 ms after the first frame | 84, 84, 86 | 43, 43, 43 | 951, 956, 1,040 | 3,808 |
+| **Ticks** | 72, 73, 75 | 39, 40, 41 | 825, 854, 902 | 3,873 |
+
+This was not measured on separate machines. Replies keep the first rule: only the last one of a round matters, and it waits 14 ms on average under either.
+
 ## Relays in a small cluster
 
 Nodes with one core each, on an idle 32-core VM: `jubilee bench --config cluster.yaml --workload boards --keys 30000 --duration 4s --closed-loop 2000 --clients N`, with 3,000 callers on six nodes.

@@ -187,3 +187,24 @@ func TestBatchDelayNeedsABusyRelayWithManyClients(t *testing.T) {
 	require.InEpsilon(t, 3*undelayedPeriod, measureLoad(undelayedPeriod, 4*clientsPerCycle, false).getBatchDelay(), 0.15)
 	require.Equal(t, maxBatchDelay, measureLoad(undelayedPeriod, 200, true).getBatchDelay())
 }
+
+func TestFramesOfAllRelaysWaitForCommonTicks(t *testing.T) {
+	const resolveDelay = 4 * time.Millisecond
+	for relayLoad := range slowFlag {
+		batchDelay := relayLoad.getBatchDelay()
+		if batchDelay == 0 {
+			require.Zero(t, relayLoad.getTickDelay(time.Second, 0))
+			require.Equal(t, resolveDelay, relayLoad.getTickDelay(time.Second, resolveDelay))
+			continue
+		}
+		period := relayLoad.getTickDelay(0, 0)
+		require.Greater(t, period, batchDelay)
+		require.LessOrEqual(t, period, 2*batchDelay)
+		require.Zero(t, maxTickPeriod%period, "load %d", relayLoad)
+		for now := time.Hour; now < time.Hour+maxTickPeriod; now += 700 * time.Microsecond {
+			delay := relayLoad.getTickDelay(now, 0)
+			require.Zero(t, (now+delay)%period)
+			require.True(t, delay > 0 && delay <= period, "delay %s, period %s", delay, period)
+		}
+	}
+}

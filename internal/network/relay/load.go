@@ -25,6 +25,8 @@ const (
 	// Frames between a client and its relay wait for the part of the service period that exceeds
 	// undelayedPeriod, at most maxBatchDelay.
 	undelayedPeriod, maxBatchDelay = 4 * time.Millisecond, 20 * time.Millisecond
+	// maxTickPeriod gives about as many packets as a wait of maxBatchDelay after the first frame.
+	maxTickPeriod = 30 * time.Millisecond
 )
 
 // batchDelays is indexed by a load without slowFlag.
@@ -38,6 +40,21 @@ var batchDelays = func() (delays [slowFlag]time.Duration) {
 
 // getBatchDelay returns how long a frame between a client and a relay with this load waits to share a packet.
 func (l load) getBatchDelay() time.Duration { return batchDelays[l&^slowFlag] }
+
+// getTickDelay returns how long a client's frame to a relay with this load waits. maxDelay is what it may wait anyway.
+// All links of a client write at common ticks, so the requests of a round share one wait and one wake-up. The periods
+// are maxTickPeriod divided by a power of two, so that their ticks coincide. now is the client's elapsed time.
+func (l load) getTickDelay(now, maxDelay time.Duration) time.Duration {
+	batchDelay := l.getBatchDelay()
+	if batchDelay <= maxDelay {
+		return maxDelay
+	}
+	period := maxTickPeriod
+	for period > 2*batchDelay {
+		period /= 2
+	}
+	return period - now%period
+}
 
 func (l load) isSlow() bool { return l&slowFlag != 0 }
 

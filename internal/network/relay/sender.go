@@ -160,7 +160,8 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
-	chosen := m.choosePath(s.getElapsed(), !g.isOnlyForCrowds && !s.isActive.Load(), request.GetResolve() == nil, network)
+	now := s.getElapsed()
+	chosen := m.choosePath(now, !g.isOnlyForCrowds && !s.isActive.Load(), request.GetResolve() == nil, network)
 	if chosen.isDestinationSilent {
 		s.detours.checkPath(node)
 	}
@@ -169,7 +170,7 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	}
 	if s.config.Self == 0 && !g.isOnlyForCrowds { // With one relay, the requests of a round share a packet without a wait.
 		s.countRequest(network.GetPeerPeriod(cmp.Or(chosen.relay, node)))
-		maxDelay = max(maxDelay, chosen.relayLoad.getBatchDelay())
+		maxDelay = chosen.relayLoad.getTickDelay(now, maxDelay)
 	}
 	if chosen.relay == 0 {
 		return network.Send(node, channel, payload, maxDelay)
