@@ -129,6 +129,7 @@ func (l *Log) isSegmentExpired(key segmentKey) bool {
 		return true
 	}
 	retention := feed.GetRetention()
+	//mutation:F7.lowSpace false
 	if l.isLowOnSpace {
 		retention = min(retention, l.config.LowSpaceRetention)
 	}

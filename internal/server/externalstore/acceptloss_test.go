@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,13 +83,6 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 		runOnCluster := func(expectedExitCode int, arguments ...string) string {
 			return runCommand(t, expectedExitCode, append(arguments, "--config", c.ConfigPath)...)
 		}
-		waitForHalt := func() {
-			c.waitForStatus("all agents have halted", func(status *admin.ClusterStatus) bool {
-				return !slices.ContainsFunc(status.Nodes, func(report admin.NodeReport) bool {
-					return !report.Status.GetStoreHalt().GetNeedsAcceptance() || report.Status.StoreError == ""
-				})
-			})
-		}
 		runOnCluster(0, "put", "card/1", "restored", "--timeout=1m")
 		require.Contains(t, runOnCluster(exitUsage, "node", "accept-loss", "--store"), "reports no loss")
 		var backup []kv.ScanResult
@@ -96,14 +90,14 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 		for range 2 {
 			runOnCluster(0, "put", "card/1", "lost", "--timeout=1m")
 			c.accessStore(func(store kv.Store) { restoreShards(t, store, backup) })
-			waitForHalt()
+			c.waitForHalt()
 			for _, node := range c.StorageNodes {
 				require.NoError(t, node.Kill())
 			}
 			for _, node := range c.StorageNodes {
 				require.NoError(t, node.Start())
 			}
-			waitForHalt()
+			c.waitForHalt()
 			require.Contains(t, runOnCluster(1, "status", "--check"), "jubilee node accept-loss --store")
 
 			require.NoError(t, c.StorageNodes[2].Kill())
@@ -114,5 +108,37 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 			runOnCluster(0, "status", "--check")
 			require.Contains(t, runOnCluster(0, "get", "card/1", "--timeout=1m"), "restored")
 		}
+	})
+}
+
+func TestAcceptedLossExpiresFeedCursors(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	server := storeserver.StartEtcd(t)
+	c := startCluster(t, localcluster.Options{}, strings.Replace(server.URL, "@", ":"+server.Password+"@", 1))
+	runOnCluster := func(expectedExitCode int, arguments ...string) string {
+		return runCommand(t, expectedExitCode, append(arguments, "--config", c.ConfigPath, "--timeout=1m")...)
+	}
+	runOnCluster(0, "feed", "create", "cards")
+	runOnCluster(0, "put", "card/1", "restored")
+	cursor := strings.Fields(runOnCluster(0, "feed", "read", "cards"))[0]
+	var backup []kv.ScanResult
+	c.accessStore(func(store kv.Store) { backup = scanShards(t, store) })
+	runOnCluster(0, "put", "card/1", "lost")
+	require.Contains(t, runOnCluster(0, "feed", "read", "cards", "--cursor", cursor), "lost")
+	c.accessStore(func(store kv.Store) { restoreShards(t, store, backup) })
+	c.waitForHalt()
+	runOnCluster(0, "node", "accept-loss", "--store")
+
+	require.Contains(t, runOnCluster(1, "feed", "read", "cards", "--cursor", cursor), "accepted a loss")
+	runOnCluster(0, "put", "card/1", "later")
+	require.Regexp(t, `^.*"restored"\n.*"later"\n$`, runOnCluster(0, "feed", "read", "cards"))
+}
+
+func (c testCluster) waitForHalt() {
+	c.waitForStatus("all agents have halted", func(status *admin.ClusterStatus) bool {
+		return !slices.ContainsFunc(status.Nodes, func(report admin.NodeReport) bool {
+			return !report.Status.GetStoreHalt().GetNeedsAcceptance() || report.Status.StoreError == ""
+		})
 	})
 }

@@ -31,6 +31,7 @@ var feedMutations = []mutation{
 	{name: "F7.checkAfterScan", detector: "feeds"},
 	{name: "F7.laterEpoch", detector: "feeds"},
 	{name: "F7.laterSegment", detector: "TestDeposedAgentKeepsTheSegmentsOfAFeedThatItDoesNotKnow"},
+	{name: "F7.lowSpace", detector: "TestFeedYieldsItsSpaceWhileTheStoreRefusesWrites"},
 	{name: "F7.recordInUse", detector: "feeds"},
 	{name: "F7.storeFirst", detector: "feeds"},
 	{name: "F7.trimmedTs", detector: "feeds"},

@@ -22,7 +22,7 @@ type feedConsumer struct {
 	start    callContext
 	// position is the cursor of the last batch, or that of the request.
 	position feed.Cursor
-	// startTs is set for the elements of feedStarts.
+	// startTs is the position before the first batch.
 	startTs               hlc.Timestamp
 	hasBatch, isStopped   bool
 	startedBeforeCreation bool
@@ -57,6 +57,9 @@ func (s *simulation) startRandomConsumer() *feedConsumer {
 			request.Partition = cursor.Partition
 		}
 	}
+	if !request.Follows && len(s.oracle.commits) > 0 && s.drawChance(0.5) {
+		request.EndTs = choose(s.scheduler, s.oracle.commits...).commitTs - choose[uint64](s.scheduler, 0, 1)
+	}
 	return s.startConsumer(settings, request)
 }
 
@@ -65,7 +68,7 @@ func (s *simulation) startConsumer(settings *record.Feed, request feed.Request) 
 	c := &feedConsumer{feedProcess: s.newFeedProcess("consumer"), settings: settings, request: request}
 	c.start, c.startedBeforeCreation = callContext{startSequence: s.nextSequence()}, s.feedCreatedSequence == 0
 	if request.Cursor != nil {
-		c.position, c.start = *request.Cursor, callContext{}
+		c.position, c.startTs, c.start = *request.Cursor, request.Cursor.Timestamp, callContext{}
 	}
 	config := feed.ReaderConfig{
 		ShardCount: s.shardCount, PollInterval: chooseMilliseconds(s.scheduler, 1, 5, 20), PageBytes: choose(s.scheduler, 1, 100, 600, 1<<20),
@@ -110,6 +113,12 @@ func (c *feedConsumer) takeBatches() {
 	case c.reader.Err() != nil:
 		c.checkError(c.reader.Err())
 		c.stopConsumer()
+	case c.reader.IsDone() && c.request.EndTs != 0:
+		c.countPath("feed: read to a timestamp")
+		if expectedTs := max(c.request.EndTs, c.startTs); c.position.Timestamp != expectedTs {
+			c.reportViolation("feed-recency", "%s ends at %s, expected %s", c.name, formatTimestamp(c.position.Timestamp), formatTimestamp(expectedTs))
+		}
+		c.stopConsumer()
 	case c.reader.IsDone():
 		c.countPath("feed: read to the present")
 		c.checkRecency("ends")
@@ -123,12 +132,11 @@ func (c *feedConsumer) hasUnlimitedRetention() bool {
 
 // checkStart checks the position that a consumer without a cursor has chosen.
 func (c *feedConsumer) checkStart(start feed.Cursor) {
-	c.position = start
+	c.position, c.startTs = start, start.Timestamp
 	if c.request.Start != feed.StartAtOldest {
 		c.checkRecency("starts")
 	} else if c.settings == c.feedSettings[0] && c.hasUnlimitedRetention() {
 		c.oracle.feedStarts = append(c.oracle.feedStarts, c)
-		c.startTs = start.Timestamp
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 func TestQuickSeedsWithFeeds(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	runQuickProfile(t, "feeds", "feed: transaction delivered", "feed: snapshot read", "feed: read to the present", "feed: cursor expired",
-		"feed: created during faults", "feed: purged", "liveness: consumers are current")
+		"feed: created during faults", "feed: purged", "feed: read to a timestamp", "liveness: consumers are current")
 }
 
 // addFeed starts the creation of a feed, and returns its settings.
@@ -168,4 +168,35 @@ func TestAcceptedLossExpiresEarlierCursorsOnly(t *testing.T) {
 		s.True(s.readFeed(settings, feed.Request{Cursor: &cursor}).hasBatch)
 		s.savedCursors = nil
 	})
+}
+
+func TestFeedYieldsItsSpaceWhileTheStoreRefusesWrites(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings := s.requireFeed("")
+		cursor := s.readFeed(settings, feed.Request{}).position
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 1))
+		s.runFor(2 * time.Second)
+		hasSegment := func() bool {
+			return slices.ContainsFunc(s.store.shards[0].sortedKeys, func(key *storedKey) bool {
+				return strings.HasPrefix(key.key, feedlog.SegmentKeyPrefix) && key.getCurrent().value != nil
+			})
+		}
+		s.interceptBatch = func(host *agentHost, batch kv.Batch, done func([]kv.Result, error)) bool {
+			needsSpace := func(o kv.Operation) bool { return o.Kind == kv.CompareAndSwap && o.Key != record.ShardKey }
+			isRefused := host.zone == 0 && slices.ContainsFunc(batch.Operations, needsSpace)
+			if isRefused {
+				s.schedule(0, func() { host.runStep(func() { done(nil, kv.ErrUnavailable) }) })
+			}
+			return isRefused
+		}
+		s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(1), Writes: []writer.Write{putCounter(s.keys[3], 1)}})
+		s.runFor(25 * time.Second)
+		s.True(hasSegment())
+		s.waitUntil("the segment is deleted", func() bool { return !hasSegment() })
+		s.interceptBatch, s.savedCursors = nil, nil
+		s.ErrorIs(s.waitForError(s.startReader(feed.Request{Name: settings.Name, Cursor: &cursor})), feed.ErrCursorExpired)
+		s.deleteFeed(settings.Name)
+		s.waitForAdminCalls()
+		s.feedSettings = nil
+	}, func(config *agent.Config) { config.Feeds.LowSpaceRetention = time.Second })
 }

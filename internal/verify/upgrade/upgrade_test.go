@@ -108,6 +108,7 @@ func (o *operator) runUpgrade() {
 	o.t.Log(status)
 	o.requireFiveReplicasRefused()
 	stopLoad()
+	require.Contains(o.t, o.requireCommand(o.newExecutable, "feed", "read", "all", "--config", o.configPath), " transaction ")
 	o.checkOldNodeIsRefused()
 }
 
@@ -116,12 +117,13 @@ func (o *operator) finalizeUpgrade() error {
 	return err
 }
 
-// runGatedCommands returns the result of each command that adds a new field to the placement table.
+// runGatedCommands returns the result of each command that adds a new field to the placement table or a shard record.
 func (o *operator) runGatedCommands() (results []error) {
-	if o.config.Store != nil {
-		return nil
+	commands := []string{"feed create all", "feed read all --start present"}
+	if o.config.Store == nil {
+		commands = append(commands, "node move-leaders --from-zone zone2", "node configure --assume-no-disk-rollback")
 	}
-	for _, command := range []string{"node move-leaders --from-zone zone2", "node configure --assume-no-disk-rollback"} {
+	for _, command := range commands {
 		_, err := o.runCommand(o.newExecutable, append(strings.Fields(command), "--config", o.configPath)...)
 		results = append(results, err)
 	}
