@@ -106,11 +106,9 @@ func (inc *incarnation) startReplicas() {
 }
 
 func (inc *incarnation) flushFrames() {
-	delay := noFrameDue
 	for _, s := range inc.sessions {
-		delay = min(delay, s.flushDueFrame())
-	}
-	if delay != noFrameDue {
-		inc.tasks.flush.ScheduleWithin(delay)
+		s.mutex.Lock()
+		s.flushFrame()
+		s.mutex.Unlock()
 	}
 }

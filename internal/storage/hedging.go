@@ -54,6 +54,7 @@ func (p *partition) sendHedgedRequests() {
 		if l.proposalTimer.TakeDueHedge(now) {
 			for _, peer := range r.peers {
 				r.retransmitEntries(peer)
+				peer.flushAppends(r)
 			}
 		}
 		if l.readTimer.TakeDueHedge(now) {

@@ -75,7 +75,7 @@ func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
 		// A probing leader repeats its append at each heartbeat, also while the follower syncs it.
 		encoded.Index, encoded.LogTerm, encoded.Entries = last.Index, last.Term, nil
 		r.conflicts.attachSample(encoded)
-		peer.session.addMessage(encoded, true)
+		peer.session.addMessage(encoded)
 		return
 	}
 	r.conflicts.attachSample(encoded)

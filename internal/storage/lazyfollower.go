@@ -1,19 +1,15 @@
 package storage
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
-// A quorum needs only half of the followers. On a busy node, the messages between a leader and its other
-// followers therefore wait for a frame that must be sent anyway, which halves the packets of Raft.
-// journal/relays.md has the measurements.
+// A quorum needs only half of the followers. A busy leader therefore sends its other followers their entries in batches, and
+// asks them to confirm reads only with a batch or in a hedged request. journal/lazy-follower-batches.md has the measurements.
 const (
-	noFrameDue      = time.Duration(math.MaxInt64)
 	maxDelayedBytes = 64 << 10
 	// maxSilentTicks is how long a node may send no frame and still count as healthy.
 	maxSilentTicks = 2
@@ -38,36 +34,65 @@ func isLazyFollower(leader, follower NodeID, isFollowerHealthy bool, peers []*re
 	return preferredCount >= len(peers)/2
 }
 
-// canDelay reports whether no request is likely to wait for message. Both ends of a link decide alone, and
-// a wrong decision costs only time.
-func (r *replica) canDelay(peer *replicaPeer, message *storagepb.RaftMessage) bool {
-	inc := r.incarnation
-	if !r.partition.isBusy || len(r.peers)+1 != r.configuration.GetVoterSet().GetReplicaCount() {
-		return false
-	}
-	self := inc.config.NodeID
-	switch raftpb.MessageType(message.Type) {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		return isLazyFollower(self, peer.session.peer, peer.session.isHealthy, r.peers) ||
-			len(message.Entries) == 0 && len(message.Context) == 0
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		return isLazyFollower(peer.session.peer, self, inc.balancer.acceptsLeaders, r.peers)
-	}
-	return false
+// isLazy reports whether no request of the leader r is likely to wait for peer. A wrong answer costs only time.
+func (peer *replicaPeer) isLazy(r *replica) bool {
+	return r.partition.isBusy && r.leadership != nil && r.leadership.successor == 0 &&
+		len(r.peers)+1 == r.configuration.GetVoterSet().GetReplicaCount() &&
+		isLazyFollower(r.incarnation.config.NodeID, peer.session.peer, peer.session.isHealthy, r.peers)
 }
 
-// flushDueFrame sends the frame, or returns how much longer all its messages can wait.
-func (s *peerSession) flushDueFrame() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.frame != nil && !s.isFrameUrgent && s.frameBytes < maxDelayedBytes {
-		if s.delayedSince.IsZero() {
-			s.delayedSince = time.Now()
+// sendAppend delays an append without entries until the next tick. It announces a commit index or probes for a lost
+// append, and the next append does both.
+func (r *replica) sendAppend(peer *replicaPeer, message *raftpb.Message) {
+	if slices.ContainsFunc(message.Entries, r.isLargeEntry) || peer.session.needsFragments(message.Entries) {
+		peer.flushAppends(r)
+		r.sendLargeAppend(peer, message)
+		return
+	}
+	peer.appends.AddAppend(message, func(joined *raftpb.Message) { r.sendRaftMessage(peer, joined) })
+	switch {
+	case !peer.appends.HasEntries():
+	case peer.isLazy(r) && peer.appends.GetSizeBytes() < maxDelayedBytes:
+		r.partition.lazyLeaders.addLeader(r)
+	default:
+		peer.flushAppends(r)
+	}
+}
+
+func (peer *replicaPeer) flushAppends(r *replica) {
+	peer.appends.Flush(func(joined *raftpb.Message) { r.sendRaftMessage(peer, joined) })
+}
+
+// lazyLeaders holds the leaders of a partition that have withheld a message. They send together, so that
+// a follower receives one frame, and syncs once.
+type lazyLeaders struct {
+	replicas []*replica
+	dueTime  time.Time
+}
+
+func (l *lazyLeaders) addLeader(r *replica) {
+	if len(l.replicas) == 0 {
+		l.dueTime = time.Now().Add(r.incarnation.config.Tuning.LazyFollowerDelay)
+	}
+	if !slices.Contains(l.replicas, r) {
+		l.replicas = append(l.replicas, r)
+	}
+}
+
+// sendDueMessages empties the set if its delay has passed.
+func (l *lazyLeaders) sendDueMessages() {
+	if len(l.replicas) == 0 || time.Now().Before(l.dueTime) {
+		return
+	}
+	for _, r := range l.replicas {
+		if r.isDeleted || r.leadership == nil {
+			continue
 		}
-		if remaining := s.incarnation.config.Tuning.LazyFollowerDelay - time.Since(s.delayedSince); remaining > 0 {
-			return remaining
+		for _, peer := range r.peers {
+			if peer.flushAppends(r); len(r.leadership.readRounds) > 0 && peer.isLazy(r) {
+				r.sendReadHeartbeat(peer)
+			}
 		}
 	}
-	s.flushFrame()
-	return noFrameDue
+	l.replicas = slices.Delete(l.replicas, 0, len(l.replicas))
 }

@@ -175,6 +175,10 @@ func (m *membershipDriver) switchConfiguration(next *configuration) {
 // setConfiguration updates everything but Raft and the disk.
 func (r *replica) setConfiguration(next *configuration) {
 	inc := r.incarnation
+	for _, peer := range r.peers {
+		//mutation:batch.generation skip
+		peer.flushAppends(r) // An append carries the generation in which it was routed.
+	}
 	var peers []*replicaPeer
 	for _, member := range next.Members {
 		if member.Node == inc.config.NodeID {

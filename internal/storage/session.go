@@ -66,9 +66,6 @@ type peerSession struct {
 	window      replication.SendWindow
 	// unacknowledgedBytes is the size of the peer's frames since the last frame to it.
 	unacknowledgedBytes int64
-	// Unless isFrameUrgent, frame may outlast the iteration. See lazyfollower.go.
-	isFrameUrgent bool
-	delayedSince  time.Time
 }
 
 // getSession creates the session if necessary. Sessions are never removed, because their epochs must not repeat.
@@ -80,13 +77,8 @@ func (inc *incarnation) getSession(peer NodeID) *peerSession {
 	return inc.sessions[peer]
 }
 
-// getFrame returns the frame to which the caller adds a payload of about payloadBytes.
-func (s *peerSession) getFrame(payloadBytes int) *storagepb.Frame {
-	return s.growFrame(payloadBytes, true)
-}
-
 // addMessage is safe for concurrent use by partitions.
-func (s *peerSession) addMessage(message *storagepb.RaftMessage, isUrgent bool) {
+func (s *peerSession) addMessage(message *storagepb.RaftMessage) {
 	sizeBytes := messageOverheadBytes
 	for _, entry := range message.Entries {
 		sizeBytes += entryOverheadBytes + len(entry.Data)
@@ -96,15 +88,14 @@ func (s *peerSession) addMessage(message *storagepb.RaftMessage, isUrgent bool) 
 	// dropAppendsBeforePurge takes the departure of a frame for the time at which its appends to an empty log were made.
 	if raftpb.MessageType(message.Type) == raftpb.MsgApp && message.Index > 0 {
 		if isAdmitted := s.window.OfferAppend(message, sizeBytes); !isAdmitted {
-			s.isFrameUrgent = s.frame != nil // Its acknowledgment may be what opens the window.
 			return
 		}
 	}
-	s.appendMessage(message, sizeBytes, isUrgent)
+	s.appendMessage(message, sizeBytes)
 }
 
-func (s *peerSession) appendMessage(message *storagepb.RaftMessage, sizeBytes int, isUrgent bool) {
-	frame := s.growFrame(sizeBytes, isUrgent)
+func (s *peerSession) appendMessage(message *storagepb.RaftMessage, sizeBytes int) {
+	frame := s.getFrame(sizeBytes)
 	frame.RaftMessages = append(frame.RaftMessages, message)
 }
 
@@ -113,7 +104,7 @@ func (s *peerSession) appendMessage(message *storagepb.RaftMessage, sizeBytes in
 func (s *peerSession) advanceWindow(frame *receivedFrame) {
 	s.window.AcknowledgeFrames(frame.ReceivedNumber, s.link.GetShortestRoundTrip()+maxQueueTicks*s.incarnation.config.TickInterval)
 	for message, sizeBytes := s.window.TakeAppend(); message != nil; message, sizeBytes = s.window.TakeAppend() {
-		s.appendMessage(message, sizeBytes, true)
+		s.appendMessage(message, sizeBytes)
 	}
 	//mutation:sendWindow.earlyAcknowledgment false
 	if s.unacknowledgedBytes += frame.sizeBytes; s.unacknowledgedBytes >= replication.MinWindowBytes/2 {
@@ -133,14 +124,15 @@ func (s *peerSession) needsFragments(entries []*raftpb.Entry) bool {
 	return sizeBytes > s.window.GetSize()
 }
 
-func (s *peerSession) growFrame(payloadBytes int, isUrgent bool) *storagepb.Frame {
+// getFrame returns the frame to which the caller adds a payload of about payloadBytes.
+func (s *peerSession) getFrame(payloadBytes int) *storagepb.Frame {
 	if s.frameBytes >= frameTargetBytes {
 		s.flushFrame()
 	}
 	if s.frame == nil {
 		s.frame = &storagepb.Frame{}
 	}
-	s.frameBytes, s.isFrameUrgent = s.frameBytes+payloadBytes, s.isFrameUrgent || isUrgent
+	s.frameBytes += payloadBytes
 	return s.frame
 }
 
@@ -152,7 +144,7 @@ func (s *peerSession) flushFrame() {
 		s.window.RecordFrame(s.frame.Number, s.frameBytes)
 		s.unacknowledgedBytes = 0
 		s.sendFrame(s.frame, &storagepb.Endpoint{Incarnation: s.peerIncarnation, Epoch: s.peerEpoch})
-		s.frame, s.frameBytes, s.isFrameUrgent, s.delayedSince = nil, 0, false, time.Time{}
+		s.frame, s.frameBytes = nil, 0
 	}
 }
 
