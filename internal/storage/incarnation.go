@@ -77,6 +77,8 @@ type incarnation struct {
 	tasks       nodeTasks
 	balancer    loadBalancer
 	syncTimer   syncTimer
+	// admissionInterval is that of the event loop.
+	admissionInterval time.Duration
 	// largeWriteEndTick is the tick by which a slow but healthy disk has written the large entries so far.
 	largeWriteEndTick uint64
 	// checkpointCreditBytes is the log growth that no flush has answered yet, and checkpointCount
@@ -224,6 +226,7 @@ func (inc *incarnation) handleTick() {
 		p.operationCount, p.appendedBytes = 0, 0
 	}
 	inc.meter.updateRate(time.Now())
+	inc.updateAdmissionInterval()
 	inc.followPlacement()
 	for _, r := range inc.replicas {
 		r.handleTick()

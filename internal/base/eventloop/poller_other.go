@@ -9,7 +9,7 @@ type poller struct{}
 
 func (*poller) closeFiles() {}
 
-func (*poller) visitReadable(func(*Task)) {}
+func (*poller) visitReadable(func(*Task), *admission) {}
 
 func (*poller) setTimeout(time.Duration) {}
 

@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/prefetch"
+	"jubilee.example/jubilee/internal/config/credentials"
 )
 
 // maxReadsPerCycle keeps a connection with a large backlog from delaying the others.
@@ -41,7 +42,11 @@ func (c *Connection) receiveFrames(session *tlsSession, reader frameReader) erro
 		r.task = c.transport.loop.NewTask(eventloop.Receive, r.readFrames)
 		defer r.task.Close()
 		var unwatch func()
-		if unwatch, err = c.transport.loop.Watch(int(descriptor), r.task); err == nil {
+		watch := c.transport.loop.WatchRequests
+		if c.peer.Role == credentials.RoleStorage {
+			watch = c.transport.loop.Watch
+		}
+		if unwatch, err = watch(int(descriptor), r.task); err == nil {
 			r.task.Schedule() // TLS may hold records that it has read ahead.
 			<-c.ctx.Done()
 			unwatch()
