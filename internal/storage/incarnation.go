@@ -192,6 +192,10 @@ func (inc *incarnation) runUntilStopped() error {
 	}
 	inc.startReaders()
 	inc.startWorker(func() error { return inc.flushes.consumeBatches(inc.lifetime.Done(), runTasks) })
+	inc.startWorker(func() error {
+		inc.log.PrepareSpares(inc.lifetime.Done())
+		return nil
+	})
 	inc.startWorker(inc.scrubEngine)
 	inc.startWorker(inc.purgeLogPeriodically)
 	inc.startWorker(inc.pollDirectory)

@@ -77,6 +77,7 @@ func (l *Log) finishStartedWrite(shouldWait bool) {
 		l.publishUpdates(l.startedUpdates, active.length)
 		active.length += int64(len(l.encoder.frame))
 		active.syncedLength, l.isAppenderReady = active.length, true
+		l.requestZeroedSpare()
 	} else if errors.Is(err, directio.ErrNotAppended) {
 		err = l.writeUpdates(l.startedUpdates, true)
 	}

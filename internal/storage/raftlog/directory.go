@@ -26,6 +26,8 @@ type directory struct {
 	spares        []uint64
 	maxSpareCount int
 	isSpaceLow    func() bool
+	// hasZeroedSpare means that the file zeroedSpareName exists. After removeLeftovers, it is also complete.
+	hasZeroedSpare bool
 	// firstReusable is the first segment whose file may become a spare.
 	firstReusable uint64
 	// sizeMarker is zero until this process has created one.
@@ -59,6 +61,8 @@ func openDirectory(options Options) (*directory, error) {
 			markerNames = append(markerNames, name)
 		} else if marker, isValid := parseSizeMarker(name); isValid {
 			d.listedSizeMarkers = append(d.listedSizeMarkers, marker)
+		} else if name == zeroedSpareName {
+			d.hasZeroedSpare = true
 		}
 	}
 	switch {
@@ -101,6 +105,9 @@ func (d *directory) removeLeftovers() error {
 		return err
 	}
 	var errs []error
+	if d.hasZeroedSpare {
+		d.hasZeroedSpare, errs = false, append(errs, d.removeZeroedSpare())
+	}
 	for _, name := range d.obsoleteMarkerNames {
 		errs = append(errs, d.fs.Remove(d.fs.PathJoin(d.path, name)))
 	}
@@ -134,6 +141,11 @@ func (d *directory) openNextSegment() (vfs.File, error) {
 			return nil, err
 		}
 		d.spares = d.spares[1:]
+	} else if d.hasZeroedSpare {
+		if err := d.fs.Rename(d.getZeroedSparePath(), path); err != nil {
+			return nil, err
+		}
+		d.hasZeroedSpare = false
 	}
 	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified, vfs.RandomReadsOption)
 	if err != nil {

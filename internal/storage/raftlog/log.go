@@ -59,6 +59,9 @@ type Log struct {
 	isAppenderReady bool
 	// startedUpdates are those that appender is writing, from the frame in encoder.
 	startedUpdates []Update
+	// spareRequestNumber is the last segment during which spareRequests has been signaled.
+	spareRequestNumber uint64
+	spareRequests      chan struct{}
 
 	// fileMutex is held shared while entries are read, and exclusively while files are closed.
 	fileMutex sync.RWMutex
@@ -82,7 +85,7 @@ func Open(options Options) (*Log, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.MaxSpareSegments = cmp.Or(options.MaxSpareSegments, defaultMaxSpareSegments)
-	l := &Log{options: options, groups: groupTable{}}
+	l := &Log{options: options, groups: groupTable{}, spareRequests: make(chan struct{}, 1)}
 	if options.MayBypassFS {
 		l.appender = directio.NewAppender()
 	}
@@ -159,6 +162,7 @@ func (l *Log) appendUpdates(updates []Update) error {
 		return err
 	}
 	l.publishUpdates(updates, frameOffset)
+	l.requestZeroedSpare()
 	if cap(l.encoder.frame) > maxRetainedFrameBytes {
 		l.encoder = frameEncoder{}
 	}
