@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
@@ -298,12 +297,9 @@ func TestFiveReplicasServeWithoutTwoNodesAndReplaceThem(t *testing.T) {
 	}
 }
 
-func TestFiveReplicasAgreeOnTwoLazyFollowers(t *testing.T) {
-	leader := newBusyReplicaOfGroup(2, 5, nil)
+func TestFiveReplicasHaveTwoLazyFollowers(t *testing.T) {
+	leader := newBusyReplicaOfGroup(2, 5)
 	for index, expected := range []bool{false, false, true, true} {
-		follower := newBusyReplicaOfGroup(leader.peers[index].session.peer, 5, nil)
-		response := encodeRaftMessage(0, &raftpb.Message{Type: raftpb.MsgAppResp.Enum()})
-		require.Equal(t, expected, leader.canDelay(leader.peers[index], encodeRaftMessage(0, newAppend())), "peer %d", index)
-		require.Equal(t, expected, follower.canDelay(follower.findPeer(2), response), "peer %d", index)
+		require.Equal(t, expected, leader.peers[index].isLazy(leader), "peer %d", index)
 	}
 }

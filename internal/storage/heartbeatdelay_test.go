@@ -92,7 +92,7 @@ func TestWaitingAppendsDoNotReachARestartedPeer(t *testing.T) {
 		receiveFrame(7, 0)
 		entries := []*storagepb.RaftEntry{{Data: make([]byte, replication.MinWindowBytes)}}
 		for range 2 {
-			s.addMessage(&storagepb.RaftMessage{Type: int32(raftpb.MsgApp), Index: 1, Entries: entries}, true)
+			s.addMessage(&storagepb.RaftMessage{Type: int32(raftpb.MsgApp), Index: 1, Entries: entries})
 		}
 		s.flushFrame()
 		require.Len(t, (*recorder)[len(*recorder)-1].RaftMessages, 1)

@@ -75,6 +75,7 @@ func (n *simulatedNode) startIncarnation(node *Node) {
 	n.incarnation.id = s.random.Uint64() | 1
 	for _, p := range n.incarnation.partitions {
 		p.isProposing, p.canShareRounds = true, n.incarnation.id&2 != 0
+		p.isBusy = node.config.Tuning.AdmissionStartRate == 1
 	}
 	node.current.Store(n.incarnation)
 	n.resumeTime, n.isTaskScheduled, n.outbox = time.Time{}, map[any]bool{}, map[NodeID][][]byte{}

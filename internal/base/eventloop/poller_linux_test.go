@@ -100,3 +100,35 @@ func checkNoInputIsMissed(t *testing.T, loop *Loop) {
 		}
 	}
 }
+
+func TestRequestsAreReadOnlyWhileTheAdmissionIsOpen(t *testing.T) {
+	loop := newPollingLoop(t, true)
+	readNames := make(chan string, 2)
+	watchEvents := func(name string, watch func(int, *Task) (func(), error)) (sendEvent func()) {
+		descriptor, err := unix.Eventfd(0, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { unix.Close(descriptor) })
+		unwatch, err := watch(descriptor, loop.NewTask(Receive, func() { readNames <- name }))
+		require.NoError(t, err)
+		t.Cleanup(unwatch)
+		return func() {
+			_, err := unix.Write(descriptor, binary.NativeEndian.AppendUint64(nil, 1))
+			require.NoError(t, err)
+		}
+	}
+	sendRequest, sendAppend := watchEvents("request", loop.WatchRequests), watchEvents("append", loop.Watch)
+	for _, nextInterval := range []time.Duration{time.Millisecond, 0} {
+		loop.SetAdmissionInterval(100 * 365 * 24 * time.Hour)
+		sendAppend()
+		require.Equal(t, "append", <-readNames)
+		sendRequest()
+		for range 2 {
+			sendAppend()
+			require.Equal(t, "append", <-readNames)
+		}
+		loop.SetAdmissionInterval(nextInterval)
+		require.Equal(t, "request", <-readNames)
+		sendRequest()
+		require.Equal(t, "request", <-readNames)
+	}
+}

@@ -17,13 +17,13 @@ type Batch struct {
 // AddAppend takes ownership of message. If that neither continues nor repeats the batch, it first passes the batch to send.
 func (b *Batch) AddAppend(message *raftpb.Message, send func(*raftpb.Message)) {
 	lastIndex := b.joined.GetIndex() + uint64(len(b.entries))
-	//mutation:batch.term true
+	//mutation:batch.term replace b.joined.GetTerm() => message.GetTerm()
 	isSameLog := b.joined.GetTerm() == message.GetTerm()
 	switch {
 	case len(b.entries) == 0 || isSameLog && message.GetIndex() <= b.joined.GetIndex() && GetLastIndex(message) >= lastIndex:
 		b.clearBatch()
 		b.joined = message
-	//mutation:batch.gap replace == lastIndex => >= lastIndex
+	//mutation:batch.gap replace message.GetIndex() == lastIndex => message.GetIndex() >= lastIndex
 	case isSameLog && message.GetIndex() == lastIndex:
 		b.joined.Commit = message.Commit
 	default:

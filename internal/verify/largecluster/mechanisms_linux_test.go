@@ -17,7 +17,7 @@ const modulePath = "jubilee.example/jubilee"
 
 // lowThresholds start every mechanism in a cluster of six nodes under a light load.
 const lowThresholds = "relay_min_nodes: 1, relay_start_rate: 1, relay_cell_size: 3, slack_percent: 1, max_cycle_interval: 20ms, " +
-	"max_task_duration: 60us, max_sync_duration: 50ms, catch_up_limit_rate: 1"
+	"max_task_duration: 60us, max_sync_duration: 50ms, catch_up_limit_rate: 1, admission_start_rate: 100"
 
 // mechanism is a statement that runs only while the mechanism is in effect. file is relative to the directory internal.
 type mechanism struct{ name, file, statement string }
@@ -32,7 +32,8 @@ var mechanisms = []mechanism{
 	{"sharedReadRound", "storage/pipeline.go", "r.startReadRound(l.proposals[proposalCount].index)"},
 	{"knownTicket", "protocol/agent/readtickets.go", "r.agent.countPath(pathKnownTicketReported)"},
 	{"missedKey", "storage/engine/load.go", "defer l.files.releaseFiles()"},
-	{"delayedRaftFrame", "storage/lazyfollower.go", "s.delayedSince = time.Now()"},
+	{"delayedAppend", "storage/lazyfollower.go", "r.partition.lazyLeaders.addLeader(r)"},
+	{"admissionInterval", "base/eventloop/admission.go", "return followUpStages"},
 }
 
 // isCovered reports whether a coverage profile has an executed block that contains the statement.

@@ -1,0 +1,34 @@
+package eventloop
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyProposalsWaitForAMultipleOfTheAdmissionInterval(t *testing.T) {
+	const interval = 2 * time.Millisecond
+	runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+		time.Sleep(interval / 4)
+		loop.SetAdmissionInterval(interval)
+		synctest.Wait()
+		runTimes := make(chan time.Time, 1)
+		for stage := range StageCount {
+			time.Sleep(interval / 16)
+			expected := time.Now()
+			if stage == Propose {
+				expected = expected.Truncate(interval).Add(interval)
+			}
+			loop.NewTask(stage, func() { runTimes <- time.Now() }).Schedule()
+			require.WithinDuration(t, expected, <-runTimes, 0, "stage %v", stage)
+		}
+		time.Sleep(interval / 16)
+		loop.NewTask(Propose, func() { runTimes <- time.Now() }).Schedule()
+		synctest.Wait()
+		require.Empty(t, runTimes)
+		loop.SetAdmissionInterval(0)
+		require.WithinDuration(t, time.Now(), <-runTimes, 0)
+	})
+}
