@@ -88,7 +88,7 @@ The old latencies of `hot-list` ranged from 11.0/18 to 15.3/34. In the last row 
 | The same with `max_cycle_interval: 2ms` | 991 (908-997); 9.3/18.7 | 1,007 (991-1,009); 7.9/14.5 |
 | `GOMAXPROCS=2`, 15,000/s | 2,528 (2,509-2,577); 18.8/41 | 2,242 (2,226-2,263); 15.0/43 |
 
-So 2 ms recovers the CPU of two-core nodes at 4,500/s, with a lower latency than the release has. It is not their default yet, because it was not measured at higher loads.
+So 2 ms recovers the CPU of two-core nodes at 4,500/s, with a lower latency than the release has. The cause was [the wait in the scheduler](paced-admission.md), which such nodes no longer use.
 
 ## The threshold of the announced period
 

@@ -65,3 +65,8 @@ The audit's faults of one node or disk apply to a minority, which for three repl
 | `TestSheddingRefusesACallBehindOneThatHasWaitedTooLong` | It expects the refusal of the oldest waiting call too. |
 | `TestParkedOperationsResumeThroughAdmission` | The commit sends no status query. |
 | `knownbug.AllowFailure` | Removed with its cases. Its two users now require success. |
+
+## With batches for lazy followers
+
+Only the leader now decides which follower is lazy. So `TestLeaderAndFollowersAgreeOnAtMostOneLazyFollower` became `TestLeaderHasAtMostOneLazyFollower`, with the same expectations of the leader.
+`TestFrameToTheLazyFollowerWaitsOnlyForABoundedTime` became `TestAppendsToTheLazyFollowerWaitOnlyForABoundedTime`. Its case of a vote is gone, because no frame waits any more.

@@ -9,7 +9,7 @@ import (
 // utilization also rises with one caller, whom an interval would only delay. journal/paced-admission.md has the measurements.
 const (
 	// admissionExitPercent of Tuning.AdmissionStartRate is the rate at which the interval ends.
-	admissionExitPercent = 75
+	admissionExitPercent = 85
 	// A leader's write waits for the interval divided by writeDelayDivisor. Its commit waits for a follower's
 	// sync anyway, and the appends of other leaders are about to arrive.
 	writeDelayDivisor = 6

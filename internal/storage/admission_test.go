@@ -17,7 +17,7 @@ func TestAdmissionIntervalFollowsTheRateWithHysteresis(t *testing.T) {
 	for _, step := range []struct {
 		rate     float64
 		expected time.Duration
-	}{{99, 0}, {100, time.Millisecond}, {80, time.Millisecond}, {70, 0}, {80, 0}} {
+	}{{99, 0}, {100, time.Millisecond}, {90, time.Millisecond}, {80, 0}, {90, 0}} {
 		inc.meter.operationRate = step.rate
 		inc.updateAdmissionInterval()
 		require.Equal(t, step.expected, inc.admissionInterval, "rate %v", step.rate)

@@ -34,11 +34,16 @@ func (l *Loop) SetAdmissionInterval(interval time.Duration) {
 	l.wakeBefore(0)
 }
 
-// updateState precedes each poll. now is the time since origin.
-func (a *admission) updateState(now time.Duration) {
-	if a.isOpen = now >= a.dueAt; a.isOpen && a.interval > 0 {
-		a.dueAt = now + a.interval - time.Duration(time.Now().UnixNano())%a.interval
+// updateState precedes each poll. now is the time since origin. Overlapping cycles start twice as often, to stay as short.
+func (a *admission) updateState(now time.Duration, isOverlapping bool) {
+	if a.isOpen = now >= a.dueAt; !a.isOpen || a.interval == 0 {
+		return
 	}
+	interval := a.interval
+	if isOverlapping {
+		interval = (interval + 1) / 2
+	}
+	a.dueAt = now + interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // getStages returns the stages of the cycle that follows the latest poll.

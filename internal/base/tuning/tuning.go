@@ -40,7 +40,7 @@ func (v Values) FillDefaults() *Values {
 	v.MaxCycleInterval = cmp.Or(v.MaxCycleInterval, 750*time.Microsecond)
 	v.SlackPercent = cmp.Or(v.SlackPercent, 35)
 	v.AdmissionInterval = cmp.Or(v.AdmissionInterval, 2*time.Millisecond)
-	v.AdmissionStartRate = cmp.Or(v.AdmissionStartRate, 5000)
+	v.AdmissionStartRate = cmp.Or(v.AdmissionStartRate, 7000)
 	v.MaxTaskDuration = cmp.Or(v.MaxTaskDuration, 2*time.Millisecond)
 	v.MaxSyncDuration = cmp.Or(v.MaxSyncDuration, 300*time.Microsecond)
 	v.ResolveDelay = cmp.Or(v.ResolveDelay, 4*time.Millisecond)

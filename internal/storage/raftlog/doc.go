@@ -10,6 +10,7 @@
 // The log is a sequence of segment files. The name of an empty marker file, "range-FIRST-LAST",
 // states which segments are live; other segment files are spares that a later segment overwrites.
 // That of another, "size-SEGMENT-BYTES", states a size below which the active segment's file has been truncated.
+// The file "zeroed-spare" becomes the next segment if there is no other spare.
 // A segment is a header followed by frames. A frame holds the updates of one Write. The first frame
 // of a segment is a checkpoint of every group's state, so only entries keep older segments live.
 //

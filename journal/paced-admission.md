@@ -1,0 +1,85 @@
+# Pacing the admission, not every cycle
+
+## Problem
+
+[The interval between cycles](cycle-pacing.md) traded latency for CPU at a poor rate. A round of a commit waits for it four times: at the leader, at the follower, after the sync, and at the leader again.
+With `GOMAXPROCS=2`, nodes were also 11 to 16% worse than 8b23ec4e, and at 25,000/s the commit p50 was 17.5 against 14.6 ms.
+
+All figures are for `boards` on an otherwise idle 32-core VM, checked, in runs of 1.5 s. The variants were switches in one running cluster. CPU is µs per transaction on the nodes, latencies are p50 in ms,
+and a cell is the median of three runs unless it lists them. The VM's host was noisy, so **a difference below 10% decides nothing**. *Pinned* means two cores per node and `GOMAXPROCS=4`, as on a real two-core machine.
+
+## The regression on two cores was not the pacing
+
+A profile with `GOMAXPROCS=2` had 13% in the runtime's monitor thread and 6% in the scheduler. The driver waited in the kernel only from three permits on. It now does from two on.
+
+| Six nodes, 4,500/s | 8b23ec4e | Before | Waiting in the kernel |
+|---|---|---|---|
+| `GOMAXPROCS=2` | 796; 8.3 | 1,017; 6.2 | 762; 6.8 |
+| Pinned | 797; 5.9 | 799; 5.4 | It already did |
+
+The second row shows the real problem: at the user's node size, the earlier changes had gained no CPU.
+
+## Options
+
+| Pinned, 4,500/s | CPU | Commit; read |
+|---|---|---|
+| Unchanged | 799 | 5.4; 2.4 |
+| Every cycle waits 700 µs | 679 | 7.0; 3.5 |
+| Every cycle waits 1,200 µs | 543 | 10.3; 5.1 |
+| Only client input and proposals wait, for 1,500 µs | 763 | 5.9; 3.1 |
+| The same with 2,500 µs | 578 | 7.3; 4.0 |
+| That, and other cycles at least 200 µs apart | 585 | 7.8; 4.3 |
+| That, and proposals do not wait | 615 | 8.2; 4.5 |
+
+Batching at the source is enough, because appends, syncs and acknowledgments then arrive in batches too. The next series, on another VM, has intervals that end at multiples of their length on the wall clock,
+and [batches for the lazy follower](lazy-follower-batches.md).
+
+| Pinned, 4,500/s | CPU | Client CPU | Commit; read |
+|---|---|---|---|
+| No admission interval | 791 | 301 | 5.5; 2.6 |
+| 1 ms | 874 | 271 | 4.9; 2.4 |
+| 2 ms | 690 | 245 | 5.9; 3.3 |
+| 2 ms, with the clocks spread over the interval | 723 | 284 | 6.5; 3.4 |
+| **2 ms, and a leader's write waits 300 µs for a follower's** | 628 | 243 | 5.6; 3.2 |
+| 3 ms | 542 | 225 | 7.4; 4.3 |
+
+On one machine the clocks agree exactly. The fourth row is what remains without that. Nothing but time depends on them.
+
+## When it applies
+
+One caller on three nodes causes as much utilization as 750 transactions/s in batches, so the utilization cannot select the interval. The rate of store operations does: 750 transactions/s are about 8,200.
+The interval starts at 7,000 and ends at 5,950. My first thresholds, 5,000 and 3,750, cost 16 callers 16% of their rate (3,200 against 3,830/s) and saved no CPU.
+
+**32 callers lose about 8%** (5,700 against 6,200/s), for 15% less CPU. Their rate is above the user's, so no threshold separates the two. With 1 ms they gain 7%, which `admission_interval` can select.
+
+## Nodes with many cores
+
+Two runs each, at 25,000/s with `GOMAXPROCS=11`, where cycles overlap.
+
+| Variant | CPU | Commit |
+|---|---|---|
+| 8b23ec4e, one run | 416 | 14.1 |
+| No admission interval | 357, 360 | 20.8, 21.5 |
+| 2 ms, and all cycles overlap | 421, 438 | 14.9, 16.3 |
+| 2 ms, and the driver runs the cycles within an interval (one run) | 305 | 17.8 |
+| **The same with 1 ms** | 333, 341 | 16.5, 15.5 |
+
+A driver that runs those cycles itself would bound the peak. So from a utilization of 1.8 they overlap too, and have the former interval.
+
+## Many links
+
+20 nodes with relays and 8 clients at 15,000/s, which nearly saturates the VM. One run each, and two more were lost to the host.
+
+| Variant | CPU | Commit; read |
+|---|---|---|
+| 8b23ec4e | 1,323 | 22.7; 11.2 |
+| No admission interval | 916, 901 | 14.2; 6.7 and 14.8; 7.2 |
+| **2 ms** | 840 | 18.3; 9.1 |
+| Relayed requests wait for the interval too | 781 | 20.7; 10.7 |
+| 2 ms, and other cycles 500 µs apart | 746 | 16.9; 7.7 |
+
+A relayed request waits twice: at its relay, and for its proposal. The gain is smaller here, and the last row deserves a test on separate machines.
+
+## Profile-guided optimization: not kept
+
+With a profile of nodes and client, two clusters ran side by side on four cores three times. The nodes took 196, 289 and 298 µs, against 192, 319 and 291 without it.
