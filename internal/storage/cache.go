@@ -5,6 +5,9 @@ import "jubilee.example/jubilee/internal/storage/engine"
 // maxCacheShrinkBytes bounds what the Raft loop evicts from one shard's table in one tick.
 const maxCacheShrinkBytes = 1 << 20
 
+// resizesPerTick bounds the mean number of tables that a tick visits.
+const resizesPerTick = 32
+
 // tableUsage sums up the write-back tables of a node's leaders, or of its other replicas.
 type tableUsage struct{ count, usedBytes int }
 
@@ -32,7 +35,7 @@ func (c *Config) getMaxIndexBytes() int64 { return c.BlockCacheBytes + c.KeyCach
 
 // resizeCaches divides KeyCacheBytes among the tables.
 func (inc *incarnation) resizeCaches() {
-	if len(inc.checkpointOrder) == 0 {
+	if count := uint64(len(inc.checkpointOrder)); count == 0 || inc.tickCount%(1+count/resizesPerTick) != 0 {
 		return
 	}
 	var leaders, followers tableUsage

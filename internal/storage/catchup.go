@@ -52,7 +52,7 @@ func (l *catchUpLimiter) handleTick(shareBytes int) {
 // its commits then wait for the one that lags.
 func (inc *incarnation) refillCatchUpLimiters() {
 	isBusy, activeCount := inc.meter.operationRate >= float64(inc.config.Tuning.CatchUpLimitRate), 0
-	for _, r := range inc.checkpointOrder {
+	for _, r := range inc.activeReplicas {
 		limiter := &r.log.catchUp
 		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.findSuccessor() != 0); limiter.activeTicks > 0 {
 			activeCount++
@@ -60,7 +60,7 @@ func (inc *incarnation) refillCatchUpLimiters() {
 		limiter.isSuspended = limiter.isEnabled && limiter.activeTicks > 0 && r.offerChangedKeys()
 	}
 	shareBytes := int(catchUpBytesPerSecond*inc.config.TickInterval.Seconds()) / max(activeCount, 1)
-	for _, r := range inc.checkpointOrder {
+	for _, r := range inc.activeReplicas {
 		r.log.catchUp.handleTick(shareBytes)
 	}
 }

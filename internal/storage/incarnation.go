@@ -63,6 +63,9 @@ type incarnation struct {
 	// isExclusive means that the control task is running.
 	isExclusive bool
 	replicas    map[uint32]*replica
+	// suspensions is indexed by shard, and each element belongs to the Raft loop of that shard. activeReplicas took the last tick.
+	suspensions    []suspension
+	activeReplicas []*replica
 	// busyShards holds the shards whose replica is being created or deleted.
 	busyShards map[uint32]bool
 	// placement is nil until the node has been given a table.
@@ -112,7 +115,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		// A snapshot of memory includes the state of the random generator.
 		node: node, config: &node.config, id: (rand.Uint64() + uint64(time.Now().UnixNano())) | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
-		events:  newMailbox[func()](),
+		events: newMailbox[func()](), suspensions: make([]suspension, len(node.shards)),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
 		links: linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},
 		memoryMonitor: rollback.MemoryMonitor{
@@ -232,9 +235,7 @@ func (inc *incarnation) handleTick() {
 	inc.meter.updateRate(time.Now())
 	inc.updateAdmissionInterval()
 	inc.followPlacement()
-	for _, r := range inc.replicas {
-		r.handleTick()
-	}
+	inc.tickReplicas()
 	inc.resizeCaches()
 	for _, s := range inc.sessions {
 		s.advanceFragments()

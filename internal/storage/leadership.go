@@ -66,6 +66,8 @@ func (r *replica) updateLeadership() {
 	}
 	if r.leadership != nil && (!isLeader || status.GetTerm() != r.leadership.term) {
 		r.leadership = nil
+		//mutation:quiescence.stepDown skip
+		r.quiescence.revokeFlags()
 		r.publishStatus()
 		r.hosted.requests.failAll("leadership was lost")
 		for _, peer := range r.peers {
@@ -89,7 +91,7 @@ func (r *replica) updateLeadership() {
 
 // getProgress returns the leader's record of a follower, and whether that follower is answering.
 func (r *replica) getProgress(peer *replicaPeer) (progress tracker.Progress, isLive bool) {
-	if r.leadership == nil || peer.receiveTick == 0 || r.incarnation.tickCount > peer.receiveTick+electionTicks {
+	if r.leadership == nil || peer.receiveTick == 0 || r.incarnation.tickCount > r.quiescence.getReceiveTick(peer)+electionTicks {
 		return progress, false
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, visited tracker.Progress) {
@@ -135,6 +137,7 @@ func (r *replica) planHandover(successor NodeID) {
 		r.startHandover(successor)
 	} else if successor != 0 {
 		l.plannedSuccessor, l.plannedTick = successor, r.incarnation.tickCount+noticeTicks
+		r.quiescence.resumeTicks()
 		announce(int(r.shard))
 	}
 }

@@ -41,6 +41,7 @@ func (r *replica) submitRequest(submitted *request) {
 
 func (r *replica) queueRequest(submitted *request) {
 	r.partition.operationCount += min(len(submitted.operations), maxCountedOperations)
+	r.quiescence.requestTick = r.incarnation.tickCount
 	switch l := r.leadership; {
 	case l == nil:
 		r.hosted.requests.failRequests([]*request{submitted}, reasonNotLeader)

@@ -106,6 +106,7 @@ func (inc *incarnation) followPlacement() {
 		inc.learnConfiguration(inc.node.shards[shard], committed)
 	}
 	for _, r := range inc.replicas {
+		r.quiescence.resumeTicks()
 		r.updatePreference()
 	}
 }

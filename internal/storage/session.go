@@ -46,6 +46,8 @@ type peerSession struct {
 	isEstablished bool
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
 	refusedIncarnation uint64
+	// keepAliveTick is the last tick at which a quiescent replica may have the peer as a member.
+	keepAliveTick uint64
 	// isHealthy means that the peer answers over a stable link, and is neither slow, hot nor catching up.
 	isHealthy bool
 	fragmentState

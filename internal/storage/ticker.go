@@ -50,6 +50,9 @@ func (inc *incarnation) isIdle() bool {
 		return false
 	}
 	for _, r := range inc.replicas {
+		if r.quiescence.isSuspended {
+			continue
+		}
 		leader := r.findPeer(r.leader)
 		isFollowing := leader != nil && inc.tickCount <= leader.receiveTick+2*heartbeatTicks
 		if !r.recovery.IsCaughtUp || (!isFollowing && !r.isReadyLeader()) {

@@ -5,6 +5,7 @@ package commitgossip
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/base/continuity"
 )
@@ -50,7 +51,11 @@ func (c Commit) mustInclude(earlier Commit) bool {
 }
 
 // Table is safe for concurrent use.
-type Table struct{ shards []shardCommits }
+type Table struct {
+	shards []shardCommits
+	// hasChanged is indexed by shard. It is apart from shards, so that polling it loads few cache lines.
+	hasChanged []atomic.Bool
+}
 
 type shardCommits struct {
 	mutex  sync.Mutex
@@ -63,7 +68,12 @@ type shardCommits struct {
 }
 
 // NewTable returns a table without commits.
-func NewTable(shardCount int) *Table { return &Table{shards: make([]shardCommits, shardCount)} }
+func NewTable(shardCount int) *Table {
+	return &Table{shards: make([]shardCommits, shardCount), hasChanged: make([]atomic.Bool, shardCount)}
+}
+
+// HasChanged reports whether AddCommit has received another than the latest commit since the last TakeEarlierCommits.
+func (t *Table) HasChanged(shard int) bool { return t.hasChanged[shard].Load() }
 
 // GetLatestCommit returns the zero value if no commit of shard is known.
 func (t *Table) GetLatestCommit(shard int) Commit {
@@ -78,6 +88,9 @@ func (t *Table) AddCommit(shard int, commit Commit) {
 	s := &t.shards[shard]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if commit != s.latest {
+		t.hasChanged[shard].Store(true)
+	}
 	earlier := commit
 	if continuity.ComparePositions(commit.Position, s.latest.Position) > 0 {
 		earlier, s.latest = s.latest, commit
@@ -120,6 +133,7 @@ func (t *Table) TakeEarlierCommits(shard int) (latest Commit, earlier []Commit) 
 	s := &t.shards[shard]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	t.hasChanged[shard].Store(false)
 	earlier, s.earlier, s.hasReplica = s.earlier, nil, true
 	return s.latest, earlier
 }

@@ -913,7 +913,9 @@ type RaftMessage struct {
 	// The generation of the sender's configuration.
 	Generation uint64 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	// In an append: the entry at `index`, if that is of an earlier term. In a vote request or a granted vote: the sender's last entry.
-	LogSample     *LogSample `protobuf:"bytes,12,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
+	LogSample *LogSample `protobuf:"bytes,12,opt,name=log_sample,json=logSample,proto3" json:"log_sample,omitempty"`
+	// In a heartbeat or its response, from cluster version 5: the sender has no work, and may stop its ticks. See quiescence.go.
+	IsQuiescent   bool `protobuf:"varint,13,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1032,13 @@ func (x *RaftMessage) GetLogSample() *LogSample {
 		return x.LogSample
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetIsQuiescent() bool {
+	if x != nil {
+		return x.IsQuiescent
+	}
+	return false
 }
 
 // RaftEntry is a raftpb.Entry without its index.
@@ -1883,7 +1892,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eis_established\x18\x03 \x01(\bR\risEstablished\x12#\n" +
-	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\"\xfe\x02\n" +
+	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\"\xa1\x03\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1901,7 +1910,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"generation\x18\v \x01(\x04R\n" +
 	"generation\x12<\n" +
 	"\n" +
-	"log_sample\x18\f \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\"G\n" +
+	"log_sample\x18\f \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\tlogSample\x12!\n" +
+	"\fis_quiescent\x18\r \x01(\bR\visQuiescent\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
