@@ -32,5 +32,5 @@ Applying only at the flush is bounded by the followers' share of those 9%, most 
 
 ## Allocations
 
-The nodes make about 450 allocations per transaction at 750/s, against 670 before this change and the admission interval. Half of the transactions are commits, so **the target of 200 per commit is missed by far**.
+The nodes make about 450 allocations per transaction at 750/s, against 670 before this change, the admission interval and other changes of that hour, on a loaded host. Half of the transactions are commits, so **the target of 200 per commit is missed by far**.
 etcd's library alone makes dozens per entry and replica, since each field of a message is a pointer. All of its code is about 9% of a node, so [a core of our own](raft-partitions.md) is still not worth its risk.
