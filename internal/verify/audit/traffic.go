@@ -46,6 +46,8 @@ type traffic struct {
 	skewKeys sync.Map
 	// pauseMutex is held shared during each step of a client.
 	pauseMutex sync.RWMutex
+	// mayBeUnfinalized means that the caller has started the cluster, and may upgrade it during the traffic.
+	mayBeUnfinalized bool
 }
 
 // session is a token and the calls whose history it holds.
@@ -73,6 +75,7 @@ type client struct {
 func newTraffic(ctx context.Context, cluster *cluster, flags options) (*traffic, error) {
 	t := &traffic{seed: flags.Seed, bulkPercent: flags.BulkPercent, history: &history{lacksFinalReads: true}, setFamilies: newSetFamilies()}
 	t.transport = &http.Transport{MaxIdleConnsPerHost: 256, DialTLSContext: cluster.dialCoordinator}
+	t.mayBeUnfinalized = flags.Config != ""
 	t.sharedSession.Store(&session{})
 	if err := t.openEndpoints(cluster); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,9 @@ func (w *watchTrial) recordWatch(ctx context.Context, initial session) {
 	recordState := func(state watchState) {
 		if state.result == resultConditionFailed && !w.isChanging.Load() {
 			state.result, state.Message = resultInvalid, "the condition failed before the removal: "+state.Message
+		}
+		if w.mayBeUnfinalized && state.result == resultInvalid && strings.Contains(state.Message, "a watch requires cluster version") {
+			state.result = resultUnknown
 		}
 		w.runStep(func() {
 			recorded, output := w.recordReply(start, w.target, methodWatch, body, parents, state.reply)
