@@ -70,3 +70,8 @@ The audit's faults of one node or disk apply to a minority, which for three repl
 
 Only the leader now decides which follower is lazy. So `TestLeaderAndFollowersAgreeOnAtMostOneLazyFollower` became `TestLeaderHasAtMostOneLazyFollower`, with the same expectations of the leader.
 `TestFrameToTheLazyFollowerWaitsOnlyForABoundedTime` became `TestAppendsToTheLazyFollowerWaitOnlyForABoundedTime`. Its case of a vote is gone, because no frame waits any more.
+
+## A restarted agent node in the upgrade test
+
+`TestRollingUpgrade` required the finalized state from an agent node as soon as it answered after a restart. It once found version 4, on a loaded host. An agent node saves no state, and U3 only requires it to adopt one before it serves a shard.
+The test now waits until that node serves a shard, and then makes the same assertion. Storage nodes are still checked at once.

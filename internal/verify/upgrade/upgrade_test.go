@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/storeserver"
 	"jubilee.example/jubilee/internal/verify/testbinary"
@@ -210,5 +211,14 @@ func (o *operator) checkOldNodeIsRefused() {
 		node.stopProcess(o.t, syscall.SIGKILL)
 	}
 	node.startProcess(o.t, o.newExecutable)
+	if o.config.Store != nil { // An agent node saves no state. It must have adopted one when it serves a shard (U3).
+		o.waitForSuccess(func(ctx context.Context) error {
+			isServedByNode := func(shard admin.ShardReport) bool { return shard.IsServing && shard.Leader == 1 }
+			if !slices.ContainsFunc(o.admin.GetClusterStatus(ctx, nil).Shards, isServedByNode) {
+				return errors.New("node 1 serves no shard")
+			}
+			return nil
+		})
+	}
 	o.requireState(version.Finalized)
 }
