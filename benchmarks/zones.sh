@@ -12,6 +12,7 @@ bench_flags=(--workload boards --rate "${RATE:-2500}" --clients "${CLIENT_COUNT:
 for fault in "${faults[@]}"; do
   [[ $fault =~ ^(kill|pause|cut|power-loss|packet-loss)$ ]] || { echo "fault $fault is unknown" >&2; exit 2; }
 done
+hash ip nft jq
 directory=$(mktemp -d)
 trap 'exec 2>/dev/null; jobs -pr | xargs -r kill -KILL; [ "${#zone_pids[@]}" = 0 ] || kill -KILL "${zone_pids[@]}" || true; wait; rm -rf "$directory"' EXIT
 zone_pids=()
