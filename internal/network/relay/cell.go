@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -33,17 +34,31 @@ const (
 	loadLifetime = 10 * time.Second
 )
 
-// divideNodes returns cells of at least cellSize nodes, by default sqrt(len(nodes))/2, mostly within one zone.
-// Larger cells save packets in the clients, and cost packets between the nodes.
-func divideNodes(nodes []topology.Node, cellSize int) [][]topology.NodeID {
-	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b topology.Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.ID, b.ID))
-	})
+// divideNodes returns cells of about cellSize nodes, by default sqrt(len(nodes))/2. Larger cells save packets in the
+// clients, and cost packets between the nodes. A zone of that size has its own cells, so that its failure or its
+// packet loss affects no request for another zone.
+func divideNodes(nodes []topology.Node, cellSize int) (cells [][]topology.NodeID) {
 	cellSize = cmp.Or(cellSize, int(math.Sqrt(float64(len(nodes)))/2), 1)
-	cells := make([][]topology.NodeID, max(len(nodes)/cellSize, 1))
-	for index, node := range nodes {
-		cellIndex := index * len(cells) / len(nodes)
-		cells[cellIndex] = append(cells[cellIndex], node.ID)
+	zones := map[string][]topology.NodeID{}
+	for _, node := range nodes {
+		zones[node.Zone] = append(zones[node.Zone], node.ID)
+	}
+	var smallZoneNodes []topology.NodeID
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		if members := slices.Sorted(slices.Values(zones[zone])); len(members) >= cellSize {
+			cells = appendCells(cells, members, cellSize)
+		} else {
+			smallZoneNodes = append(smallZoneNodes, members...)
+		}
+	}
+	return appendCells(cells, smallZoneNodes, cellSize)
+}
+
+// appendCells divides nodes evenly. Fewer than cellSize form one cell.
+func appendCells(cells [][]topology.NodeID, nodes []topology.NodeID, cellSize int) [][]topology.NodeID {
+	for remainingCount := max(len(nodes)/cellSize, 1); len(nodes) > 0; remainingCount-- {
+		size := len(nodes) / remainingCount
+		cells, nodes = append(cells, nodes[:size:size]), nodes[size:]
 	}
 	return cells
 }
@@ -65,6 +80,8 @@ type cell struct {
 	relay *member
 	// standby is nil, or the next relay. It is dialled in advance.
 	standby *member
+	// hasSilentStandby lasts from the failure of a relay, which becomes the standby, until its successor answers.
+	hasSilentStandby bool
 	// waitingSince is the time of the first request since the last envelope from relay, or zero. requestedAt is that
 	// of the latest request.
 	waitingSince, requestedAt time.Duration
@@ -164,13 +181,13 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 	if !hasFailed && !isReviewDue && !c.relay.load.isSlow() {
 		return 0
 	}
-	if c.standby != nil && network.GetFailure(c.standby.id) != nil {
-		c.standby = nil
+	if c.standby != nil && (hasFailed && c.hasSilentStandby || network.GetFailure(c.standby.id) != nil) {
+		c.standby, c.hasSilentStandby = nil, false
 	}
 	if c.standby != nil && network.Connect(c.standby.id) && (hasFailed || c.shouldReplace(c.relay, c.standby, now)) {
 		c.relay, c.standby, c.waitingSince = c.standby, c.relay, 0
 		if hasFailed {
-			failedRelay, c.meanWait = c.standby.id, maxRelayTimeout/relayWaitCount
+			failedRelay, c.meanWait, c.hasSilentStandby = c.standby.id, maxRelayTimeout/relayWaitCount, true
 			c.standby.load, c.standby.loadExpiresAt = worstLoad, now+loadLifetime
 		}
 	} else if isReviewDue || c.standby == nil {
@@ -234,6 +251,7 @@ func (m *member) observeEnvelope(now time.Duration, relay topology.NodeID, recei
 			c.meanWait += (min(now-c.waitingSince, maxRelayTimeout) - c.meanWait) / waitSmoothing
 		}
 		c.relay.load, c.relay.loadExpiresAt, c.waitingSince = received.relayLoad, now+loadLifetime, 0
+		c.hasSilentStandby = false
 	}
 	if received.hop == hopRefusal {
 		m.waitingSince = now - destinationTimeout

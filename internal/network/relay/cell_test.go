@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -112,6 +113,36 @@ func TestStandbyReplacesASilentRelayWithoutADial(t *testing.T) {
 	require.Equal(t, path{relay: standby, relayLoad: chosen.relayLoad, failedRelay: 1}, chosen)
 	require.InDelta(t, minRelayTimeout+relayWaitCount*time.Millisecond, c.now-silentSince, float64(time.Millisecond))
 	require.Len(t, c.links.dialled, dialCount)
+}
+
+// Both have established connections, as after the power loss of their zone.
+func TestSilentRelayAndStandbyAreBothReplaced(t *testing.T) {
+	c := newTestCell(10)
+	c.exchangeMessages(2*meanReviewInterval, 10)
+	silentNodes := []topology.NodeID{c.relay.id, c.standby.id}
+	for c.reviewAt = c.now + time.Hour; ; {
+		chosen := c.sendRequest(time.Millisecond)
+		require.False(t, chosen.isDestinationSilent)
+		if !slices.Contains(silentNodes, chosen.relay) {
+			return
+		}
+	}
+}
+
+func TestCellsOfLargeZonesHaveNoOtherNode(t *testing.T) {
+	var nodes []topology.Node
+	for zone, count := range map[string]int{"a": 134, "b": 133, "c": 133, "d": 2, "e": 3} {
+		for range count {
+			nodes = append(nodes, topology.Node{ID: topology.NodeID(len(nodes) + 1), Zone: zone})
+		}
+	}
+	cells := divideNodes(nodes, 0)
+	require.Len(t, cells, 3*13+1)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(slices.Concat(cells...)))), len(nodes))
+	for _, members := range cells[:len(cells)-1] {
+		require.Contains(t, []int{10, 11}, len(members))
+		require.False(t, slices.ContainsFunc(members, func(id topology.NodeID) bool { return nodes[id-1].Zone != nodes[members[0]-1].Zone }))
+	}
 }
 
 func TestStallOfTheOriginKeepsTheRelay(t *testing.T) {

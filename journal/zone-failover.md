@@ -1,0 +1,40 @@
+# The loss, pause and return of a zone
+
+## Problem
+
+A paused zone had a worst second of 2.3 s on six nodes, although its shards had new leaders after 0.6 s. On [42 machines](zones-on-42-machines.md), a power loss failed 2.5% of the calls of 95 s.
+Of those, 17,000 reached their deadline of 5 s, and 12,000 of them in one second, exactly 5 s after the loss. So they had started during the failover.
+
+## The backlog waited twice
+
+A Writer resumed the calls of an outage at random times within three times its length. The host then held each call while its nodes reported over 20 ms of queueing, for up to
+three times as long as it had been parked, which included the first delay. Together that is 16 outages, and busy nodes always report such a queue. Any interruption of 0.3 s could thus cost a call its deadline.
+
+The host's pacing follows the load, and came later than the Writer's, so it is now the only one for an outage of up to 2 s. It checks the load after at most an eighth of the parked time, instead of 0.5 s.
+A request also no longer waits for the reply to its earlier copy if the leader has changed.
+
+| Nine nodes with relays, 1,800/s, four shared cores; two pauses each | Worst p99 of a second | Seconds above 0.5 s |
+|---|---|---|
+| Before | 1,811 and 1,727 ms | 3 |
+| After | 1,221 and 1,068 ms | 2 |
+
+With the [later changes of flow control](overload-latency.md), three pauses of six nodes at 2,000/s had 943, 867 and 702 ms, and their returns 294, 197 and 277 ms.
+The election timeout of 0.5 s is now most of it.
+
+## What 133 failed nodes add
+
+These were found by reading the code and the logs of the 42 machines. Each has a unit test, but its gain was not measured.
+
+| Defect | Fix |
+|---|---|
+| A process remembered a failed connection until it next needed that node. So a returned node seemed unreachable just when it took its shards back: logs show connections restored 15 and 24 s after its start. With 1,000 clients, that is up to 1,000 handshakes first. | A failure is forgotten after 3 s without a dial, and requests use the relay. |
+| Two cells of 40 spanned two zones. If a client's relay and standby were both in the failed one, it alternated between them, and the live members were unreachable for 1 s. | Cells stay within a zone. A second silent relay in succession draws a new standby. |
+
+The controller starts no rebuild while a zone is out, and the gossip ring skips silent nodes, so neither needed a change.
+
+## The return
+
+The 205 snapshots on the 42 machines were the [changed keys](restart-time.md) of each shard, and a node had all 15 within 0.6 to 2 s. The refusals fell into those seconds.
+A lower rate was not built: it conflicts with the target for the time until a restarted node votes, and one machine cannot show the cost of their network.
+
+The later seconds with timeouts coincided with moves of leaders from and to nodes whose hosts took 0.8 to 1.0 of their two cores. The double wait probably turned those short interruptions into timeouts.
