@@ -49,7 +49,8 @@ const (
 // Operation is one operation on one key. Keys are arbitrary non-empty byte strings.
 type Operation struct {
 	Kind OperationKind
-	// IsNewContent is an optional hint that Value has little in common with the value that it replaces.
+	// IsNewContent is an optional hint that Value has little in common with the value that it replaces. It may repeat
+	// parts of the earlier values of its batch.
 	IsNewContent    bool
 	Key             string
 	ExpectedVersion Version

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"unsafe"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/storage/delta"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
@@ -18,7 +19,11 @@ const (
 	writeDeletion = iota + 1
 	writeValue    // value
 	writeDelta    // version of the key before this entry, length of the value, delta against the value of that version
+	writeCopy     // length of the value, delta against the bytes of the command before this write
 )
+
+// writeCopyFeature gates writeCopy, which a replica of an earlier version cannot apply.
+var writeCopyFeature = version.Feature{Name: "a copy within a Raft entry", Version: 5}
 
 const (
 	// mutationIndexBits is the width of a write's index within its entry. The version that a write
@@ -44,6 +49,7 @@ type commandEncoder struct {
 	command, deltaBuffer []byte
 	deltas               delta.Encoder
 	bases                engine.RecordBuffer
+	permitsCopies        bool
 }
 
 func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], commandVersion) }
@@ -69,6 +75,21 @@ func (e *commandEncoder) appendWrite(record, base engine.Record, minOffset int) 
 	return nil
 }
 
+// appendCopy encodes record as a delta against the command from minOffset on, if that is permitted and shorter.
+func (e *commandEncoder) appendCopy(record engine.Record, minOffset int) {
+	value := record.GetResult().Value
+	//mutation:F3.copyGate true
+	if e.permitsCopies {
+		e.deltaBuffer = e.deltas.AppendDelta(e.deltaBuffer[:0], e.command, value, minOffset)
+		if len(e.deltaBuffer)+deltaOverheadBytes < len(value) {
+			e.command = appendString(append(e.command, writeCopy), record.GetKey())
+			e.command = appendString(binary.AppendUvarint(e.command, uint64(len(value))), e.deltaBuffer)
+			return
+		}
+	}
+	e.appendWrite(record, nil, 0)
+}
+
 // finishCommand returns the command, which is valid until startCommand.
 func (e *commandEncoder) finishCommand() []byte {
 	command := e.command
@@ -84,6 +105,8 @@ type commandWrite struct {
 	key                     string
 	baseVersion, valueBytes uint64
 	payload                 []byte
+	// precedingBytes is the base of a writeCopy.
+	precedingBytes []byte
 }
 
 // commandDecoder reads the fields of a command. After the first error every read returns a zero value.
@@ -120,7 +143,7 @@ func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], commandVersion)
 	}
 	for decoder := (commandDecoder{data: data[1:]}); len(decoder.data) > 0; {
-		write := commandWrite{kind: decoder.data[0]}
+		write := commandWrite{kind: decoder.data[0], precedingBytes: data[:len(data)-len(decoder.data)]}
 		decoder.data = decoder.data[1:]
 		key := decoder.readBytes()
 		write.key = unsafe.String(unsafe.SliceData(key), len(key))
@@ -131,6 +154,8 @@ func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 		case writeDelta:
 			write.baseVersion, write.valueBytes = decoder.readInteger(), decoder.readInteger()
 			write.payload = decoder.readBytes()
+		case writeCopy:
+			write.valueBytes, write.payload = decoder.readInteger(), decoder.readBytes()
 		default:
 			return nil, fmt.Errorf("%w: write %d has kind %d", errMalformedCommand, len(writes), write.kind)
 		}
@@ -149,6 +174,8 @@ func (w *commandWrite) buildRecord(version kv.Version, base engine.Record, newRe
 		return newRecord(w.key, 0, 0), nil
 	case writeValue:
 		return append(newRecord(w.key, version, len(w.payload)), w.payload...), nil
+	case writeCopy:
+		return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), w.precedingBytes, 0, w.payload, int(w.valueBytes))
 	}
 	if uint64(base.GetVersion()) != w.baseVersion {
 		return nil, fmt.Errorf("%w: delta needs version %d of its key, but the replica has version %d", engine.ErrCorrupt, w.baseVersion, base.GetVersion())

@@ -2,11 +2,14 @@ package storage
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
@@ -35,6 +38,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add([]byte{commandVersion + 1}, []byte{})
 	f.Add(encodeTestCommand(newTestRecord(0, nil), nil), value)
 	f.Add(encodeTestCommand(newTestRecord(2, value), newTestRecord(1, value)), value)
+	f.Add(append(encodeTestCommand(newTestRecord(2, value), nil), writeCopy, 1, 'k', 4, 3, 0, 4, 7), value)
 	f.Fuzz(func(t *testing.T, data, baseValue []byte) {
 		base := newTestRecord(1, baseValue)
 		writes, _ := decodeCommand(nil, data)
@@ -52,4 +56,37 @@ func FuzzDecodeCommand(f *testing.F) {
 			require.Equal(t, expected, actual)
 		}
 	})
+}
+
+func TestNewContentIsSentAsACopyOnlyInAFinalizedCluster(t *testing.T) {
+	for _, isFinalized := range []bool{false, true} {
+		t.Run(fmt.Sprint("finalized=", isFinalized), func(t *testing.T) {
+			gate := &version.Gate{}
+			if isFinalized {
+				gate = nil
+			}
+			c := startCluster(t, 1, slowDownElections, func(config *Config) { config.VersionGate = gate })
+			c.createKeys(0, "first", 1)
+			var value []byte
+			for index := range 300 {
+				value = fmt.Append(value, index)
+			}
+			copied := slices.Concat([]byte("prefix"), value, []byte("suffix"))
+			var hasSentTwice atomic.Bool
+			c.network.setFilter(func(sent sentMessage) bool {
+				hasSentTwice.CompareAndSwap(false, bytes.Contains(sent.data, copied))
+				return true
+			})
+			c.waitUntil("a node has executed the batch", func() bool {
+				return slices.ContainsFunc(c.ids, func(id NodeID) bool {
+					_, err := executeOperations(c.machines[id], 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "original", Value: value},
+						kv.Operation{Kind: kv.CompareAndSwap, Key: "copy", Value: copied, IsNewContent: true})
+					return err == nil
+				})
+			})
+			c.requireEqualReplicas()
+			require.Equal(t, copied, c.executeOnShard(0, kv.Operation{Kind: kv.Get, Key: "copy"}).Value)
+			require.Equal(t, !isFinalized, hasSentTwice.Load())
+		})
+	}
 }

@@ -8,6 +8,7 @@ var feedMutations = []mutation{
 	{name: "F2.incomplete", detector: "TestShardThatLearnsOfAStartedFeedDoesNotServeIt"},
 	{name: "F2.outcomes", detector: "TestFeedStartsAboveACommitThatWasPreparedBeforeItsCreation"},
 	{name: "F2.start", detector: "feeds"},
+	{name: "F3.copyGate", detector: "TestNewContentIsSentAsACopyOnlyInAFinalizedCluster", testPackage: "./internal/storage"},
 	{name: "F3.logAgain", detector: "TestFeedHasAPrepareThatAnEarlierOwnerLoggedInPart"},
 	{name: "F3.overwrite", detector: "feeds"},
 	{name: "F3.stored", detector: "feeds"},
