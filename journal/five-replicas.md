@@ -75,3 +75,47 @@ On 399 modeled nodes, the change to five takes 1,999 moves for 1,995 shards, and
 I expected fewer if peers ranked before load until a node reaches the mean. That gave 29, at most 54, and 2,109 moves, so I reverted it.
 
 The client's admission keeps its threshold of four overloaded nodes. A slow follower delays only the leaders whose quorums prefer it, which are two of five.
+
+## Cost
+
+Commit 403f1099 on an idle machine with 32 cores and one disk: six nodes, 30 shards, 100,000 keys and 4 s per figure. Three runs of each count alternated.
+That commit precedes the batches of lazy followers and the quiescent shards.
+
+| Workload | Replicas | At 10,000/s: commit p50, ms | Commit p99, ms | Node CPU per transaction, µs | With 1,000 calls in progress, per second |
+|---|---|---|---|---|---|
+| `boards` | 3 | 10.3, 8.9, 8.9 | 35.7, 20.0, 18.6 | 432, 438, 460 | 41,049, 57,552, 56,054 |
+| `boards` | 5 | 12.7, 13.7, 14.8 | 24.8, 26.2, 24.5 | 537, 573, 657 | 43,698, 47,775, 45,595 |
+| `commits` | 3 | 11.8, 13.5, 12.5 | 25.5, 28.7, 27.0 | 499, 519, 514 | 30,368, 33,327, 33,907 |
+| `commits` | 5 | 15.6, 16.6, 15.7 | 27.1, 30.4, 26.4 | 859, 941, 919 | 32,002, 30,378, 30,985 |
+
+By the medians, five replicas serve 19% fewer `boards` and 7% fewer `commits`, add 3 to 5 ms to a commit, and take 31% and 79% more CPU. Nodes that are limited by their CPU
+should therefore lose more throughput than this machine did. I did not measure separate machines.
+
+## Evidence
+
+- **Simulation.** 500 seeds of the default, 500 with the setting, and 550 with changes of the count passed. The faults include two old disks beside a silent node, and the return of a given-up disk.
+  The last 150 of each ran on commit ce5555e1. Each rule has a `five.*` mutation, except F4, which has `TestReplicaCountChangesInOneStep`.
+- **Audit.** With five replicas, all 24 faults passed in 126,866 calls, and 5 minutes of overlapping faults on eight nodes in 173,445. Changes from three replicas to five and back passed in 69,886.
+  The first run reported two stale watches. The audit had counted its own pause of the traffic, which now exceeded 30 s.
+- **A change under load.** Nine processes on four shared cores, 45 shards and 1,000 transactions/s. The change to five took 6.2 s. Two nodes then lost power, a third rebooted 12 s later,
+  and the two returned. The change back took 2.6 s. None of 94,877 transactions failed.
+
+The stress scenarios of [assume-no-disk-rollback.md](assume-no-disk-rollback.md) ran once each with five replicas, without a violation:
+
+| Fault | Shards down by default | With the setting | Failed calls with the setting |
+|---|---|---|---|
+| The largest of three uneven zones loses power | 0 of 50, and no failed call | Not run | |
+| Power loss, and one node does not return | 25 of 30 | 0 | 0 of 53,105 |
+| Power loss, and one zone does not return | 30 of 30 | 0 | 0 of 53,407 |
+| Zone a is down, a node of zone b dies, and zone a returns | 15 of 30 | 0 | 90 of about 60,800 |
+
+An earlier pass shared its four cores with two other clusters. Its shards behaved the same, but up to a third of the calls failed, mostly as overloaded.
+`accept-loss` resumed each waiting shard without `--discard-writes`.
+
+## What remains
+
+- The third goal needs the setting, and so does the last row above, in which three replicas are absent at once.
+- `accept-loss` with four survivors rebuilds one of them.
+- After the loss of three disks, `accept-loss` still [waits for a copy](blocking-snapshots.md). Two lost disks no longer need the command.
+- I looked for code that `DecideRecovery` had made unnecessary, and deleted only the rule for learners of four voters. Each other mechanism detects a documented case, or reads the directory of an earlier release.
+  `replica` went from 113 methods to 95, by `historyGuard` and `membershipDriver`.
