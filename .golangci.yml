@@ -37,6 +37,7 @@ linters:
           allow:
             - jubilee.example/jubilee/internal/protocol/
             - jubilee.example/jubilee/internal/base/continuity$
+            - jubilee.example/jubilee/internal/base/memory$
             - jubilee.example/jubilee/internal/base/prefetch$
             - jubilee.example/jubilee/internal/base/version$
             - jubilee.example/jubilee/kv$
@@ -111,7 +112,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/prefetch,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/memory,base/prefetch,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{continuity,feed,hlc,message,record,token,watch,writer}/*"
             - "!$test"
           list-mode: strict
@@ -135,6 +136,7 @@ linters:
             - jubilee.example/jubilee/internal/base/continuity$
             - jubilee.example/jubilee/internal/base/cores$
             - jubilee.example/jubilee/internal/base/eventloop$
+            - jubilee.example/jubilee/internal/base/memory$
             - jubilee.example/jubilee/internal/base/prefetch$
             - jubilee.example/jubilee/internal/base/serverurl$
             - jubilee.example/jubilee/internal/base/tuning$

@@ -75,3 +75,8 @@ Only the leader now decides which follower is lazy. So `TestLeaderAndFollowersAg
 
 `TestRollingUpgrade` required the finalized state from an agent node as soon as it answered after a restart. It once found version 4, on a loaded host. An agent node saves no state, and U3 only requires it to adopt one before it serves a shard.
 The test now waits until that node serves a shard, and then makes the same assertion. Storage nodes are still checked at once.
+
+## With the [memory pool](memory-pool.md)
+
+`TestBudgetFollowsTheMemoryLimit` and `TestWriteQueuesFitInTheBudgetOfA512MiBNode` moved to `base/memory`. The second added three constants and was expected to fail. It now fills every class of a pool, which omits the log tails.
+`TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers` was expected to fail. It now waits until the slow uploads have been reset, and then requires success.

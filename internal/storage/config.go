@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/storage/commitgossip"
@@ -82,6 +84,8 @@ type Config struct {
 	// OnDirectoryEmptied, if set, is called when the running node has claimed DataDirectory again after the loss of its
 	// contents. The caller then writes its own files there again. It must not block.
 	OnDirectoryEmptied func()
+	// MemoryPool bounds the frames and entries in memory. The default is a Pool for the whole process.
+	MemoryPool *memory.Pool
 	// VersionGate says which frames the node may send, and which formats it may store.
 	VersionGate *version.Gate
 	// CompleteRetainedCopy, if set, durably adds the caller's own files to the copy of DataDirectory that the node keeps
@@ -136,6 +140,9 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	if c.MemoryPool == nil {
+		c.MemoryPool = memory.NewPool(memlimit.GetBudgetBytes())
+	}
 	if c.CompleteRetainedCopy == nil {
 		c.CompleteRetainedCopy = func(string) error { return nil }
 	}

@@ -160,7 +160,7 @@ func (s *peerSession) resetFragments() {
 // discardFragments abandons an incomplete frame. Its sender treats that as the loss of a delivered one.
 func (s *peerSession) discardFragments() {
 	if received := s.incoming; received != nil && received.fragments != nil {
-		s.incarnation.inboxBytes.Add(-int64(received.totalBytes))
+		s.incarnation.inboxBytes.AddBytes(-int64(received.totalBytes))
 		received.fragments, received.isComplete = nil, true
 	}
 }
@@ -169,7 +169,7 @@ func (s *peerSession) handleFragment(fragment *storagepb.Fragment) {
 	inc, totalBytes, fragmentBytes := s.incarnation, int(fragment.TotalBytes), s.incarnation.config.getFragmentBytes()
 	if s.incoming == nil || fragment.FrameNumber > s.incoming.number {
 		s.discardFragments()
-		if totalBytes == 0 || totalBytes > MaxMessageBytes || !inc.reserveInbox(int64(totalBytes)) {
+		if totalBytes == 0 || totalBytes > MaxMessageBytes || !inc.reserveInbox(int64(totalBytes), 0) {
 			return
 		}
 		count := (totalBytes-1)/fragmentBytes + 1
@@ -201,7 +201,7 @@ func (s *peerSession) startDecoding(received *incomingFrame) {
 	inc.startWorker(func() error {
 		frame := inc.node.decodeReceivedFrame(s.peer, bytes.Join(fragments, nil))
 		inc.events.pushItem(func() {
-			if inc.inboxBytes.Add(-int64(received.totalBytes)); s.incoming != received {
+			if inc.inboxBytes.AddBytes(-int64(received.totalBytes)); s.incoming != received {
 				return
 			}
 			if frame != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -17,6 +18,7 @@ func FuzzHandleFragment(f *testing.F) {
 		node := &Node{config: Config{LargeValueBytes: minLargeValueBytes, Network: &recordingNetwork{}}}
 		node.config.applyDefaults()
 		s := &peerSession{incarnation: &incarnation{id: 1, node: node, config: &node.config, events: newMailbox[func()]()}}
+		s.incarnation.inboxBytes.Quota = memory.NewQuota(MaxMessageBytes)
 		for ; len(input) >= 4; input = input[4:] {
 			s.handleFragment(&storagepb.Fragment{FrameNumber: uint64(input[0]), Index: uint32(input[1]), TotalBytes: uint32(input[2]), Data: make([]byte, input[3])})
 		}
@@ -25,6 +27,6 @@ func FuzzHandleFragment(f *testing.F) {
 			event()
 		}
 		s.resetFragments()
-		require.Zero(t, s.incarnation.inboxBytes.Load())
+		require.Zero(t, s.incarnation.inboxBytes.GetUsedBytes())
 	})
 }

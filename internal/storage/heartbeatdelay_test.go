@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/storage/replication"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
@@ -76,6 +77,7 @@ func (r *frameRecorder) Send(_ NodeID, message []byte) {
 func newRecordedSession() (*peerSession, *frameRecorder, func(peerIncarnation uint64, sizeBytes int64)) {
 	recorder := &frameRecorder{}
 	inc := &incarnation{id: 1, config: &Config{Network: recorder, TickInterval: testTick}, sessions: map[NodeID]*peerSession{}}
+	inc.inboxBytes.Quota = memory.NewQuota(MaxMessageBytes)
 	s := inc.getSession(2)
 	return s, recorder, func(peerIncarnation uint64, sizeBytes int64) {
 		inc.handleControlFrame(&receivedFrame{from: 2, sizeBytes: sizeBytes, Frame: &storagepb.Frame{

@@ -11,25 +11,23 @@ import (
 )
 
 const (
-	// maxInboxBytes bounds the frames that wait for the Raft loop. Further ones are dropped.
-	maxInboxBytes = 256 << 20
 	// frameOverheadBytes is what a waiting frame counts in addition to its encoded size.
 	frameOverheadBytes = 512
 )
 
-// receivedFrame is a frame that counts toward maxInboxBytes.
+// receivedFrame is a frame that counts toward inboxBytes.
 type receivedFrame struct {
 	*storagepb.Frame
 	from      NodeID
 	sizeBytes int64
 }
 
-// reserveInbox is safe for concurrent use.
-func (inc *incarnation) reserveInbox(sizeBytes int64) bool {
-	if inc.inboxBytes.Add(sizeBytes) > maxInboxBytes {
-		inc.inboxBytes.Add(-sizeBytes)
+// reserveInbox fails once the inbox exceeds its limit by slackBytes. It is safe for concurrent use.
+func (inc *incarnation) reserveInbox(sizeBytes, slackBytes int64) bool {
+	if inc.inboxBytes.GetUsedBytes() >= inc.inboxBytes.GetLimit()+slackBytes {
 		return false
 	}
+	inc.inboxBytes.AddBytes(sizeBytes)
 	return true
 }
 
@@ -45,7 +43,8 @@ func (inc *incarnation) enqueueFrame(from NodeID, decoded *storagepb.Frame, enco
 		inc.stop(err)
 	}
 	frame := &receivedFrame{Frame: decoded, from: from, sizeBytes: int64(encodedBytes + frameOverheadBytes)}
-	if !isUsable || !inc.reserveInbox(frame.sizeBytes) {
+	// The slack exceeds the reservation for one large entry, so that cannot exclude its own fragments.
+	if !isUsable || !inc.reserveInbox(frame.sizeBytes, MaxMessageBytes) {
 		return
 	}
 	inc.dropAppendsBeforePurge(decoded)
@@ -94,7 +93,7 @@ func (inc *incarnation) findPartition(message *storagepb.RaftMessage) *partition
 
 func (inc *incarnation) handleControlFrame(frame *receivedFrame) {
 	inc.controlFrameCount.Add(-1)
-	inc.inboxBytes.Add(-frame.sizeBytes)
+	inc.inboxBytes.AddBytes(-frame.sizeBytes)
 	s := inc.getSession(frame.from)
 	if !s.acceptFrame(frame.Frame) {
 		return
@@ -115,7 +114,7 @@ func (p *partition) handleMessage(received receivedMessage) {
 	s := inc.sessions[frame.from]
 	isAccepted := s.peerIncarnation == frame.Sender.Incarnation
 	if received.handlesHeader {
-		if inc.inboxBytes.Add(-frame.sizeBytes); isAccepted {
+		if inc.inboxBytes.AddBytes(-frame.sizeBytes); isAccepted {
 			s.observeHeader(frame)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/linkquality"
 	"jubilee.example/jubilee/internal/storage/raftlog"
@@ -43,13 +44,12 @@ type incarnation struct {
 	logWriter     *logWriter
 	flushes       *mailbox[func() error]
 	diskReads     readQueues
-	inboxBytes    atomic.Int64
+	inboxBytes    memory.Account
 	partitions    []*partition
 	memoryMonitor rollback.MemoryMonitor
 	// controlFrameCount is the number of frames in events.
 	controlFrameCount atomic.Int64
-	unsyncedBytes     atomic.Int64
-	maxUnsyncedBytes  int64
+	unsyncedBytes     memory.Account
 	space             *space.Allocator
 	// hasUnverifiedFiles means that the start has skipped table files, and that the first scrub has not ended.
 	hasUnverifiedFiles atomic.Bool
@@ -116,8 +116,10 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		node: node, config: &node.config, id: (rand.Uint64() + uint64(time.Now().UnixNano())) | 1,
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), suspensions: make([]suspension, len(node.shards)),
-		flushes: newMailbox[func() error](), diskReads: newReadQueues(), maxUnsyncedBytes: getMaxUnsyncedBytes(),
-		links: linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},
+		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
+		inboxBytes:    memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.ReceivedFrames)},
+		unsyncedBytes: memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.UnsyncedEntries)},
+		links:         linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},
 		memoryMonitor: rollback.MemoryMonitor{
 			Logger: node.config.Logger, MaxPause: node.config.DemotionTimeout,
 			ClockVerificationTimeout: clockVerificationTicks * node.config.TickInterval,
@@ -162,6 +164,8 @@ func (inc *incarnation) openDisk() error {
 
 // closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.
 func (inc *incarnation) closeDisk() {
+	inc.inboxBytes.Close()
+	inc.unsyncedBytes.Close()
 	if inc.engine != nil {
 		_ = inc.engine.Close()
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/recovery"
@@ -106,7 +107,7 @@ func newNode(config Config) (*Node, error) {
 		config.OnLeaderChange(shard, leader, isReadyLeader)
 	}
 	for shard, nodes := range config.Replicas {
-		n.shards[shard] = &hostedShard{requests: requestTable{shard: shard}, configuration: newInitialConfiguration(nodes), status: ShardStatus{Shard: shard}}
+		n.shards[shard] = &hostedShard{requests: requestTable{shard: shard, quota: n.config.MemoryPool.GetQuota(memory.StoreRequests)}, configuration: newInitialConfiguration(nodes), status: ShardStatus{Shard: shard}}
 		if config.Placement != nil && shard < len(config.Placement.Shards) {
 			nodes = config.Placement.Shards[shard].Replicas
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/kvtest"
@@ -239,7 +240,7 @@ func TestSnapshotSurvivesMessageFaultsAndRestarts(t *testing.T) {
 
 func TestPendingRequestsAreBounded(t *testing.T) {
 	t.Parallel()
-	table := &requestTable{isAccepting: true}
+	table := &requestTable{isAccepting: true, quota: memory.NewQuota(0)}
 	var errs []error
 	add := func() bool {
 		return table.addRequest(&request{sizeBytes: maxPendingBytes / 2, onBatchDone: func(_ []kv.Result, err error) { errs = append(errs, err) }})

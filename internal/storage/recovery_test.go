@@ -117,7 +117,7 @@ func TestRestartOfAllNodesKeepsWritesOnOneCurrentDisk(t *testing.T) {
 		c.waitUntil("the node has synced", func() bool {
 			inc := c.getNode(id).current.Load()
 			isSynced := make(chan bool)
-			inc.events.pushItem(func() { isSynced <- inc.unsyncedBytes.Load() == 0 })
+			inc.events.pushItem(func() { isSynced <- inc.unsyncedBytes.GetUsedBytes() == 0 })
 			return <-isSynced
 		})
 	}

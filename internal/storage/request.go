@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/kv"
 )
@@ -53,6 +55,8 @@ func newUnavailableError(shard int, reason string) error {
 // calls its callback, so it is called exactly once whichever goroutine is stalled.
 type requestTable struct {
 	shard int
+	// quota counts the large requests.
+	quota *memory.Quota
 
 	mutex       sync.Mutex
 	isAccepting bool
@@ -74,12 +78,19 @@ func (t *requestTable) addRequest(r *request) bool {
 		r.older, r.newer = cmp.Or(t.ring.older, &t.ring), &t.ring
 		r.older.newer, t.ring.older = r, r
 		t.pendingCount, t.pendingBytes = t.pendingCount+1, t.pendingBytes+r.sizeBytes
+		t.chargeRequest(r, 1)
 	}
 	t.mutex.Unlock()
 	if reason != "" {
 		r.reportError(newUnavailableError(t.shard, reason))
 	}
 	return reason == ""
+}
+
+func (t *requestTable) chargeRequest(r *request, sign int64) {
+	if r.sizeBytes >= bulk.MinBytes {
+		t.quota.AddBytes(sign * int64(r.sizeBytes))
+	}
 }
 
 const reasonNotLeader = "this node is not the ready leader"
@@ -94,6 +105,7 @@ func (t *requestTable) removeRequest(r *request) bool {
 	r.older.newer, r.newer.older = r.newer, r.older
 	r.older, r.newer = nil, nil
 	t.pendingCount, t.pendingBytes = t.pendingCount-1, t.pendingBytes-r.sizeBytes
+	t.chargeRequest(r, -1)
 	return true
 }
 

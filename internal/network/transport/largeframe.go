@@ -23,7 +23,7 @@ const (
 // The errors of SendLarge.
 var (
 	ErrAlreadyQueued = errors.New("a large frame with this request ID is queued on the connection")
-	ErrQueueFull     = errors.New("the large frames of the connection exceed its share of MaxLargeQueueBytes")
+	ErrQueueFull     = errors.New("the large frames of the connection exceed its share of the memory pool")
 )
 
 // ProtocolMessage is the payload of ChannelProtocol. It is never modified after it was sent.
@@ -103,16 +103,15 @@ func (q *largeQueue) hasCopy(added LargeMessage) bool {
 		})
 }
 
-// enqueueLarge lets one connection use all of MaxLargeQueueBytes, but not cause refusals on those that hold less than an equal share.
 func (c *Connection) enqueueLarge(added LargeMessage) error {
-	t, q, limitBytes := c.transport, &c.large, int64(c.transport.config.MaxLargeQueueBytes)
+	t, q := c.transport, &c.large
 	added.queuedAt = time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case q.hasCopy(added):
 		return ErrAlreadyQueued
-	case t.largeQueueBytes.Load() >= limitBytes && int64(q.sizeBytes)*t.largeQueueCount.Load() >= limitBytes:
+	case t.getLargeQuota().IsFullFor(int64(q.sizeBytes), t.largeQueueCount.Load()):
 		return ErrQueueFull
 	case c.isClosed || len(q.messages) == 0 && !t.startGoroutine(func() { c.sendLargeQueue(added) }):
 		return ErrClosed
@@ -120,7 +119,7 @@ func (c *Connection) enqueueLarge(added LargeMessage) error {
 		t.largeQueueCount.Add(1)
 	}
 	q.messages, q.sizeBytes = append(q.messages, added), q.sizeBytes+added.SizeBytes
-	t.largeQueueBytes.Add(int64(added.SizeBytes))
+	t.getLargeQuota().AddBytes(int64(added.SizeBytes))
 	return nil
 }
 
@@ -140,7 +139,7 @@ func (c *Connection) sendLargeQueue(next LargeMessage) {
 			q.recordReply(next.RequestID)
 		}
 		q.sizeBytes -= next.SizeBytes
-		c.transport.largeQueueBytes.Add(-int64(next.SizeBytes))
+		c.transport.getLargeQuota().AddBytes(-int64(next.SizeBytes))
 		if q.messages = slices.Delete(q.messages, 0, 1); len(q.messages) == 0 {
 			c.transport.largeQueueCount.Add(-1)
 			c.mutex.Unlock()

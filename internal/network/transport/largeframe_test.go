@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
@@ -27,7 +28,9 @@ func newLargeReply(requestID byte) LargeMessage {
 
 func TestSlowConnectionCausesNoRefusalOnAnother(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
-	client := startClient(t, cluster, func(config *Config) { config.MaxLargeQueueBytes, config.HandshakeTimeout = 8*bulk.MinBytes, time.Hour })
+	client := startClient(t, cluster, func(config *Config) {
+		config.MemoryPool, config.HandshakeTimeout = newLargeMessagePool(8*bulk.MinBytes), time.Hour
+	})
 	for index, expectedCount := range []byte{8, 4, 3} { // No node answers.
 		connection := client.GetNodeConnection(NodeID(index + 1))
 		for requestID := range expectedCount {
@@ -51,7 +54,7 @@ func TestWrittenReplyIsNotSentAgainAtOnce(t *testing.T) {
 func TestLargeMessagesAreBoundedSentOnceAndPassedBySmallOnes(t *testing.T) {
 	const sizeBytes = 2 * writeChunkBytes
 	cluster := transporttest.NewCluster(t, 3, 3)
-	node, client := startNode(t, cluster, 1), startClient(t, cluster, func(config *Config) { config.MaxLargeQueueBytes = 2 * sizeBytes })
+	node, client := startNode(t, cluster, 1), startClient(t, cluster, func(config *Config) { config.MemoryPool = newLargeMessagePool(2 * sizeBytes) })
 	for range encoderCount {
 		client.encoderPermits <- struct{}{}
 	}
@@ -93,6 +96,10 @@ func TestClosedConnectionReleasesItsLargeMessages(t *testing.T) {
 	transporttest.Receive(t, node.frames)
 	connection := client.GetNodeConnection(1)
 	client.Close()
-	require.Zero(t, client.largeQueueBytes.Load())
+	require.Zero(t, client.getLargeQuota().GetUsedBytes())
 	require.ErrorIs(t, connection.SendLarge(newLargeReply(9)), ErrClosed)
+}
+
+func newLargeMessagePool(limitBytes int64) *memory.Pool {
+	return memory.NewPool(8<<30).FixLimit(memory.LargeMessages, limitBytes)
 }

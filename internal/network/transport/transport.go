@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/base/anonymous"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/filelimit"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -64,12 +65,9 @@ type Config struct {
 	// MaxQueueBytes is the size of a connection's send queue at which further frames are dropped.
 	// The default is 64 MiB.
 	MaxQueueBytes int
-	// MaxTotalQueueBytes bounds all send queues together, including what is being written. At the
-	// bound, a frame is dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The
-	// default is 256 MiB.
-	MaxTotalQueueBytes int
-	// MaxLargeQueueBytes bounds the large messages that wait to be encoded, except the first of each connection. The default is 512 MiB.
-	MaxLargeQueueBytes int
+	// MemoryPool bounds all send queues together, and the large messages that wait to be encoded. At the bound, a frame is
+	// dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The default has 256 and 512 MiB for them.
+	MemoryPool *memory.Pool
 	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
 	// anything after a message to it. The default is 3 s.
 	DeadPeerTimeout time.Duration
@@ -108,9 +106,9 @@ type Transport struct {
 	closeMutex sync.Mutex // Orders the start of a goroutine with Close.
 	goroutines sync.WaitGroup
 
-	lastRefusalLogTime                               atomic.Int64
-	delayedBytes, meteredQueueBytes, largeQueueBytes atomic.Int64
-	// largeQueueCount is the number of connections that share largeQueueBytes.
+	lastRefusalLogTime atomic.Int64
+	delayedBytes       atomic.Int64
+	// largeQueueCount is the number of connections that share the quota of large messages.
 	largeQueueCount                                   atomic.Int64
 	receivedFrameCount, droppedFrameCount, writeCount atomic.Uint64
 
@@ -122,8 +120,9 @@ type Transport struct {
 // New returns a Transport that dials each storage node when it first sends to it.
 func New(config Config) *Transport {
 	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, 64<<20)
-	config.MaxTotalQueueBytes = cmp.Or(config.MaxTotalQueueBytes, 256<<20)
-	config.MaxLargeQueueBytes = cmp.Or(config.MaxLargeQueueBytes, 512<<20)
+	if config.MemoryPool == nil {
+		config.MemoryPool = memory.NewPool(0).FixLimit(memory.QueuedFrames, 256<<20).FixLimit(memory.LargeMessages, 512<<20)
+	}
 	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

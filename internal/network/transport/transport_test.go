@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
@@ -191,7 +192,7 @@ func TestTotalQueueBoundSparesSmallFramesAndRaft(t *testing.T) {
 	const totalBytes = 4 << 20
 	cluster := transporttest.NewCluster(t, 3, 3)
 	stalled, healthy := startNode(t, cluster, 1, withBlockedHandler), startNode(t, cluster, 3)
-	sender := startNode(t, cluster, 2, func(config *Config) { config.MaxTotalQueueBytes = totalBytes })
+	sender := startNode(t, cluster, 2, func(config *Config) { config.MemoryPool = memory.NewPool(0).FixLimit(memory.QueuedFrames, totalBytes) })
 	sender.Send(1, ChannelProtocol, Bytes("blocks the reader"), 0)
 	stalled.expectPayload(t, "blocks the reader")
 	require.True(t, sender.Send(1, ChannelProtocol, make(Bytes, 48<<20), 0)) // Exceeds the kernel's buffers.
@@ -204,7 +205,7 @@ func TestTotalQueueBoundSparesSmallFramesAndRaft(t *testing.T) {
 	healthy.expectPayload(t, string(large))
 
 	stalled.Close()
-	transporttest.WaitUntil(t, "the queues are released", func() bool { return sender.meteredQueueBytes.Load() == 0 })
+	transporttest.WaitUntil(t, "the queues are released", func() bool { return sender.getQueueQuota().GetUsedBytes() == 0 })
 	require.True(t, sender.Send(3, ChannelProtocol, large, 0))
 }
 

@@ -275,12 +275,19 @@ func (c *keyCache) evictKeys() {
 	c.evictFromList(&c.idlePartialKeys, c.config.CacheBytes/partialKeyCacheDivisor)
 }
 
+// mayExceedCache reports whether k was read or written within RequestTimeout, or requests do not need its memory.
+func (c *keyCache) mayExceedCache(k *keyState) bool {
+	budget := c.config.LoadBudget
+	return budget == nil || budget.quota.GetLimit() == budget.quota.GetMaxBytes() ||
+		max(k.validUntilTs, k.base.GetTs())+hlc.ConvertDuration(c.config.RequestTimeout) > c.clock.Read()
+}
+
 // evictFromList shrinks keys to maxBytes. It keeps a last key that is larger, unless maxBytes is 0,
 // so that a cache smaller than one list does not load that list for each read.
 func (c *keyCache) evictFromList(keys *idleList, maxBytes int) {
 	for remaining := keys.length; remaining > 0; remaining-- {
 		k := keys.getFirst()
-		if fits := keys.sizeBytes <= maxBytes || keys.length == 1 && maxBytes > 0; fits && !k.isCollected {
+		if fits := keys.sizeBytes <= maxBytes || keys.length == 1 && maxBytes > 0 && c.mayExceedCache(k); fits && !k.isCollected {
 			return
 		}
 		c.prefetchEvictions(keys)

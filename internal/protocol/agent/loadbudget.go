@@ -2,9 +2,9 @@ package agent
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -19,12 +19,14 @@ const (
 // A nil LoadBudget has no bound. It is safe for concurrent use.
 type LoadBudget struct {
 	limitBytes int
-	usedBytes  atomic.Int64
+	quota      *memory.Quota
 	reserve    loadReserve
 }
 
-// NewLoadBudget returns a budget of limitBytes that all loads share, with a reserve of the same size. One key alone may exceed either.
-func NewLoadBudget(limitBytes int) *LoadBudget { return &LoadBudget{limitBytes: limitBytes} }
+// NewLoadBudget returns a budget in which all loads share quota, with a reserve of its maximum. One key alone may exceed either.
+func NewLoadBudget(quota *memory.Quota) *LoadBudget {
+	return &LoadBudget{limitBytes: int(quota.GetMaxBytes()), quota: quota}
+}
 
 // loadCharge is the part of a keyState that the LoadBudget concerns.
 type loadCharge struct {
@@ -46,12 +48,12 @@ func (c *keyCache) chargeLoad(k *keyState, sizeBytes int) bool {
 	if budget == nil || c.err != nil || k.generation > 0 || addedBytes <= 0 || sizeBytes < budget.limitBytes/maxChargedKeys {
 		return true
 	}
-	limitBytes := max(budget.limitBytes, sizeBytes)
+	limitBytes := max(int(budget.quota.GetLimit()), sizeBytes)
 	if k.hasReserve {
-		limitBytes += budget.limitBytes
+		limitBytes = max(budget.limitBytes, sizeBytes) + budget.limitBytes
 	}
-	if budget.usedBytes.Add(addedBytes) > int64(limitBytes) {
-		budget.usedBytes.Add(-addedBytes)
+	if budget.quota.AddBytes(addedBytes) > int64(limitBytes) {
+		budget.quota.AddBytes(-addedBytes)
 		return false
 	}
 	if k.chargedBytes == 0 {
@@ -65,7 +67,7 @@ func (c *keyCache) chargeLoad(k *keyState, sizeBytes int) bool {
 func (c *keyCache) releaseCharges(isReleased func(*keyState) bool) {
 	c.chargedKeys = slices.DeleteFunc(c.chargedKeys, func(k *keyState) bool {
 		if isReleased(k) {
-			c.config.LoadBudget.usedBytes.Add(-int64(k.chargedBytes))
+			c.config.LoadBudget.quota.AddBytes(-int64(k.chargedBytes))
 			k.chargedBytes = 0
 		}
 		return k.chargedBytes == 0
@@ -79,7 +81,7 @@ func (c *keyCache) reduceCharge(k *keyState, sizeBytes int) {
 	} else if sizeBytes <= budget.limitBytes/maxChargedKeys {
 		c.releaseCharges(func(charged *keyState) bool { return charged == k })
 	} else {
-		budget.usedBytes.Add(int64(sizeBytes - k.chargedBytes))
+		budget.quota.AddBytes(int64(sizeBytes - k.chargedBytes))
 		k.chargedBytes = sizeBytes
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -24,7 +25,7 @@ func newLargeItemHarness(t *testing.T, keys []string, kind record.Operation_Kind
 		transaction(index+1).requireCommit(t, h, operation, func(r *message.PrepareRequest) { r.Keys[0].Key = key })
 	}
 	h.advanceTime(2 * time.Minute)
-	h.agent.config.LoadBudget = NewLoadBudget(budgetItemCount*largeItemBytes + largeItemBytes/2)
+	h.agent.config.LoadBudget = NewLoadBudget(memory.NewQuota(budgetItemCount*largeItemBytes + largeItemBytes/2))
 	h.events = nil
 	return h
 }
@@ -54,7 +55,7 @@ func (h *harness) requireLoadsWithinBudget(t *testing.T) {
 	h.requireRequestsWithinBudget(t)
 	h.advanceTime(time.Second)
 	require.Zero(t, h.agent.keys.length)
-	require.Zero(t, h.agent.config.LoadBudget.usedBytes.Load())
+	require.Zero(t, h.agent.config.LoadBudget.quota.GetUsedBytes())
 }
 
 func newWidePrepare(keys []string) *message.Message {
@@ -113,10 +114,10 @@ func TestStoppedAgentReleasesLoadBudget(t *testing.T) {
 	}
 	h.runUntilIdle()
 	budget := h.agent.config.LoadBudget
-	require.Positive(t, budget.usedBytes.Load())
+	require.Positive(t, budget.quota.GetUsedBytes())
 	require.NotEmpty(t, budget.reserve.waiters)
 	h.agent.StopServing()
-	require.Zero(t, budget.usedBytes.Load())
+	require.Zero(t, budget.quota.GetUsedBytes())
 	require.Empty(t, budget.reserve.waiters)
 }
 
@@ -129,7 +130,7 @@ func TestRequestsThatEachHoldPartOfLoadBudgetAllComplete(t *testing.T) {
 			h.queueMessage(t1, newMetadataRead(slices.Concat(requestKeys, requestKeys)...)) // A repeated key counts once.
 		}
 		for h.runUntilIdle(); h.agent.requests.length > 0; h.advanceTime(time.Millisecond) {
-			require.LessOrEqual(t, int(h.agent.config.LoadBudget.usedBytes.Load()), 2*h.agent.config.LoadBudget.limitBytes)
+			require.LessOrEqual(t, int(h.agent.config.LoadBudget.quota.GetUsedBytes()), 2*h.agent.config.LoadBudget.limitBytes)
 		}
 		require.Len(t, h.listReceivers("answered"), requestCount, h.events)
 	}
@@ -144,4 +145,17 @@ func TestPrepareLoadsWhileUndecidedAttemptHoldsLoadBudget(t *testing.T) {
 	}
 	h.advanceTime(h.agent.config.RetryInterval)
 	require.Len(t, h.listReceivers("prepared"), len(keys))
+}
+
+func TestUnusedItemBeyondTheCacheYieldsToRequests(t *testing.T) {
+	h, pool := newLargeItemHarness(t, []string{testKey}, record.Operation_SET_FIELD), memory.NewPool(1<<30)
+	h.agent.config.LoadBudget, h.agent.config.CacheBytes = NewLoadBudget(pool.GetQuota(memory.Loads)), largeItemBytes/2
+	for _, borrowedBytes := range []int64{0, 1 << 30} {
+		pool.GetQuota(memory.LargeRequests).AddBytes(borrowedBytes)
+		t1.sendMessage(newMetadataRead(testKey)).run(h)
+		h.advanceTime(time.Second)
+		require.NotNil(t, h.agent.findKey(testKey))
+		h.advanceTime(time.Minute)
+		require.Equal(t, borrowedBytes == 0, h.agent.findKey(testKey) != nil)
+	}
 }

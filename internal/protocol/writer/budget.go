@@ -1,19 +1,10 @@
 package writer
 
-import (
-	"fmt"
-	"sync/atomic"
-)
+import "fmt"
 
 // unbudgetedReplyBytes is the part of each read's replies that does not count, so that ordinary reads
 // do not touch the shared counter.
 const unbudgetedReplyBytes = 64 << 10
-
-// ReplyBudget bounds the replies that unfinished reads hold. Writers may share it.
-type ReplyBudget struct {
-	LimitBytes int64
-	heldBytes  atomic.Int64
-}
 
 // setReplyBytes records the size of the replies that the read holds. It fails if an increase exceeds the budget.
 func (r *Read) setReplyBytes(replyBytes int) error {
@@ -23,8 +14,8 @@ func (r *Read) setReplyBytes(replyBytes int) error {
 		return nil
 	}
 	budget := r.writer.config.ReplyBudget
-	if budget.heldBytes.Add(increase) > budget.LimitBytes && increase > 0 {
-		return fmt.Errorf("%w: the replies of the client's reads in progress exceed %d bytes", ErrOverloaded, budget.LimitBytes)
+	if budget.AddBytes(increase) > budget.GetMaxBytes() && increase > 0 {
+		return fmt.Errorf("%w: the replies of the client's reads in progress exceed %d bytes", ErrOverloaded, budget.GetMaxBytes())
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/watch"
@@ -59,8 +60,8 @@ type Config struct {
 	// MaxParkedRequests bounds the requests that wait for down shards or blocked keys. At the bound, a further
 	// operation that needs one fails at once.
 	MaxParkedRequests int
-	// ReplyBudget refuses a read whose reply arrives at the bound.
-	ReplyBudget *ReplyBudget
+	// ReplyBudget bounds the replies that unfinished reads hold. Writers may share it.
+	ReplyBudget *memory.Quota
 	Watches     watch.SubscriptionConfig
 }
 
@@ -84,7 +85,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		MaxOrdinaryRounds: 3,
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
-		ReplyBudget:       &ReplyBudget{LimitBytes: 1 << 30},
+		ReplyBudget:       memory.NewQuota(1 << 30),
 		Watches:           watch.NewSubscriptionConfig(),
 	}
 }

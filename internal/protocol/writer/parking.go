@@ -73,7 +73,7 @@ func (t *task) releaseIfParked() {
 		if operation.reservations != nil {
 			t.interruptReservations(operation.reservations)
 		}
-		if budget := t.writer.config.ReplyBudget; operation.replyBytes > unbudgetedReplyBytes && budget.heldBytes.Load() > budget.LimitBytes/2 {
+		if budget := t.writer.config.ReplyBudget; operation.replyBytes > unbudgetedReplyBytes && budget.GetUsedBytes() > budget.GetMaxBytes()/2 {
 			t.refuseParking()
 		}
 	case *Commit:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -142,7 +143,7 @@ func TestParkedReadKeepsNoLaterLock(t *testing.T) {
 func TestParkedReadsLeaveHalfOfTheReplyBudget(t *testing.T) {
 	const valueBytes = 1 << 20
 	h := newHarness(t)
-	h.writer.config.ReplyBudget.LimitBytes = 4 * valueBytes
+	h.writer.config.ReplyBudget = memory.NewQuota(4 * valueBytes)
 	h.markShardOneDown()
 	readLargeValue := func(shards ...int) *Read {
 		read := h.startRead(shards...)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -201,8 +202,8 @@ func TestRestartedClosureRequestsALeaseForItsRunTime(t *testing.T) {
 
 func TestPartialRepliesShareOneBudget(t *testing.T) {
 	h := newHarness(t)
-	budget := h.writer.config.ReplyBudget
-	budget.LimitBytes = 3 << 19
+	budget := memory.NewQuota(3 << 19)
+	h.writer.config.ReplyBudget = budget
 	startLargeRead := func() (*Read, *message.Message) {
 		read := h.startRead(0, 1)
 		requests := h.expectMessages("Read 0", "Read 1")
@@ -217,5 +218,5 @@ func TestPartialRepliesShareOneBudget(t *testing.T) {
 	h.replyRead(remaining, 5, 10)
 	require.NoError(t, first.Err)
 	require.Len(t, first.Result.States, 2)
-	require.Zero(t, budget.heldBytes.Load())
+	require.Zero(t, budget.GetUsedBytes())
 }

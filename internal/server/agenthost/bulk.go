@@ -9,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -20,6 +21,8 @@ const (
 	sharingTimeout     = 100 * time.Millisecond
 	// bulkLease is how long an unanswered request counts as active. It may be waiting for a lock or another shard.
 	bulkLease = 250 * time.Millisecond
+	// storePollInterval is how often a waiting request checks whether the store has room.
+	storePollInterval = 5 * time.Millisecond
 )
 
 // bulkQueue admits the large Prepares of all shards of a Host, a few at a time. Every node takes the oldest
@@ -29,6 +32,8 @@ const (
 type bulkQueue struct {
 	host *Host
 	task *eventloop.Task
+	// quota counts the waiting requests.
+	quota *memory.Quota
 	// activeCount is the length of active.
 	activeCount atomic.Int32
 	// hasSmallRequest is set by a small Read or Prepare, and cleared when it has extended sharedUntil.
@@ -36,9 +41,9 @@ type bulkQueue struct {
 
 	mutex sync.Mutex
 	// waiting is ordered by transaction ID.
-	waiting, active           []*bulkRequest
-	waitingBytes, activeBytes int
-	sharedUntil               time.Time
+	waiting, active []*bulkRequest
+	activeBytes     int
+	sharedUntil     time.Time
 }
 
 type bulkRequest struct {
@@ -69,11 +74,12 @@ func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, siz
 	added := &bulkRequest{from: from, message: prepare, sizeBytes: sizeBytes}
 	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
 	// An old transaction may have versions on other nodes, so it is refused later than a new one.
-	if limit := q.host.config.MaxBulkBytes; q.waitingBytes >= limit || q.waitingBytes >= limit/2 && index > len(q.waiting)/2 {
-		detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", q.waitingBytes)
+	if waitingBytes := q.quota.GetUsedBytes(); q.quota.IsFull() || waitingBytes >= q.quota.GetLimit()/2 && index > len(q.waiting)/2 {
+		detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", waitingBytes)
 		return newRefusal(prepare, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: detail})
 	}
-	q.waiting, q.waitingBytes = slices.Insert(q.waiting, index, added), q.waitingBytes+sizeBytes
+	q.waiting = slices.Insert(q.waiting, index, added)
+	q.quota.AddBytes(int64(sizeBytes))
 	q.task.Schedule()
 	return nil
 }
@@ -115,11 +121,17 @@ func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 		}
 		return hasEnded
 	})
+	// An expired lease says nothing about the store. Each write that waits for it holds several copies of its key's values.
+	if len(q.waiting) > 0 && q.host.config.MemoryPool.GetQuota(memory.StoreRequests).IsFull() {
+		limitBytes = 0
+		q.task.ScheduleWithin(storePollInterval)
+	}
 	for len(q.waiting) > 0 && q.activeBytes < limitBytes {
 		r := q.waiting[0]
 		r.leaseEndsAt = now.Add(bulkLease)
 		q.waiting, q.active, admitted = slices.Delete(q.waiting, 0, 1), append(q.active, r), append(admitted, *r)
-		q.waitingBytes, q.activeBytes = q.waitingBytes-r.sizeBytes, q.activeBytes+r.sizeBytes
+		q.activeBytes += r.sizeBytes
+		q.quota.AddBytes(-int64(r.sizeBytes))
 	}
 	q.activeCount.Store(int32(len(q.active)))
 	for _, r := range q.active {

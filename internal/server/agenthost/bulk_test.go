@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -23,7 +24,7 @@ func newPrepare(timeMs int64, sizeBytes int) *message.Message {
 func TestLargePreparesRunOldestFirstAndSmallOnesPassThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newHostFixture(t)
-		f.config.MaxBulkBytes = 6 * maxActiveBulkBytes
+		f.bulk.quota = memory.NewQuota(6 * maxActiveBulkBytes)
 		a := f.startFakeAgent(0)
 		a.runOnLoop(t, func() { a.deadline = bulkLease / 2 })
 		for _, timeMs := range []int64{50, 40, 20, 30} {
@@ -74,4 +75,18 @@ func TestLargePreparesPauseOnlyBesideSmallRequests(t *testing.T) {
 			require.Equal(t, expected, time.Since(f.startTime))
 		})
 	}
+}
+
+func TestLargePrepareWaitsWhileTheStoreIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t)
+		f.startFakeAgent(0)
+		quota := f.config.MemoryPool.GetQuota(memory.StoreRequests)
+		quota.AddBytes(quota.GetLimit())
+		time.AfterFunc(time.Second, func() { quota.AddBytes(-1) })
+		require.Empty(t, f.Deliver(clientAddress, []*message.Message{newPrepare(1, maxActiveBulkBytes), newPrepare(2, 1)}))
+		require.EqualValues(t, 2, (<-f.replies).RequestId)
+		require.EqualValues(t, 1, (<-f.replies).RequestId)
+		require.InDelta(t, time.Second, time.Since(f.startTime), float64(storePollInterval))
+	})
 }

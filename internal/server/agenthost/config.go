@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -48,12 +50,9 @@ type Config struct {
 	ExpectedAgentCount int
 	// CacheBytes bounds the key caches of ExpectedAgentCount agents together. The default is 384 MiB.
 	CacheBytes int
-	// BudgetBytes bounds each size class of the messages that all agents have queued or in progress. The default is 256 MiB,
-	// or less under a small memory limit. At the bound, requests that start new work fail as OVERLOADED. Messages that finish
-	// work are accepted up to twice the bound. Store completions are always accepted.
-	BudgetBytes int
-	// MaxBulkBytes bounds the large Prepares that wait for admission. The default is 256 MiB, or less under a small memory limit.
-	MaxBulkBytes int
+	// MemoryPool bounds the requests and loads of all agents. At the bound, requests that start new work fail as OVERLOADED.
+	// Store completions are always accepted. The default is a Pool for the whole process.
+	MemoryPool *memory.Pool
 	// HoldTimeout bounds the effect of Host.HoldRequests. The default is 250 ms.
 	HoldTimeout time.Duration
 
@@ -76,8 +75,9 @@ const defaultCacheBytes = 384 << 20
 func (c *Config) applyDefaults() {
 	c.ExpectedAgentCount = cmp.Or(c.ExpectedAgentCount, c.ShardCount)
 	c.CacheBytes = cmp.Or(c.CacheBytes, defaultCacheBytes)
-	c.BudgetBytes = cmp.Or(c.BudgetBytes, min(256<<20, getMemoryShareBytes()))
-	c.MaxBulkBytes = cmp.Or(c.MaxBulkBytes, min(256<<20, 2*getMemoryShareBytes()))
+	if c.MemoryPool == nil {
+		c.MemoryPool = memory.NewPool(memlimit.GetBudgetBytes())
+	}
 	c.HoldTimeout = cmp.Or(c.HoldTimeout, 250*time.Millisecond)
 	if c.GetClusterTimeMs == nil {
 		c.GetClusterTimeMs = func() int64 { return time.Now().UnixMilli() }

@@ -36,7 +36,7 @@ func (h *Host) holdMessage(address agent.Address, m *message.Message) bool {
 	}
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.isReleased || queue.sizeBytes >= h.config.BudgetBytes/h.config.ExpectedAgentCount {
+	if queue.isReleased || queue.sizeBytes >= int(h.budget.quotas[0].GetMaxBytes())/h.config.ExpectedAgentCount {
 		return false
 	}
 	queue.events, queue.sizeBytes = append(queue.events, event{from: address, message: m}), queue.sizeBytes+m.SizeVT()+agent.ItemOverheadBytes

@@ -28,7 +28,7 @@ func runWithRealAgent(t *testing.T, script func(*testing.T, *hostFixture)) {
 		f := &hostFixture{t: t, replies: make(chan *message.Message, 64)}
 		f.Host = New(Config{
 			Store: delayedStore{memory.NewStore(1)}, ShardCount: 1, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), Outbox: f,
-			BudgetBytes: testBudgetBytes, ExpectedAgentCount: 1, GetLeaderHint: func(int) uint32 { return leaderHint },
+			MemoryPool: newTestPool(), ExpectedAgentCount: 1, GetLeaderHint: func(int) uint32 { return leaderHint },
 		})
 		defer f.config.Loop.Close()
 		script(t, f)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -41,7 +42,9 @@ func New(config Config) *Host {
 	config.applyDefaults()
 	h := &Host{config: config, startTime: time.Now(), supervisors: make([]atomic.Pointer[supervisor], config.ShardCount), resolvedState: record.NewResolvedStateTable(config.ShardCount)}
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
-	h.loadBudget = agent.NewLoadBudget(GetLoadBudgetBytes())
+	pool := config.MemoryPool
+	h.budget.quotas = [...]*memory.Quota{pool.GetQuota(memory.SmallRequests), pool.GetQuota(memory.LargeRequests)}
+	h.loadBudget, h.bulk.quota = agent.NewLoadBudget(pool.GetQuota(memory.Loads)), pool.GetQuota(memory.WaitingPrepares)
 	h.ticketLink = sequencer.NewLink(sequencer.NewConfig(config.ShardCount), rand.Uint64())
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	return h

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
-	"jubilee.example/jubilee/kv/memory"
+	memorystore "jubilee.example/jubilee/kv/memory"
 )
 
 const (
@@ -116,7 +117,7 @@ func newHostFixture(t *testing.T) *hostFixture {
 		requests: make(chan *message.Message, 64), replies: make(chan *message.Message, 64),
 	}
 	f.Host = New(Config{
-		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), BudgetBytes: testBudgetBytes,
+		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), MemoryPool: newTestPool(),
 		Outbox:        f,
 		GetLeaderHint: func(int) uint32 { return leaderHint },
 		IsShardCutOff: func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
@@ -205,7 +206,7 @@ func TestExhaustedBudgetRefusesNewWorkOnly(t *testing.T) {
 	}
 
 	// The task releases the budget when it ends, which is after the replies. An immediate blockLoop could delay that.
-	require.Eventually(t, func() bool { return f.budget[agent.CountIndex].Load() == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return f.budget.messageCount.Load() == 0 }, time.Minute, time.Millisecond)
 	a.blockLoop(t)
 	require.Zero(t, f.deliverOne(newRead(0, 2, string(make([]byte, testBudgetBytes)))))
 	require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newRead(0, 3, "k")))
@@ -225,7 +226,7 @@ func TestBudgetCoversRequestsInProgressAndSparesOtherShards(t *testing.T) {
 	require.Zero(t, f.deliverOne(newRead(0, 4, string(make([]byte, agent.MaxSmallItemBytes)))), "another size class")
 	f.StopAgent(0)
 	f.StopAgent(1)
-	require.Eventually(t, func() bool { return f.budget[0].Load() == 0 && f.budget[1].Load() == 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return f.budget.quotas[0].GetUsedBytes() == 0 && f.budget.quotas[1].GetUsedBytes() == 0 }, time.Minute, time.Millisecond)
 }
 
 func TestAgentsAreFlushedAtTheirDeadlines(t *testing.T) {
@@ -338,7 +339,7 @@ func (c replyChannel) ReceiveReplies(replies []*message.Message) {
 }
 
 func TestInProcessRunsRealAgents(t *testing.T) {
-	cluster := NewInProcess(Config{Store: memory.NewStore(2), ShardCount: 2, IDRetention: time.Minute})
+	cluster := NewInProcess(Config{Store: memorystore.NewStore(2), ShardCount: 2, IDRetention: time.Minute})
 	defer cluster.Close()
 	replies := make(replyChannel, 1)
 	connection := cluster.Connect(replies)
@@ -359,7 +360,7 @@ func TestKeyCachesShareOneBound(t *testing.T) {
 	const agentCount = 100
 	cacheBytes := make(chan int, agentCount)
 	cluster := NewInProcess(Config{
-		Store: memory.NewStore(agentCount), ShardCount: agentCount, IDRetention: time.Minute,
+		Store: memorystore.NewStore(agentCount), ShardCount: agentCount, IDRetention: time.Minute,
 		NewAgent: func(config agent.Config, environment agent.Environment) StateMachine {
 			cacheBytes <- config.CacheBytes
 			return agent.New(config, environment)
@@ -367,4 +368,8 @@ func TestKeyCachesShareOneBound(t *testing.T) {
 	})
 	defer cluster.Close()
 	require.InEpsilon(t, defaultCacheBytes, agentCount*transporttest.Receive(t, cacheBytes), 0.01)
+}
+
+func newTestPool() *memory.Pool {
+	return memory.NewPool(8<<30).FixLimit(memory.SmallRequests, testBudgetBytes).FixLimit(memory.LargeRequests, testBudgetBytes)
 }

@@ -186,7 +186,7 @@ func bindToAgent[Result any](s *supervisor, meter *kindMeter, done func(Result, 
 		s.postCall(func() {
 			if meter != nil && err == nil {
 				s.meter.setSyncTime(s.host.config.GetSyncTime(s.shard))
-				meter.addLatency(s.elapsed-submittedAt, int(s.host.budget[agent.CountIndex].Load()), s.elapsed)
+				meter.addLatency(s.elapsed-submittedAt, int(s.host.budget.messageCount.Load()), s.elapsed)
 			}
 			if s.agent != nil && s.replacementCount == replacementCount {
 				done(result, err)

@@ -97,11 +97,19 @@ func (b *admittedBody) readSource(buffer []byte) (int, error) {
 	if !isBetweenMessages || b.handler.budget.streamCount.Load() > int64(b.handler.options.MaxCalls/4) {
 		defer b.watchUpload()()
 	}
+	if b.reader.readBytes >= minMediumBytes {
+		timeLeft := b.upload.getTimeLeft(b.reader.readBytes)
+		if timeLeft <= 0 && b.handler.budget.isLow() {
+			return 0, newSlowUploadError()
+		}
+		policy := httpserver.StallPolicy{Timeout: max(timeLeft, stallTimeout), IsCapacityLow: b.handler.budget.isLow}
+		defer policy.WatchTransfer(b.abortUpload)()
+	}
 	offset := min(b.reader.readBytes, int64(len(b.envelopePrefix)))
 	count, err := b.reader.Read(buffer)
 	copy(b.envelopePrefix[offset:], buffer[:count])
 	if err != nil && b.isStalled.Load() {
-		err = newAPIError(connect.CodeUnavailable, fmt.Errorf("request sent no data for %s while other calls needed its capacity", stallTimeout))
+		err = newSlowUploadError()
 	}
 	return count, err
 }
@@ -110,10 +118,17 @@ func (b *admittedBody) readSource(buffer []byte) (int, error) {
 func (b *admittedBody) watchUpload() (stop func()) {
 	limit, limiter := b.handler.budget, b.upload.limiter
 	isCapacityLow := func() bool { return limit.isLow() || limiter != nil && isExhausted(limiter) }
-	return httpserver.StallPolicy{Timeout: limit.uploadStallTimeout, IsCapacityLow: isCapacityLow}.WatchTransfer(func() {
-		b.isStalled.Store(true)
-		b.stopReading()
-	})
+	return httpserver.StallPolicy{Timeout: limit.uploadStallTimeout, IsCapacityLow: isCapacityLow}.WatchTransfer(b.abortUpload)
+}
+
+func (b *admittedBody) abortUpload() {
+	b.isStalled.Store(true)
+	b.stopReading()
+}
+
+func newSlowUploadError() error {
+	return newAPIError(connect.CodeUnavailable, fmt.Errorf(
+		"request sent no data for %s, or under %d bytes per second, while other calls needed its capacity", stallTimeout, minUploadRate))
 }
 
 // stopReading fails the Read in progress, and all later ones.

@@ -10,6 +10,10 @@ import (
 // minMediumBytes is the initial window of an HTTP/2 stream. A wait of a smaller message would save no memory.
 const minMediumBytes = 64 << 10
 
+// minUploadRate, in bytes per second, applies while the budget is low. Callers have no identity that a limit could count,
+// but at this rate no number of connections holds the budget for long without sending as much.
+const minUploadRate = 256 << 10
+
 // uploadLimiters bounds the incomplete messages of one HTTP/2 connection. Its streams are interleaved, so all
 // would otherwise be incomplete together, and hold the budget for as long as the link needs for their sum.
 type uploadLimiters struct{ medium, large *bulk.Limiter }
@@ -30,6 +34,11 @@ type upload struct {
 	share   bulk.Share
 	// deadline ends the transferTimeout. It is zero until the transfer starts.
 	deadline time.Time
+}
+
+// getTimeLeft returns the time until an upload of which readBytes have arrived is stallTimeout behind minUploadRate.
+func (u *upload) getTimeLeft(readBytes int64) time.Duration {
+	return time.Until(u.deadline) - transferTimeout + stallTimeout + time.Duration(readBytes)*time.Second/minUploadRate
 }
 
 // admitUpload waits until a message of byteCount may be received: first for its connection, so that the queue of

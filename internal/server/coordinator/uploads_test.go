@@ -10,7 +10,6 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/verify/apiclient"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -82,8 +81,9 @@ func TestStalledUploadsOfManyConnectionsReleaseTheBudget(t *testing.T) {
 
 func TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers(t *testing.T) {
 	t.Parallel()
-	s, _ := fillBudgetFromManyConnections(t, time.Hour)
+	testtier.SkipUnlessIntegration(t)
+	s, hasEndedUpload := fillBudgetFromManyConnections(t, time.Hour)
 	s.mustCommit(incrementViews)
-	err := commitWrites(s, s.client, newPuts("other", 1, 480<<10)...)
-	knownbug.ExpectFailure(t, "slow-connections-hold-budget", func(t require.TestingT) { require.NoError(t, err) })
+	require.Eventually(s, func() bool { return hasEndedUpload() && !s.server.admission.budget.isLow() }, stallTestTimeout, time.Millisecond)
+	require.NoError(s, commitWrites(s, s.client, newPuts("other", 1, 480<<10)...))
 }

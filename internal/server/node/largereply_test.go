@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/bulk"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/network/relay"
@@ -24,7 +25,7 @@ func TestLargeReplyThatCannotBeQueuedIsReplacedByTheReason(t *testing.T) {
 		},
 	})
 	defer receiver.Close()
-	sender := transport.New(transport.Config{Cluster: cluster.Config, Credentials: cluster.LoadCredentials(t, credentials.RoleClient, 0), MaxLargeQueueBytes: 2 * bulk.MinBytes, HandshakeTimeout: time.Hour})
+	sender := transport.New(transport.Config{Cluster: cluster.Config, Credentials: cluster.LoadCredentials(t, credentials.RoleClient, 0), MemoryPool: memory.NewPool(8<<30).FixLimit(memory.LargeMessages, 2*bulk.MinBytes), HandshakeTimeout: time.Hour})
 	defer sender.Close()
 
 	for _, requestID := range []uint64{1, 1, 2, 3} {

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/server/agenthost"
+	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/memory"
 )
 
 // A node with this GOMEMLIMIT and 192 MiB of full caches has 425 MiB resident. A queued reply keeps the values of evicted keys in memory.
@@ -14,7 +15,9 @@ func TestLoadsAndRepliesFitBesideFullCachesIn512MiB(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(384 << 20))
 	caches := GetCacheSizes(0)
 	residentBytes := (425-192)<<20 + int(caches.KeyBytes+caches.BlockBytes+caches.AgentBytes)
-	require.LessOrEqual(t, residentBytes+2*agenthost.GetLoadBudgetBytes()+getReplyQueueBytes(), 512<<20)
+	pool := memory.NewPool(memlimit.GetBudgetBytes())
+	requestBytes := 2*pool.GetQuota(memory.Loads).GetMaxBytes() + pool.GetQuota(memory.LargeMessages).GetMaxBytes()
+	require.LessOrEqual(t, residentBytes+int(requestBytes), 512<<20)
 }
 
 func TestDefaultCacheSizeFollowsMemoryBudget(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/cores"
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/clustertime"
@@ -32,11 +33,6 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 
 // minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
 const minBalancedRatePerCore = 2000
-
-// maxQueuedReplyBytes bounds the large replies that wait. They share their values with the caches.
-const maxQueuedReplyBytes = 512 << 20
-
-func getReplyQueueBytes() int { return int(min(maxQueuedReplyBytes, memlimit.GetBudgetBytes()/8)) }
 
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
@@ -65,8 +61,9 @@ type Config struct {
 
 // Node is a running storage node.
 type Node struct {
-	config    Config
-	startTime time.Time
+	memoryPool *memory.Pool
+	config     Config
+	startTime  time.Time
 
 	transport   *transport.Transport
 	relays      *relay.Server
@@ -175,6 +172,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	n := &Node{
 		config:        config,
 		startTime:     time.Now(),
+		memoryPool:    memory.NewPool(memlimit.GetBudgetBytes()),
 		clusterTime:   clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:       make([]atomic.Uint32, cluster.ShardCount),
 		leaderChanges: make(chan struct{}, 1),
@@ -187,13 +185,14 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		OnNewerPlacement: func(connection *transport.Connection, version uint64) {
 			n.membership.follower.HandleAnnouncement(connection, version)
 		},
-		SaveVersionState:   n.saveVersionState,
-		MaxLargeQueueBytes: getReplyQueueBytes(),
+		SaveVersionState: n.saveVersionState,
+		MemoryPool:       n.memoryPool,
 	})
 	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)
 	n.initializeLeases()
 	n.agents = agenthost.New(agenthost.Config{
+		MemoryPool:         n.memoryPool,
 		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,
 		IDRetention:        cluster.IDRetention,
@@ -226,6 +225,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		replicas[shard] = convertNodeIDs[storage.NodeID](placement.GetInitialReplicas(shard))
 	}
 	return storage.Config{
+		MemoryPool: n.memoryPool,
 		// With the fingerprint, the store refuses a directory that was written under another placement.
 		ClusterID:             fmt.Sprintf("%s/placement-%016x", n.config.Cluster.ClusterID, placement.GetFingerprint()),
 		NodeID:                storage.NodeID(n.config.NodeID),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -76,7 +77,7 @@ func TestRestartedClosureEndsAlthoughItsPrefetchExceedsReplyLimit(t *testing.T) 
 func TestRestartedClosureEndsAlthoughItsPrefetchExceedsLoadBudget(t *testing.T) {
 	t.Parallel()
 	l := &closureLoad{t: t, timeout: time.Second, latencyModel: newLatencyModel(1, 1, func(config *agent.Config) {
-		config.CacheBytes, config.LoadBudget = 0, agent.NewLoadBudget(record.MaxItemBytes)
+		config.CacheBytes, config.LoadBudget = 0, agent.NewLoadBudget(memory.NewQuota(record.MaxItemBytes))
 	})}
 	require.Equal(t, 1, l.countPrefetchRestarts(l.createLargeLists(3), 1))
 }

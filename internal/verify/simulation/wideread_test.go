@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -27,7 +28,7 @@ const (
 // The field "owner" of each holds its key.
 func createItemsBeyondLoadBudget(t *testing.T, shardCount int, layout itemLayout) (*closureLoad, []string) {
 	const keyCount = 7
-	budget := agent.NewLoadBudget(record.MaxItemBytes)
+	budget := agent.NewLoadBudget(memory.NewQuota(record.MaxItemBytes))
 	l := &closureLoad{t: t, timeout: 5 * time.Second, latencyModel: newLatencyModel(shardCount, 1, func(config *agent.Config) {
 		config.CacheBytes, config.LoadBudget = 0, budget
 		if layout == layoutInline {
