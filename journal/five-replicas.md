@@ -109,7 +109,7 @@ The stress scenarios of [assume-no-disk-rollback.md](assume-no-disk-rollback.md)
 | Power loss, and one zone does not return | 30 of 30 | 0 | 0 of 53,407 |
 | Zone a is down, a node of zone b dies, and zone a returns | 15 of 30 | 0 | 90 of about 60,800 |
 
-An earlier pass shared its four cores with two other clusters. Its shards behaved the same, but up to a third of the calls failed, mostly as overloaded.
+The last three defaults are from an earlier pass, which shared its four cores with other clusters. With the setting its shards also resumed, but up to 35% of its calls failed.
 `accept-loss` resumed each waiting shard without `--discard-writes`.
 
 ## What remains
