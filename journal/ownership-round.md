@@ -13,6 +13,7 @@ An unsafe build skips the check of every Read and ReadAt. Both builds ran `reads
 | 32 | 3.8; 2.5; 2.5 | 2.6; 1.6; 1.6 | 6,719; 10,807; 10,761 | 7,956; 12,141; 12,815 |
 
 So the bound is 40 to 55% of a lone read's latency, and 12 to 19% more reads with 32 callers. That build also sends no message to a follower. A safe design must.
+In the scale model, with hops of 7 ms and relays, free checks for reads and status queries lower the read p50/p99 from 67/197 to 55/185 ms.
 
 ## Designs without clocks
 

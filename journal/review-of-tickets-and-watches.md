@@ -104,3 +104,6 @@ Further ordinary rounds pay in two cases: they are fast, or commits are ordered,
 Without that, a round after the third is ordinary only within 400 ms of the start of the read. A reader with rounds of 300 ms thus needs four, as in 0.4.0, and one with rounds of 40 ms keeps all nine.
 I did not use the duration alone, because in a large cluster the reads of slow nodes would then pause the writers of hot keys.
 `TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets` took ten rounds before.
+
+On real processes, half of 24 clients had 150 ms to one node, and ran `peer-mix` on 100 keys at 4,000/s. The read p99 was 728, 745 and 1,633 ms, against 1,689, 1,987 and 2,031 ms for clients of 0.4.0.
+But a build without the time limit had 685, 862 and 920 ms. So that workload does not reproduce the regression of the eight hot keys, and only the scripted test shows the fix.
