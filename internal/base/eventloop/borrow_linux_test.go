@@ -64,6 +64,17 @@ func TestPollingEnds(t *testing.T) {
 		loop.Return(5*time.Millisecond, isNeverDone)
 		require.GreaterOrEqual(t, time.Since(startedAt), 5*time.Millisecond)
 	})
+	t.Run("at once while another loop polls", func(t *testing.T) {
+		first, second, hasReturned := newBorrowedLoop(t), newBorrowedLoop(t), atomic.Bool{}
+		first.NewTask(Send, func() {
+			second.Return(maxWait, func() bool {
+				t.Error("the second loop polls")
+				return true
+			})
+			hasReturned.Store(true)
+		}).Schedule()
+		first.Return(maxWait, hasReturned.Load)
+	})
 	t.Run("at Close", func(t *testing.T) {
 		loop := newBorrowedLoop(t)
 		time.AfterFunc(5*time.Millisecond, loop.Close)

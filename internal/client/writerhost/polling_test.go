@@ -16,16 +16,18 @@ func TestOnlyShortOperationsOfASequencePoll(t *testing.T) {
 			now += duration
 		}
 	}
-	runOperations(false, maxPollDuration/2)
-	runOperations(true, 2*maxPollDuration)
-	require.Equal(t, maxPollDuration, policy.getTimeout(false, 1, now))
+	runOperations(false, maxReadPoll/2)
+	runOperations(true, maxCommitPoll/2)
+	require.Equal(t, maxCommitPoll, policy.getTimeout(true, 1, now))
+	runOperations(true, 2*maxCommitPoll)
+	require.Equal(t, maxReadPoll, policy.getTimeout(false, 1, now))
 	require.Zero(t, policy.getTimeout(true, 1, now), "commits are slow")
 	require.Zero(t, policy.getTimeout(false, 2, now), "another call is in progress")
 	require.Zero(t, policy.getTimeout(false, 1, now+maxCallerPause), "the caller has paused")
-	runOperations(false, time.Second)
+	runOperations(false, 2*maxReadPoll)
 	require.Zero(t, policy.getTimeout(false, 1, now), "reads have become slow")
-	runOperations(false, maxPollDuration/2)
-	require.Equal(t, maxPollDuration, policy.getTimeout(false, 1, now), "reads are fast again")
+	runOperations(false, maxReadPoll/2)
+	require.Equal(t, maxReadPoll, policy.getTimeout(false, 1, now), "reads are fast again")
 }
 
 func TestStripeCountFollowsTheCallsInProgress(t *testing.T) {
