@@ -22,14 +22,14 @@ Raft sees a fourth voter that never answers. `VoterSet.GetQuorumSize` is the onl
 
 | Rule | Why |
 |---|---|
-| F1. A demotion keeps the size of a quorum. | Every commit and every later configuration needs all three voters. Two bad disks leave one that reports them, so the sync records and learners of R15 to R18 are not needed. |
-| F2. A forced configuration has three unanimous voters. | Three complete voters hold every commit, and the other two are no quorum. R20 and R21 need only that each entry of the history needs every voter. |
-| F3. A candidate with an inherited log ends its candidacy when a peer restarts. | R22 assumed that a voter without an entry of the history has used no vote of the other disk. With three voters it can hold that vote, be verified by the original disk, and then win without that disk's commits. Found on paper. |
-| F4. The count changes by one joint configuration, from the voters to all assigned nodes. | R2 covers any two sides. Four voters are placed 2, 1, 1, and would depend on one zone during a whole copy. |
-| F5. A leader steps down if one of three or four voters of five restarts. | The reset in place would pass through a quorum of two. |
-| F6. R9 applies once the empty voters are as many as a quorum. | A move needs a quorum, so otherwise a voter with data knows of it. |
-| F7. With the setting, a learner of more than three voters ignores a silent assigned one. | The rule that it replaces protects availability only. |
-| F8. A unanimous voter whose log ends before the configuration's entry is incomplete, as one of two is. | I first omitted it, since the floor keeps the shard safe. But if the creator of a forced configuration then lost its disk, the shard stalled, and `accept-loss` saw no outage. |
+| R23. A demotion keeps the size of a quorum. | Every commit and every later configuration needs all three voters. Two bad disks leave one that reports them, so the sync records and learners of R15 to R18 are not needed. |
+| R24. A forced configuration has three unanimous voters. | Three complete voters hold every commit, and the other two are no quorum. R20 and R21 need only that each entry of the history needs every voter. |
+| R25. A candidate with an inherited log ends its candidacy when a peer restarts. | R22 assumed that a voter without an entry of the history has used no vote of the other disk. With three voters it can hold that vote, be verified by the original disk, and then win without that disk's commits. Found on paper. |
+| R26. The count changes by one joint configuration, from the voters to all assigned nodes. | R2 covers any two sides. Four voters are placed 2, 1, 1, and would depend on one zone during a whole copy. |
+| R27. A leader steps down if one of three or four voters of five restarts. | The reset in place would pass through a quorum of two. |
+| R28. R9 applies once the empty voters are as many as a quorum. | A move needs a quorum, so otherwise a voter with data knows of it. |
+| R29. With the setting, a learner of more than three voters ignores a silent assigned one. | The rule that it replaces protects availability only. |
+| R30. A unanimous voter whose log ends before the configuration's entry is incomplete, as one of two is. | I first omitted it, since the floor keeps the shard safe. But if the creator of a forced configuration then lost its disk, the shard stalled, and `accept-loss` saw no outage. |
 
 R3 is unchanged: a restart needs the report of every voter, and a demotion ends that wait after 6 s.
 
@@ -38,7 +38,7 @@ R3 is unchanged: a restart needs the report of every voter, and a demotion ends 
 | Three voters with a majority of two | Unsafe, as the first entry says. |
 | Four voters, and the reporters ignore the silent one until it has accepted the new incarnation | Safe on paper, but a new exchange, and a cut link could keep a live voter fenced. |
 | A forced configuration with a fourth survivor as a learner | It would save one copy. But a learner does not vote, so it can verify a leader that lacks its commits. Rejected. |
-| Tables with four replicas, so that ordinary moves change the count | Two moves per shard, and F4's dependence on one zone. Two dead nodes could not be dropped, since a move ends only with all its voters. |
+| Tables with four replicas, so that ordinary moves change the count | Two moves per shard, and R26's dependence on one zone. Two dead nodes could not be dropped, since a move ends only with all its voters. |
 
 The price is that of R13: a demoted replica cannot stand in for a third that fails before its promotion.
 
@@ -94,7 +94,7 @@ should therefore lose more throughput than this machine did. I did not measure s
 ## Evidence
 
 - **Simulation.** 500 seeds of the default, 500 with the setting, and 550 with changes of the count passed. The faults include two old disks beside a silent node, and the return of a given-up disk.
-  The last 150 of each ran on commit ce5555e1. Each rule has a `five.*` mutation, except F4, which has `TestReplicaCountChangesInOneStep`.
+  The last 150 of each ran on commit ce5555e1. Each rule has a `five.*` mutation, except R26, which has `TestReplicaCountChangesInOneStep`.
 - **Audit.** With five replicas, all 24 faults passed in 126,866 calls, and 5 minutes of overlapping faults on eight nodes in 173,445. Changes from three replicas to five and back passed in 69,886.
   The first run reported two stale watches. The audit had counted its own pause of the traffic, which now exceeded 30 s.
 - **A change under load.** Nine processes on four shared cores, 45 shards and 1,000 transactions/s. The change to five took 6.2 s. Two nodes then lost power, a third rebooted 12 s later,
