@@ -60,3 +60,45 @@ A restore creates a cluster without feeds, and a new feed has a new random ID.
 - It also found a deposed agent that told a consumer "feed not found" for a snapshot (2 of 12,000 seeds). That refusal now follows an ownership check.
 
 ## Measurements
+
+`boards` on 6 storage nodes with 30 shards and 100,000 keys, on an otherwise idle 32-core AMD EPYC VM, at commit b3153d03. The feed has all keys. Each variant ran three times, alternately:
+6 s at 20,000 transactions/s, and then 6 s with 1,500 transactions in progress. The consumer shares the machine.
+
+| Variant | Peak, transactions/s | Median against no feed | Storage CPU per transaction at 20,000/s | Disk writes per commit | Lag p99 |
+|---|---|---|---|---|---|
+| No feed | 55,500; 59,100; 59,600 | | 275; 388; 404 µs | 30 KB | |
+| A feed | 39,000; 51,000; 51,800 | −13.7% | 442; 458; 466 µs | 61 KB | |
+| A feed and one consumer | 48,200; 49,600; 51,400 | −16.1% | 436; 438; 447 µs | 59 KB | 1.37 to 1.38 s |
+
+So the target of 15% is met without a consumer and missed with one, both by less than the spread of the runs. Disk writes double.
+
+| Other target | Result |
+|---|---|
+| No cost without a feed | 600 seeds of the simulation had the same 2,994,808 events and path counts before and after the agent's hooks. |
+| Lag p99 at most 3 s | See above. Most of it is the orphan timeout: the benchmark abandons one commit in 1,000, and each holds the feed back for 1 s. |
+| Consumers keep up with the peak of `commits` | One consumer had a lag p99 of 1.8, 1.8 and 2.0 s, up to peaks of 16,100 to 19,600 commits/s, at commit d90e0491 on a VM whose host was busy. Without a feed those peaks were 21,900 to 24,400. |
+| 2,000 shards | On three nodes that shared four busy cores, lag p99 was 1.7 s. That cluster was saturated without a feed too: it served 460 of 500 transactions/s, and 222 with a feed, its consumer and 100 probes/s. A consumer makes each idle shard store its ceiling once per second. |
+
+### Where the cost is
+
+The first version cost 18% of the peak (38,100 against 31,200 transactions/s, on the VM with the busy host). The feed's own code was about 3% of a node's CPU time. The rest followed the bytes.
+
+| Change | Effect |
+|---|---|
+| Prepare records are not sent as a delta against their previous value | That delta saved a few bytes of key names, and made each replica copy and rebuild the old value. Those functions were about a fifth of the feed's cost in a profile. Not measured alone. |
+| They are sent as a delta against their own Raft entry, which has the same values in its data records | At 6,000 transactions/s, a node's Raft log grew by 24 MB/s instead of 40. Without a feed it grew by 13. |
+| A segment's key has its last commitTs and its offset | Trimming, and the first span of a scan, decode nothing. Not measured. |
+
+The remaining copy is the segment, which is logged once and flushed once. Agents also decode each segment for a consumer, about 1% of their time, which passing it through would save.
+
+## Verification
+
+- The profile `feeds` compares each batch with the commits between its cursors, also after all later commits. 40,000 seeds passed at commit 3a96e016. Each of the rules' mutations is detected.
+- `audit --feed` passed 60 s of single faults, including an accepted loss, and 150 s of overlapping faults with relays, membership changes, backups and rotations: 42,947 transactions in all.
+- A consumer followed PostgreSQL and etcd while agents and a server were killed. That test checks order and its probes, not every transaction.
+
+## For later features
+
+- **Continuous backup.** A base is a pinned snapshot S, with a cursor from before it whose timestamp is then set to S. A restore point is a barrier (V6), to which `Request.EndTs` reads.
+  Partitions divide the work. Transactions have their IDs but no request digests, so a restore must expire the IDs (S7), or take the future ones from the barrier's pin (S9).
+- **Permissions by prefix.** Every request names a feed, whose prefix its agent has, and returns no key outside it. Only the catalog is visible to every client.
