@@ -39,3 +39,7 @@ The history of a498e680, 9,231,021 transactions with the zone loss below, had no
 - For 13 s after the loss, the commit p99 of every second but the first was 2.4 to 4.9 s. 17,000 calls were blocked by keys whose status shards had lost their leaders, and many more were refused.
 - With two zones, it then held the load at about 200/500.
 - The return was as bad: 18,000 refusals in 4 s, and then a p99 of 1.4 to 4.4 s with timeouts for 14 s, and again for 5 s later on. The nodes installed 205 snapshots.
+
+## Second run
+
+Questions: do the changes that followed the first run shorten a zone's loss and return, and help 1,000 clients? Does paced admission, which was tuned on one machine, pay on these?
