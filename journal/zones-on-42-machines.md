@@ -43,3 +43,34 @@ The history of a498e680, 9,231,021 transactions with the zone loss below, had no
 ## Second run
 
 Questions: do the changes that followed the first run shorten a zone's loss and return, and help 1,000 clients? Does paced admission, which was tuned on one machine, pay on these?
+
+681ae330 ran on 42 other VMs, with `relay_cell_size: 7`, since a cell now stays within a zone. No earlier build ran on them, so small differences from the first run mean nothing. **11,445,906 transactions were checked, with no violation.**
+
+| Load | Commit | Read | Failed | Node CPU per transaction, µs |
+|---|---|---|---|---|
+| `boards`, 10,000/s, 80 clients | 34/182 | 20/178 | 0 | 1,750 |
+| `boards`, 31,500/s | 123/484 | 72/592; 80% in one round | 0 | 681 |
+| `commits`, 31,500/s | 178/579 | | 0 | 792 |
+| `hot-list`, 5,000 commits/s | 94/288 | 102/278 | 0 | 1,359 |
+| `boards`, 63,000/s | 225/3,101 | 148/1,323 | **28%** | 586 |
+| `boards`, 31,500/s, 1,000 new clients, first 10 s | 674/4,313 | 463/3,996 | **11%** | 977 |
+| The next 18 s | 247/919 | 147/841 | 0 | 737 |
+| `commits`, 31,500/s, 1,000 clients | 596/4,600 | | **27%** | 1,241 |
+
+**The same zone loss failed 0.06% of the calls,** against 2.5% before, and the return failed 178. But the p99 is still missed: it was 1.2 to 4.4 s for 9 s after the loss, and 0.7 to 1.4 s for 10 s of the return, against 0.2 to 0.5 s in quiet seconds.
+
+Paced admission, one run each after a restart of all nodes:
+
+| Setting | 31,500/s: commit; failed; µs | 47,250/s |
+|---|---|---|
+| Off | 155/768; 0.8%; 792 | 172/486; 0; 550 |
+| 2 ms, the default | 127/325; 0; 750 | 204/728; 0.6%; 553 |
+| 4 ms | 138/468; 0; 726 | 249/1,808; 13%; 633 |
+
+The differences are within what slow hosts cause, so this neither confirms nor refutes the default.
+
+## Open for the test on 400 nodes
+
+- **Refusals begin while the nodes' processes use 0.6 to 0.8 of their two cores.** The examples name single nodes, and one of them, node 36, in three phases. A transaction visits about an eighth of 42 nodes, so one slow VM can explain 13%. No counter confirms that.
+- **1,000 clients on 8 load VMs may measure those VMs.** The two that I examined were 2.5 to 3.2 of 4 cores busy in those phases, near their limit with the tunnel. The full test has 12 clients per VM instead of 125. A rehearsal needs twice the load VMs to tell.
+- A node takes 3 times the CPU per transaction at 240/s that it takes at 1,100/s, so the cost per packet still dominates.
