@@ -34,6 +34,9 @@ var (
 	ErrIDOutOfRange = writer.ErrIDOutOfRange
 	// ErrInvalidArgument means that the request is malformed or exceeds a limit.
 	ErrInvalidArgument = writer.ErrInvalidArgument
+	// ErrItemFull means that a write could take an item beyond its size or entry limit; see [ItemFullError].
+	// Such an error also matches ErrInvalidArgument.
+	ErrItemFull = writer.ErrItemFull
 	// ErrInvalidToken means that a session token is malformed, forged or from another cluster. Such
 	// an error also matches ErrInvalidArgument.
 	ErrInvalidToken = token.ErrInvalid
@@ -64,6 +67,8 @@ type (
 	// transaction is not committed, and Index is its index in AfterTransactionIDs. If IsCounterBound is
 	// set, Index is that of an [AddCounterWithin] among the writes.
 	ConditionError = writer.ConditionError
+	// ItemFullError has the Key, and the Limit with its Unit: "bytes" or "entries".
+	ItemFullError = writer.ItemFullError
 	// ShardError has the Shard that gave no result and, if another shard was waiting for it, the
 	// BlockedKey.
 	ShardError = writer.ShardError

@@ -2183,6 +2183,69 @@ func (x *UnavailableShard) GetShard() int32 {
 	return 0
 }
 
+// ItemFull is the error detail of `invalid_argument` for a write that could take an item beyond a limit.
+type ItemFull struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The maximum size of an item, in `unit`.
+	Limit int32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// "bytes", or "entries" for the distinct names of fields and counters.
+	Unit          string `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemFull) Reset() {
+	*x = ItemFull{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemFull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemFull) ProtoMessage() {}
+
+func (x *ItemFull) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemFull.ProtoReflect.Descriptor instead.
+func (*ItemFull) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ItemFull) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ItemFull) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ItemFull) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
 // ExecuteRequest holds independent calls. They run concurrently, in no particular order.
 type ExecuteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2193,7 +2256,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2268,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2281,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -2249,7 +2312,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2324,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2337,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -2387,7 +2450,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2462,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2475,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -2440,7 +2503,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2515,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2528,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -2586,13 +2649,14 @@ type CallError struct {
 	SessionToken     string            `protobuf:"bytes,3,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	FailedCondition  *FailedCondition  `protobuf:"bytes,4,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
 	UnavailableShard *UnavailableShard `protobuf:"bytes,5,opt,name=unavailable_shard,json=unavailableShard,proto3" json:"unavailable_shard,omitempty"`
+	ItemFull         *ItemFull         `protobuf:"bytes,6,opt,name=item_full,json=itemFull,proto3" json:"item_full,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2668,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2681,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CallError) GetCode() string {
@@ -2651,6 +2715,13 @@ func (x *CallError) GetFailedCondition() *FailedCondition {
 func (x *CallError) GetUnavailableShard() *UnavailableShard {
 	if x != nil {
 		return x.UnavailableShard
+	}
+	return nil
+}
+
+func (x *CallError) GetItemFull() *ItemFull {
+	if x != nil {
+		return x.ItemFull
 	}
 	return nil
 }
@@ -2822,7 +2893,11 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x14after_transaction_id\x18\x04 \x01(\tR\x12afterTransactionId\x12(\n" +
 	"\x10is_counter_bound\x18\x05 \x01(\bR\x0eisCounterBound\"(\n" +
 	"\x10UnavailableShard\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\x05R\x05shard\"8\n" +
+	"\x05shard\x18\x01 \x01(\x05R\x05shard\"F\n" +
+	"\bItemFull\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12\x12\n" +
+	"\x04unit\x18\x03 \x01(\tR\x04unit\"8\n" +
 	"\x0eExecuteRequest\x12&\n" +
 	"\x05calls\x18\x01 \x03(\v2\x10.jubilee.v1.CallR\x05calls\"\xf9\x02\n" +
 	"\x04Call\x12\x17\n" +
@@ -2849,13 +2924,14 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"getOutcome\x12T\n" +
 	"\x12new_transaction_id\x18\a \x01(\v2$.jubilee.v1.NewTransactionIdResponseH\x00R\x10newTransactionIdB\n" +
 	"\n" +
-	"\bresponse\"\xf1\x01\n" +
+	"\bresponse\"\xa4\x02\n" +
 	"\tCallError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12#\n" +
 	"\rsession_token\x18\x03 \x01(\tR\fsessionToken\x12F\n" +
 	"\x10failed_condition\x18\x04 \x01(\v2\x1b.jubilee.v1.FailedConditionR\x0ffailedCondition\x12I\n" +
-	"\x11unavailable_shard\x18\x05 \x01(\v2\x1c.jubilee.v1.UnavailableShardR\x10unavailableShard*z\n" +
+	"\x11unavailable_shard\x18\x05 \x01(\v2\x1c.jubilee.v1.UnavailableShardR\x10unavailableShard\x121\n" +
+	"\titem_full\x18\x06 \x01(\v2\x14.jubilee.v1.ItemFullR\bitemFull*z\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -2886,7 +2962,7 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(ScanChangesRequest_Start)(0),    // 1: jubilee.v1.ScanChangesRequest.Start
@@ -2921,15 +2997,16 @@ var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(*Rejection)(nil),                // 30: jubilee.v1.Rejection
 	(*FailedCondition)(nil),          // 31: jubilee.v1.FailedCondition
 	(*UnavailableShard)(nil),         // 32: jubilee.v1.UnavailableShard
-	(*ExecuteRequest)(nil),           // 33: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 34: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 35: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 36: jubilee.v1.CallResult
-	(*CallError)(nil),                // 37: jubilee.v1.CallError
-	nil,                              // 38: jubilee.v1.Item.FieldsEntry
-	nil,                              // 39: jubilee.v1.Item.CountersEntry
-	nil,                              // 40: jubilee.v1.Put.FieldsEntry
-	nil,                              // 41: jubilee.v1.Put.CountersEntry
+	(*ItemFull)(nil),                 // 33: jubilee.v1.ItemFull
+	(*ExecuteRequest)(nil),           // 34: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 35: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 36: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 37: jubilee.v1.CallResult
+	(*CallError)(nil),                // 38: jubilee.v1.CallError
+	nil,                              // 39: jubilee.v1.Item.FieldsEntry
+	nil,                              // 40: jubilee.v1.Item.CountersEntry
+	nil,                              // 41: jubilee.v1.Put.FieldsEntry
+	nil,                              // 42: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	12, // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
@@ -2937,17 +3014,17 @@ var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	4,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
 	11, // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
 	5,  // 4: jubilee.v1.WatchResponse.snapshot:type_name -> jubilee.v1.ReadResponse
-	37, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
-	37, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
+	38, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
+	38, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
 	1,  // 7: jubilee.v1.ScanChangesRequest.start:type_name -> jubilee.v1.ScanChangesRequest.Start
 	9,  // 8: jubilee.v1.ScanChangesResponse.batch:type_name -> jubilee.v1.ChangeBatch
-	37, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
-	37, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
+	38, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
+	38, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
 	10, // 11: jubilee.v1.ChangeBatch.transactions:type_name -> jubilee.v1.CommittedTransaction
 	11, // 12: jubilee.v1.ChangeBatch.items:type_name -> jubilee.v1.Item
 	16, // 13: jubilee.v1.CommittedTransaction.writes:type_name -> jubilee.v1.Write
-	38, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	39, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	39, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	40, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
 	13, // 16: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
 	14, // 17: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
 	15, // 18: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
@@ -2956,20 +3033,20 @@ var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	19, // 21: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
 	20, // 22: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
 	21, // 23: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	40, // 24: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	41, // 25: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	41, // 24: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	42, // 25: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
 	12, // 26: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
 	16, // 27: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
 	0,  // 28: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
 	0,  // 29: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	34, // 30: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	35, // 30: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
 	2,  // 31: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
 	22, // 32: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
 	24, // 33: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
 	26, // 34: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
 	28, // 35: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	36, // 36: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	37, // 37: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	37, // 36: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	38, // 37: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
 	5,  // 38: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
 	23, // 39: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
 	25, // 40: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
@@ -2977,27 +3054,28 @@ var file_jubilee_v1_transaction_proto_depIdxs = []int32{
 	29, // 42: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
 	31, // 43: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
 	32, // 44: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
-	2,  // 45: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	22, // 46: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	24, // 47: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	26, // 48: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	28, // 49: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	33, // 50: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
-	2,  // 51: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
-	7,  // 52: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
-	5,  // 53: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	23, // 54: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	25, // 55: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	27, // 56: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	29, // 57: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	35, // 58: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
-	6,  // 59: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
-	8,  // 60: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
-	53, // [53:61] is the sub-list for method output_type
-	45, // [45:53] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	33, // 45: jubilee.v1.CallError.item_full:type_name -> jubilee.v1.ItemFull
+	2,  // 46: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	22, // 47: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	24, // 48: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	26, // 49: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	28, // 50: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	34, // 51: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	2,  // 52: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
+	7,  // 53: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
+	5,  // 54: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	23, // 55: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	25, // 56: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	27, // 57: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	29, // 58: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	36, // 59: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	6,  // 60: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
+	8,  // 61: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
+	54, // [54:62] is the sub-list for method output_type
+	46, // [46:54] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -3021,14 +3099,14 @@ func file_jubilee_v1_transaction_proto_init() {
 		(*Write_AddCounter)(nil),
 	}
 	file_jubilee_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[32].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[33].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[34].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[35].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
@@ -3042,7 +3120,7 @@ func file_jubilee_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ func TestClientCommands(t *testing.T) {
 	t.Parallel()
 	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
 	t.Run("put get delete", func(t *testing.T) { checkPutGetDelete(t, up) })
+	t.Run("item full", func(t *testing.T) { checkItemFull(t, up) })
 	t.Run("commit settle", func(t *testing.T) { checkCommitAndSettle(t, up) })
 	t.Run("one session", func(t *testing.T) { checkCommandsShareASession(t, up) })
 }
@@ -51,6 +52,16 @@ func checkPutGetDelete(t *testing.T, up *upProcess) {
 	require.Contains(t, up.runClient(t, exitUsage, "", "put", strings.Repeat("k", record.MaxNameBytes+1), "v").stderr, "1024")
 	require.Contains(t, up.runClient(t, exitUsage, strings.Repeat("v", record.MaxValueBytes+1), "put", key, "--value-file=-").stderr, "1048576")
 	up.runClient(t, exitUsage, "", "delete", key, "--field=")
+}
+
+func checkItemFull(t *testing.T, up *upProcess) {
+	value := strings.Repeat("v", record.MaxValueBytes)
+	for index := range 7 {
+		up.runClient(t, exitSuccess, value, "put", "list", "--value-file=-", fmt.Sprintf("--field=%d", index))
+	}
+	report := decodeObject(t, up.runClient(t, exitUsage, value, "put", "list", "--value-file=-", "--field=7", "--json").stderr)
+	require.Equal(t, "invalid_argument", report["code"])
+	require.Equal(t, map[string]any{"key": "list", "limit": float64(record.MaxItemBytes), "unit": "bytes"}, report["item_full"])
 }
 
 func checkCommitAndSettle(t *testing.T, up *upProcess) {

@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/logqueue"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
 const (
@@ -103,7 +104,11 @@ func (e *environment) reportError(err error) int {
 	errors.As(err, &failure)
 	switch {
 	case e.JSON:
-		_ = json.NewEncoder(e.log).Encode(map[string]string{"code": failure.errorCode, "message": err.Error()})
+		report := map[string]any{"code": failure.errorCode, "message": err.Error()}
+		if itemFull := coordinator.GetItemFull(err); itemFull != nil {
+			report["item_full"] = itemFull
+		}
+		_ = json.NewEncoder(e.log).Encode(report)
 	case e.isLogJSON:
 		e.Logger.Error("command failed", "code", failure.errorCode, "error", err)
 	default:

@@ -26,7 +26,15 @@ export interface FailedCondition {
   readonly isCounterBound?: true;
 }
 
+/** The item that a write could take beyond `limit`. Its entries are the distinct names of its fields and counters. */
+export interface ItemFull {
+  readonly key: string;
+  readonly limit: number;
+  readonly unit: "bytes" | "entries";
+}
+
 interface ErrorDetails {
+  readonly itemFull?: ItemFull | undefined;
   readonly cause?: unknown;
   readonly failedCondition?: FailedCondition | undefined;
   readonly unavailableShard?: number | undefined;
@@ -41,6 +49,8 @@ export class JubileeError extends Error {
   override readonly name: string = "JubileeError";
   readonly failedCondition: FailedCondition | undefined;
   readonly unavailableShard: number | undefined;
+  /** Set with `invalid_argument` if an item is full. Coordinators of 0.4.0 do not set it. */
+  readonly itemFull: ItemFull | undefined;
   /** The session's earlier commits that are aborted. Always set with `predecessor_aborted`, and possible with any `NotCommittedError`. */
   readonly abortedTransactionIds: readonly string[] | undefined;
 
@@ -48,6 +58,7 @@ export class JubileeError extends Error {
     super(message, details.cause === undefined ? {} : { cause: details.cause });
     this.failedCondition = details.failedCondition;
     this.unavailableShard = details.unavailableShard;
+    this.itemFull = details.itemFull;
     this.abortedTransactionIds = details.abortedTransactionIds;
   }
 }

@@ -1,6 +1,6 @@
 export { Client, type ClientOptions } from "./client.js";
 export { JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
-export type { ErrorCode, FailedCondition } from "./errors.js";
+export type { ErrorCode, FailedCondition, ItemFull } from "./errors.js";
 export type { Change, ChangeBatch, CommittedTransaction, ScanChangesRequest } from "./feed.js";
 export type { Item } from "./item.js";
 export {

@@ -3,7 +3,7 @@ import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufb
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { needsOwnStream } from "./connection.js";
 import type { Coordinator } from "./coordinator.js";
-import { checkInteger, checkProperties, type ErrorCode, JubileeError } from "./errors.js";
+import { checkInteger, checkProperties, type ErrorCode, type ItemFull, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import type { Attempt } from "./stream.js";
 import { UploadQueue } from "./uploads.js";
@@ -64,13 +64,14 @@ export function encodeRequest<Schema extends DescMessage>(schema: Schema, reques
 
 export function convertCallError(error: api.CallError): JubileeError {
   const code = definiteCodes.includes(error.code) ? (error.code as ErrorCode) : "unavailable";
-  const failed = error.failedCondition;
+  const { failedCondition: failed, itemFull } = error;
   return new JubileeError(code, error.message, {
     failedCondition: failed && {
       index: failed.index, key: failed.key, field: failed.field, afterTransactionId: failed.afterTransactionId,
       ...(failed.isCounterBound && { isCounterBound: true }),
     },
     unavailableShard: error.unavailableShard?.shard,
+    itemFull: itemFull && { key: itemFull.key, limit: itemFull.limit, unit: itemFull.unit as ItemFull["unit"] },
   });
 }
 

@@ -251,3 +251,12 @@ test("TLS requires the cluster's certificate authority", async (t) => {
   await trusting.newSession().commit({ writes: [jubilee.putValue("tls", "")] });
   await assert.rejects(new jubilee.Client({ ...options, urls, timeoutMs: 1000 }).newSession().read({ keys: ["tls"] }), { code: "unavailable" });
 });
+
+test("a commit beyond an item's limit names the key and the limit", async () => {
+  const session = client.newSession();
+  const fields = new Map(Array.from({ length: 8 }, (_, index) => [String(index), Buffer.alloc((1 << 20) - 1)]));
+  await session.commit({ writes: [jubilee.putItem("full", { fields })] });
+  await assert.rejects(session.commit({ writes: [jubilee.setField("full", "f", "")] }), {
+    name: "NotCommittedError", code: "invalid_argument", itemFull: { key: "full", limit: 8 << 20, unit: "bytes" },
+  });
+});

@@ -131,10 +131,10 @@ func checkIncrements(start *Item, applied, writes []*Write, added *Write) error 
 		growthBytes, newEntryCount = min(growthBytes, netBytes), min(newEntryCount, netEntryCount)
 	}
 	if sizeBytes = startBytes + growthBytes; sizeBytes > record.MaxItemBytes {
-		return fmt.Errorf("item size could reach %d bytes, which exceeds MaxItemBytes %d", sizeBytes, record.MaxItemBytes)
+		return fmt.Errorf("item size could reach %d bytes, %s", sizeBytes, record.ItemBytesExceededSuffix)
 	}
 	if entryCount = start.CountEntries() + newEntryCount; entryCount > record.MaxItemEntries {
-		return fmt.Errorf("field count could reach %d, which exceeds MaxItemFields %d", entryCount, record.MaxItemEntries)
+		return fmt.Errorf("field count could reach %d, %s", entryCount, record.ItemEntriesExceededSuffix)
 	}
 	return nil
 }

@@ -1,6 +1,9 @@
 package record
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // ErrInvalidArgument is jubilee.ErrInvalidArgument.
 var ErrInvalidArgument = errors.New("invalid argument")
@@ -17,4 +20,11 @@ const (
 	MaxReplyBytes   = 64 << 20
 	MaxDigestBytes  = 32
 	CounterBytes    = 8
+)
+
+// The suffixes of the detail with which an agent refuses a write beyond an item's limit. They are part of the
+// protocol: a writer identifies the limit by them, also in the replies of earlier releases.
+var (
+	ItemBytesExceededSuffix   = fmt.Sprintf("which exceeds MaxItemBytes %d", MaxItemBytes)
+	ItemEntriesExceededSuffix = fmt.Sprintf("which exceeds MaxItemFields %d", MaxItemEntries)
 )

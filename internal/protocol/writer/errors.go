@@ -115,7 +115,8 @@ func (e *OutcomeUnknownError) Error() string {
 // Unwrap hides the classes of Cause that state that nothing was written.
 func (e *OutcomeUnknownError) Unwrap() []error {
 	return []error{ErrOutcomeUnknown, hideClasses(e.Cause,
-		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrConditionFailed, ErrAborted, ErrIDReused, ErrPredecessorAborted)}
+		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrItemFull,
+		ErrConditionFailed, ErrAborted, ErrIDReused, ErrPredecessorAborted)}
 }
 
 // UnsettledCommitError names the session's earlier commit that could not be settled (T2).

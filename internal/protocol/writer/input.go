@@ -119,13 +119,10 @@ func ValidateWrite(w *Write) (byteCount int, err error) {
 			entryCount++
 		}
 	}
-	if err == nil {
-		err = checkLimit("item size in bytes", itemBytes, record.MaxItemBytes)
+	if err = addKeyToError(w.Key, err); err == nil {
+		err = checkItemLimits(w.Key, itemBytes, entryCount)
 	}
-	if err == nil {
-		err = checkLimit("field and counter count", entryCount, record.MaxItemEntries)
-	}
-	return len(w.Key) + itemBytes + operationCount*elementBytes, addKeyToError(w.Key, err)
+	return len(w.Key) + itemBytes + operationCount*elementBytes, err
 }
 
 // validateConditions returns the number of bytes that conditions add to a request.

@@ -60,7 +60,7 @@ func (e shortenedError) Error() string {
 func newAPIError(code connect.Code, err error) *connect.Error {
 	apiError := connect.NewError(code, shortenedError{err})
 	failed, unavailable := getErrorDetails(apiError)
-	return apiwire.AddErrorDetails(apiError, failed, unavailable, apiwire.NewRejection(code))
+	return apiwire.AddErrorDetails(apiError, failed, unavailable, GetItemFull(apiError), apiwire.NewRejection(code))
 }
 
 // convertError returns the API error of a library error.
@@ -79,4 +79,13 @@ func getErrorDetails(apiError *connect.Error) (*jubileev1.FailedCondition, *jubi
 		return nil, &jubileev1.UnavailableShard{Shard: int32(shardError.Shard)}
 	}
 	return nil, nil
+}
+
+// GetItemFull returns the detail of an error that matches jubilee.ErrItemFull, and otherwise nil.
+func GetItemFull(err error) *jubileev1.ItemFull {
+	full, isItemFullError := errors.AsType[*jubilee.ItemFullError](err)
+	if !isItemFullError || !errors.Is(err, jubilee.ErrItemFull) { // An unknown outcome does not match the class.
+		return nil
+	}
+	return &jubileev1.ItemFull{Key: full.Key, Limit: int32(full.Limit), Unit: full.Unit}
 }

@@ -249,5 +249,6 @@ func newErrorResult(err error, sessionToken string) *jubileev1.CallResult {
 	apiError, _ := errors.AsType[*connect.Error](err)
 	converted := &jubileev1.CallError{Code: apiError.Code().String(), Message: apiError.Message(), SessionToken: sessionToken}
 	converted.FailedCondition, converted.UnavailableShard = getErrorDetails(apiError)
+	converted.ItemFull = GetItemFull(apiError)
 	return &jubileev1.CallResult{Response: &jubileev1.CallResult_Error{Error: converted}}
 }

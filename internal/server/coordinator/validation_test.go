@@ -169,6 +169,19 @@ func TestLimitsAcceptTheBoundAndRefuseMore(t *testing.T) {
 	})
 }
 
+func TestItemFullDetailHasKeyAndLimit(t *testing.T) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
+		require.NoError(s, commitWrites(s, s.client, newPutWithFields("item", 8, record.MaxValueBytes-1)))
+		err := commitWrites(s, s.client, newSetField("card", "f", 0), newSetField("item", "f", 0))
+		s.requireError(err, connect.CodeInvalidArgument, "item is full")
+		s.requireDetail(err, &jubileev1.ItemFull{Key: "item", Limit: record.MaxItemBytes, Unit: "bytes"})
+
+		err = commitWrites(s, s.client, newSetField("card", "f", record.MaxValueBytes+1))
+		s.requireError(err, connect.CodeInvalidArgument)
+		require.Nil(s, apiwire.FindDetail[*jubileev1.ItemFull](err))
+	})
+}
+
 func TestOversizedBodyIsInvalidAlsoAfterDecompression(t *testing.T) {
 	runOnAllProtocols(t, Options{}, func(s *testServer) {
 		gzipClient := apiclient.NewClient(s.clientOptions, connect.WithSendGzip())

@@ -138,7 +138,8 @@ func convertCallError(callError *jubileev1.CallError) error {
 	if token := callError.GetSessionToken(); token != "" {
 		apiError.Meta().Set(apiwire.SessionTokenHeader, token)
 	}
-	return apiwire.AddErrorDetails(apiError, callError.GetFailedCondition(), callError.GetUnavailableShard(), apiwire.NewRejection(code))
+	return apiwire.AddErrorDetails(apiError, callError.GetFailedCondition(), callError.GetUnavailableShard(),
+		callError.GetItemFull(), apiwire.NewRejection(code))
 }
 
 // callOverStream executes call, and returns the part of its result that getResponse selects.
