@@ -9,5 +9,6 @@ export {
 } from "./operations.js";
 export type { Bytes, Condition, ItemContent, KeyRead, Write } from "./operations.js";
 export type { CallOptions } from "./pool.js";
-export type { CommitRequest, CommitResult, OutcomeResult, ReadRequest, Session } from "./session.js";
+export type { CommitRequest, CommitResult, OutcomeResult, ReadRequest, Session, TransactionResult } from "./session.js";
+export type { Transaction } from "./transaction.js";
 export type { WatchOptions } from "./watch.js";

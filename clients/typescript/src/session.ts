@@ -5,6 +5,7 @@ import { convertItem, type Item } from "./item.js";
 import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { TokenSet } from "./token.js";
+import { isCommitConflict, type Transaction, TransactionRun } from "./transaction.js";
 import type { TransactionIdSource } from "./transactionid.js";
 import { type UnknownCommit, UnknownCommits } from "./unknowncommits.js";
 import type { WatchOptions, WatchPool } from "./watch.js";
@@ -30,6 +31,13 @@ export interface CommitResult {
   readonly transactionId: string;
   /** The version of every written item. */
   readonly version: string;
+}
+
+export interface TransactionResult<Result> {
+  /** The result of the closure's last run. */
+  readonly result: Result;
+  /** Undefined if that run buffered no write. */
+  readonly commit: CommitResult | undefined;
 }
 
 /** An expired ID is older than the cluster's `id_retention`, and may have committed. */
@@ -90,13 +98,17 @@ export class Session {
   /** Returns one item per key, from one snapshot. Put the access check in `conditions`: another read has another snapshot. */
   async read<const Keys extends readonly KeyRead[]>(request: ReadRequest<Keys>, options: CallOptions = {}): Promise<{ -readonly [Index in keyof Keys]: Item }> {
     checkProperties("read request", request, ["conditions", "keys", "reserveForTransactionId"]);
+    return (await this.#readItems(request, this.#pool.newContext(options))) as { -readonly [Index in keyof Keys]: Item };
+  }
+
+  async #readItems(request: ReadRequest, callContext: CallContext): Promise<Item[]> {
     const encoded = encodeRequest(api.ReadRequestSchema, {
       conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead),
       reserveForTransactionId: request.reserveForTransactionId ?? "",
     });
-    const { items } = await this.#tokens.runRequest(this.#pool.newContext(options), (sessionToken, context) =>
+    const { items } = await this.#tokens.runRequest(callContext, (sessionToken, context) =>
       this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
-    return items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };
+    return items.map(convertItem);
   }
 
   /**
@@ -121,24 +133,77 @@ export class Session {
    * plain `JubileeError` if a call with the caller's `transactionId` was refused.
    */
   async commit(request: CommitRequest, options: CallOptions = {}): Promise<CommitResult> {
-    const transactionId = request.transactionId?.toLowerCase() ?? "";
+    return this.#runCommitCall(request.transactionId?.toLowerCase() ?? "", request.transactionId == null, (call) => {
+      checkProperties("commit request", request, ["transactionId", "afterTransactionIds", "conditions", "writes"]);
+      return this.#commitRequest(call, request, this.#pool.newContext(options));
+    });
+  }
+
+  /**
+   * Runs `closure`, and commits its writes if nothing that it read has changed. Otherwise it runs the closure again, until the
+   * timeout, so the closure must have no external side effects. It is never run again after `OutcomeUnknownError`.
+   * If the closure throws, nothing is written, and the call throws that error. The session's unknown commits are settled first.
+   */
+  async runTransaction<Result>(closure: (transaction: Transaction) => Result | Promise<Result>, options: CallOptions = {}): Promise<TransactionResult<Result>> {
+    const context = await this.#runCommitCall("", true, async (call) => {
+      const newContext = this.#pool.newContext(options);
+      await this.#settlePredecessors(call, [], newContext);
+      return newContext;
+    });
+    for (let hasConflicted = false; ; hasConflicted = true) {
+      let reservedId = "";
+      const run = new TransactionRun(async (keys, conditions, wholeItemKeys) => {
+        const [firstRead = ""] = keys;
+        if (hasConflicted) reservedId ||= await this.#idSource.generateId(typeof firstRead === "string" ? firstRead : firstRead.key, context);
+        if (hasConflicted && wholeItemKeys.length > 0) await this.#reserveItems(wholeItemKeys, reservedId, context);
+        return this.#readItems({ keys, conditions, reserveForTransactionId: reservedId }, context);
+      });
+      const outcome = await run.runClosure(closure);
+      if (outcome === "conflict") continue;
+      if (run.writes.length === 0) return { ...outcome, commit: undefined };
+      const request = { conditions: run.getConditions(), writes: run.writes };
+      try {
+        return { ...outcome, commit: await this.#runCommitCall(reservedId, true, (call) => this.#commitRequest(call, request, context)) };
+      } catch (error) {
+        if (!isCommitConflict(error)) throw error;
+      }
+    }
+  }
+
+  /** A read locks only what it selects, so writes of other fields would change the version in every run. */
+  async #reserveItems(keys: readonly string[], reserveForTransactionId: string, context: CallContext): Promise<void> {
+    await this.#readItems({ keys, reserveForTransactionId }, context).catch((error: unknown) => {
+      // Items above the reply limit stay unlocked. The following read reports an invalid key.
+      if (!(error instanceof JubileeError && error.code === "invalid_argument")) throw error;
+    });
+  }
+
+  /** Gives each `JubileeError` of `operation` the class of its outcome. */
+  async #runCommitCall<T>(transactionId: string, isGenerated: boolean, operation: (call: CommitCall) => Promise<T>): Promise<T> {
     const call: CommitCall = {
-      transactionId, isGenerated: request.transactionId == null, predecessors: this.#unknownCommits.listPredecessors(transactionId),
+      transactionId, isGenerated, predecessors: this.#unknownCommits.listPredecessors(transactionId),
       isAttempted: false, mayBeCommitted: false, isAborted: false,
     };
     try {
-      checkProperties("commit request", request, ["transactionId", "afterTransactionIds", "conditions", "writes"]);
-      const [context, afterTransactionIds] = [this.#pool.newContext(options), [...(request.afterTransactionIds ?? [])]];
-      const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
-      const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
-      const abortedIds = await this.#unknownCommits.settlePredecessors(call.predecessors, context);
-      if (abortedIds.length > 0) await this.#abortAfterPredecessor(call, abortedIds, afterTransactionIds, context);
-      const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, homeKey, context) : this.#sendCommit(call, content, context));
-      this.#unknownCommits.removeId(call.transactionId);
-      return { transactionId: call.transactionId, version };
+      return await operation(call);
     } catch (error) {
       throw error instanceof JubileeError ? this.#classifyFailure(error, call) : error;
     }
+  }
+
+  async #commitRequest(call: CommitCall, request: CommitRequest, context: CallContext): Promise<CommitResult> {
+    const afterTransactionIds = [...(request.afterTransactionIds ?? [])];
+    const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
+    const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
+    await this.#settlePredecessors(call, afterTransactionIds, context);
+    const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, homeKey, context) : this.#sendCommit(call, content, context));
+    this.#unknownCommits.removeId(call.transactionId);
+    return { transactionId: call.transactionId, version };
+  }
+
+  async #settlePredecessors(call: CommitCall, afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
+    const abortedIds = await this.#unknownCommits.settlePredecessors(call.predecessors, context);
+    if (abortedIds.length > 0) await this.#abortAfterPredecessor(call, abortedIds, afterTransactionIds, context);
   }
 
   /** Returns the outcome of an ID, first aborting it permanently if it is undecided. */
@@ -163,7 +228,7 @@ export class Session {
 
   /** It never replaces the ID: an earlier copy may have committed an expired one, and a delayed copy may commit one from the future. */
   async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, homeKey: string, context: CallContext): Promise<string> {
-    call.transactionId = await this.#idSource.generateId(homeKey, context);
+    call.transactionId ||= await this.#idSource.generateId(homeKey, context);
     try {
       return await this.#sendCommit(call, content, context);
     } catch (error) {
