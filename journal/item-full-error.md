@@ -14,3 +14,7 @@ unchanged; the API adds the detail `ItemFull`. An unknown outcome does not match
 
 Keys and names appear quoted and earlier in the detail, so they cannot produce the suffix (`TestCounterOverflowIsNotItemFull`).
 A coordinator of 0.4.0 sends no detail, so its callers get only `invalid_argument` and the message.
+
+**The metric.** The exact maximum over all stored items needs a scan, or a stored index that every write maintains. But only a write brings an item closer to a limit, and the
+agent knows the size and the entry count when it folds one. So it keeps the maximum of two windows of 5 minutes, in constant space. An idle large item is not reported until
+its next write, a shrunk one stays for up to 10 minutes, and a new leader starts from 0. A restore stores items without folding, so they too appear at their next write.

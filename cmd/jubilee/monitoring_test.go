@@ -108,6 +108,7 @@ func TestMetricsFollowTheClusterAndCoverRulesDashboardAndDocs(t *testing.T) {
 	up.readThroughAPI(t, "")
 	require.Equal(t, 1.0, sumMetric(t, `jubilee_coordinator_calls_total\{.*code="ok",method="Read"`, up.Coordinators...))
 	require.Positive(t, sumMetric(t, `jubilee_agent_events_total\{.*event="C5 commit CAS"`, up.StorageNodes...))
+	require.Positive(t, sumMetric(t, `jubilee_agent_largest_item_usage_ratio`, up.StorageNodes...))
 
 	var pages string
 	for _, node := range []upNode{up.StorageNodes[0], up.StorageNodes[1], up.StorageNodes[2], up.Coordinators[0]} {

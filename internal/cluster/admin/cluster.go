@@ -51,6 +51,8 @@ type ClusterStatus struct {
 	OldestUndecided *UndecidedTransaction `json:"oldest_undecided"`
 	// HotKeys lists the most often written keys, in descending order of rate.
 	HotKeys []*adminpb.HotKey `json:"hot_keys"`
+	// LargestItem is the recently written item that was closest to a limit, or nil.
+	LargestItem *adminpb.ItemUsage `json:"largest_item"`
 	// PinnedSnapshots maps the timestamp of each unfinished backup or export to the number of shards that pin it.
 	PinnedSnapshots map[uint64]int `json:"pinned_snapshots"`
 	// Membership describes the placement table.
@@ -267,6 +269,9 @@ func (s *ClusterStatus) addAgent(shard int, agent *adminpb.AgentStatus) {
 		s.PinnedSnapshots[snapshotTs]++
 	}
 	s.HotKeys = append(s.HotKeys, agent.GetHotKeys()...)
+	if agent.GetLargestItem().GetUsageRatio() > s.LargestItem.GetUsageRatio() {
+		s.LargestItem = agent.LargestItem
+	}
 	if agent.GetOldestUndecidedId() != "" && (s.OldestUndecided == nil || agent.OldestUndecidedSeconds > s.OldestUndecided.AgeSeconds) {
 		s.OldestUndecided = &UndecidedTransaction{TransactionID: agent.OldestUndecidedId, Shard: shard, AgeSeconds: agent.OldestUndecidedSeconds}
 	}

@@ -17,6 +17,7 @@ func summarizeExample(options *adminpb.StatusOptions) *ClusterStatus {
 		return &adminpb.AgentStatus{
 			IsScanned: true, TentativeVersions: count, Tombstones: 2 * count, StatusRecords: new(3 * count), UndecidedAttempts: 1,
 			OldestUndecidedId: id, OldestUndecidedSeconds: float64(count), HotKeys: []*adminpb.HotKey{{Key: "key of " + id, WritesPerSecond: count}},
+			LargestItem: &adminpb.ItemUsage{Key: id, UsageRatio: float64(count) / 100},
 		}
 	}
 	return summarizeNodes("cluster", placement, []NodeReport{
@@ -43,6 +44,7 @@ func TestSummaryCountsEachShardOnce(t *testing.T) {
 		{Shard: 1, Replicas: []uint32{2, 3, 1}, Leader: 2, IsServing: true, VotingReplicaCount: 1},
 	}, status.Shards)
 	require.Equal(t, "key of older", status.HotKeys[0].Key)
+	require.Equal(t, "older", status.LargestItem.GetKey())
 	require.Nil(t, summarizeExample(nil).StatusRecords)
 }
 

@@ -25,6 +25,8 @@ type Statistics struct {
 	OldestUndecided    record.Attempt
 	OldestUndecidedAge time.Duration
 	HotKeys            []HotKey
+	// LargestItem is the recently written item that was closest to a limit.
+	LargestItem ItemUsage
 	// PinnedSnapshots has the timestamp of each stored pin.
 	PinnedSnapshots []uint64
 	// IsRestoring reports that the shard is closed (S8).
@@ -53,6 +55,7 @@ func (a *Agent) GetStatistics() Statistics {
 		CachedStatuses:  a.statuses.length,
 		Watches:         a.watches.GetStatistics(),
 		Feeds:           a.feeds.GetStatistics(),
+		LargestItem:     a.largestItem.getLargestItem(a.now),
 		PathCounts:      make(map[string]uint64, pathCount),
 	}
 	for _, pin := range a.storedShard.GetSnapshotPins() {

@@ -208,6 +208,7 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 			continue
 		}
 		k.base.Fold(&v.Write, a.now)
+		a.largestItem.recordWrite(k.key, k.base.GetItem(), a.now)
 		k.countVersion(v, -1)
 		a.updateChunks(k, &v.Footprint)
 		a.deferWrite(k)

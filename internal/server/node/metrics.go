@@ -147,11 +147,12 @@ func collectAgentMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 		}
 		sink.emitMetric(gauge.name, gauge.help, sum)
 	}
-	var oldestSeconds, highestRate, feedBytes, feedLagSeconds float64
+	var oldestSeconds, highestRate, feedBytes, feedLagSeconds, usageRatio float64
 	for _, replica := range replicas {
 		oldestSeconds = max(oldestSeconds, replica.Agent.GetOldestUndecidedSeconds())
 		feedBytes += float64(replica.Agent.GetFeedBytes())
 		feedLagSeconds = max(feedLagSeconds, replica.Agent.GetFeedLagSeconds())
+		usageRatio = max(usageRatio, replica.Agent.GetLargestItem().GetUsageRatio())
 		for _, hotKey := range replica.Agent.GetHotKeys() {
 			highestRate = max(highestRate, float64(hotKey.WritesPerSecond))
 		}
@@ -159,6 +160,8 @@ func collectAgentMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 	sink.emitMetric("agent_oldest_undecided_seconds", "Age of the oldest undecided attempt.", oldestSeconds)
 	sink.emitMetric("agent_feed_bytes", "Size of the change feeds of the shards that this node leads.", feedBytes)
 	sink.emitMetric("agent_feed_lag_seconds", "Age of the oldest write that the consumers of a change feed cannot read yet.", feedLagSeconds)
+	sink.emitMetric("agent_largest_item_usage_ratio",
+		"Highest fraction of its size or entry limit that a recently written item has used.", usageRatio)
 	sink.emitMetric("agent_hottest_key_writes_per_second", "Write rate of the most often written key; 0 if no key is hot.", highestRate)
 }
 

@@ -127,6 +127,9 @@ func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOpt
 		converted.OldestUndecidedId = statistics.OldestUndecided.ID.String()
 		converted.OldestUndecidedSeconds = statistics.OldestUndecidedAge.Seconds()
 	}
+	if largest := statistics.LargestItem; largest.Ratio > 0 {
+		converted.LargestItem = &adminpb.ItemUsage{Key: largest.Key, UsageRatio: largest.Ratio}
+	}
 	for _, hotKey := range statistics.HotKeys {
 		converted.HotKeys = append(converted.HotKeys, &adminpb.HotKey{Key: hotKey.Key, WritesPerSecond: uint32(hotKey.WritesPerSecond)})
 	}

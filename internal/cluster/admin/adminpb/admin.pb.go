@@ -1923,10 +1923,12 @@ type AgentStatus struct {
 	FeedBytes      uint64  `protobuf:"varint,50,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
 	FeedLagSeconds float64 `protobuf:"fixed64,51,opt,name=feed_lag_seconds,json=feedLagSeconds,proto3" json:"feed_lag_seconds,omitempty"`
 	// Set if undecided_attempts is not 0.
-	OldestUndecidedId      string            `protobuf:"bytes,11,opt,name=oldest_undecided_id,json=oldestUndecidedId,proto3" json:"oldest_undecided_id,omitempty"`
-	OldestUndecidedSeconds float64           `protobuf:"fixed64,12,opt,name=oldest_undecided_seconds,json=oldestUndecidedSeconds,proto3" json:"oldest_undecided_seconds,omitempty"`
-	HotKeys                []*HotKey         `protobuf:"bytes,13,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	PathCounts             map[string]uint64 `protobuf:"bytes,14,rep,name=path_counts,json=pathCounts,proto3" json:"path_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	OldestUndecidedId      string    `protobuf:"bytes,11,opt,name=oldest_undecided_id,json=oldestUndecidedId,proto3" json:"oldest_undecided_id,omitempty"`
+	OldestUndecidedSeconds float64   `protobuf:"fixed64,12,opt,name=oldest_undecided_seconds,json=oldestUndecidedSeconds,proto3" json:"oldest_undecided_seconds,omitempty"`
+	HotKeys                []*HotKey `protobuf:"bytes,13,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	// Of the items written in the last 5 to 10 minutes, the one that was closest to a limit.
+	LargestItem *ItemUsage        `protobuf:"bytes,60,opt,name=largest_item,json=largestItem,proto3" json:"largest_item,omitempty"`
+	PathCounts  map[string]uint64 `protobuf:"bytes,14,rep,name=path_counts,json=pathCounts,proto3" json:"path_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Agents that stopped by themselves under the current leader, and the reason of the last one.
 	ReplacementCount uint32 `protobuf:"varint,15,opt,name=replacement_count,json=replacementCount,proto3" json:"replacement_count,omitempty"`
 	LastError        string `protobuf:"bytes,16,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
@@ -2087,6 +2089,13 @@ func (x *AgentStatus) GetHotKeys() []*HotKey {
 	return nil
 }
 
+func (x *AgentStatus) GetLargestItem() *ItemUsage {
+	if x != nil {
+		return x.LargestItem
+	}
+	return nil
+}
+
 func (x *AgentStatus) GetPathCounts() map[string]uint64 {
 	if x != nil {
 		return x.PathCounts
@@ -2122,6 +2131,59 @@ func (x *AgentStatus) GetIsRestoring() bool {
 	return false
 }
 
+type ItemUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The greater of its size and its entry count, each divided by its limit.
+	UsageRatio    float64 `protobuf:"fixed64,2,opt,name=usage_ratio,json=usageRatio,proto3" json:"usage_ratio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemUsage) Reset() {
+	*x = ItemUsage{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemUsage) ProtoMessage() {}
+
+func (x *ItemUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemUsage.ProtoReflect.Descriptor instead.
+func (*ItemUsage) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ItemUsage) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ItemUsage) GetUsageRatio() float64 {
+	if x != nil {
+		return x.UsageRatio
+	}
+	return 0
+}
+
 type HotKey struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2132,7 +2194,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2206,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2219,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HotKey) GetKey() string {
@@ -2362,7 +2424,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\x127\n" +
 	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollback\x12\x1f\n" +
 	"\vquorum_size\x18y \x01(\rR\n" +
-	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xa9\b\n" +
+	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xe9\b\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2386,7 +2448,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x10feed_lag_seconds\x183 \x01(\x01R\x0efeedLagSeconds\x12.\n" +
 	"\x13oldest_undecided_id\x18\v \x01(\tR\x11oldestUndecidedId\x128\n" +
 	"\x18oldest_undecided_seconds\x18\f \x01(\x01R\x16oldestUndecidedSeconds\x123\n" +
-	"\bhot_keys\x18\r \x03(\v2\x18.jubilee.admin.v1.HotKeyR\ahotKeys\x12N\n" +
+	"\bhot_keys\x18\r \x03(\v2\x18.jubilee.admin.v1.HotKeyR\ahotKeys\x12>\n" +
+	"\flargest_item\x18< \x01(\v2\x1b.jubilee.admin.v1.ItemUsageR\vlargestItem\x12N\n" +
 	"\vpath_counts\x18\x0e \x03(\v2-.jubilee.admin.v1.AgentStatus.PathCountsEntryR\n" +
 	"pathCounts\x12+\n" +
 	"\x11replacement_count\x18\x0f \x01(\rR\x10replacementCount\x12\x1d\n" +
@@ -2397,7 +2460,11 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fPathCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +
-	"\x0f_status_recordsJ\x04\b \x10!R\x17retained_status_records\"F\n" +
+	"\x0f_status_recordsJ\x04\b \x10!R\x17retained_status_records\">\n" +
+	"\tItemUsage\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
+	"\vusage_ratio\x18\x02 \x01(\x01R\n" +
+	"usageRatio\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\rR\x0fwritesPerSecondB8Z6jubilee.example/jubilee/internal/cluster/admin/adminpbb\x06proto3"
@@ -2414,7 +2481,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
@@ -2436,11 +2503,12 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*ControllerStatus)(nil),    // 17: jubilee.admin.v1.ControllerStatus
 	(*ReplicaStatus)(nil),       // 18: jubilee.admin.v1.ReplicaStatus
 	(*AgentStatus)(nil),         // 19: jubilee.admin.v1.AgentStatus
-	(*HotKey)(nil),              // 20: jubilee.admin.v1.HotKey
-	nil,                         // 21: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	nil,                         // 22: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 23: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 24: jubilee.topology.v1.Change
+	(*ItemUsage)(nil),           // 20: jubilee.admin.v1.ItemUsage
+	(*HotKey)(nil),              // 21: jubilee.admin.v1.HotKey
+	nil,                         // 22: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 23: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 24: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 25: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
@@ -2448,12 +2516,12 @@ var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
 	8,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
 	4,  // 4: jubilee.admin.v1.Request.accept_store_loss:type_name -> jubilee.admin.v1.StoreLossAcceptance
-	24, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	25, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 6: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
 	3,  // 7: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
 	12, // 8: jubilee.admin.v1.Request.raise_version_state:type_name -> jubilee.admin.v1.VersionState
 	10, // 9: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	21, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	22, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
 	5,  // 11: jubilee.admin.v1.NodeStatus.store_halt:type_name -> jubilee.admin.v1.StoreHalt
 	11, // 12: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
 	18, // 13: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
@@ -2461,16 +2529,17 @@ var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	14, // 15: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
 	15, // 16: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
 	13, // 17: jubilee.admin.v1.NodeStatus.version:type_name -> jubilee.admin.v1.VersionStatus
-	22, // 18: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	23, // 18: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
 	16, // 19: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
 	19, // 20: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	20, // 21: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	23, // 22: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 21: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	20, // 22: jubilee.admin.v1.AgentStatus.largest_item:type_name -> jubilee.admin.v1.ItemUsage
+	24, // 23: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -2496,7 +2565,7 @@ func file_jubilee_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
