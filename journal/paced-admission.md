@@ -83,3 +83,31 @@ A relayed request waits twice: at its relay, and for its proposal. The gain is s
 ## Profile-guided optimization: not kept
 
 With a profile of nodes and client, two clusters ran side by side on four cores three times. The nodes took 196, 289 and 298 µs, against 192, 319 and 291 without it.
+
+## Result
+
+8b23ec4e against 4fd044c7, which has the other changes of that hour too. Six nodes, three alternating, checked runs of 2 s. Cells are the median transactions per core with their range, and the median commit p50/p99 and read p50.
+
+| Load | 8b23ec4e | 4fd044c7 |
+|---|---|---|
+| 4,500/s | 583 (572-587); 6.8/11.1; 2.7 | 1,023 (988-1,037); **7.5/14.5; 3.2** |
+| The same with `GOMAXPROCS=2` | 970 (965-1,005); 8.3/17.1; 4.3 | 1,152 (1,149-1,194); 7.2/15.5; 3.7 |
+| 25,000/s | 1,849 (1,764-1,883); 13.7/24; 5.8 | 2,108 (2,075-2,163); **14.5/39**; 6.2 |
+| 9,000/s with `--cache-mib=8` | 811 (809-829); 12.6/22; 5.5 | 1,036 (996-1,052); **14.9/33; 6.9** |
+| 32 callers | 735; 5,948/s | 1,167; **5,638/s** |
+| 2,048 callers | 2,717; 68,487/s | 2,738; **64,484/s** |
+
+The regression with two permits is gone. The target of twice the transactions per core at equal latency is missed: this is 1.76 times, with a tenth more latency. The peak did not improve.
+A write whose key comes from the disk probably waits for a second interval, like a relayed one. Letting proposals run in every cycle would avoid that. It measured the same as the default at 4,500/s and 25,000/s, and is the next thing to try.
+
+On four cores of a loaded host, with three nodes, one series of `width.sh` (four shapes, the hot list and `hot-update`) was 13 to 56% faster than 8b23ec4e.
+
+**The tail of a failover is longer than in 8b23ec4e, and I did not find the cause.** With `--scenario kill` at 2,250/s on those cores, four runs each:
+
+| Build | Outage, ms | Commit p99; maximum of the affected calls, ms |
+|---|---|---|
+| 8b23ec4e | 51-116 | 132-299; 269-415 |
+| 14c237ba, before these changes | 60-105 | 204-807; 443-2,074 |
+| 1adb1a20, with them | 61-128 | 305-764; 1,364-2,472 |
+
+Three shorter runs of 1d0f6ff9 had a p99 of 423 to 615 ms. With `--scenario pause`, the outage was 561 to 620 ms against 539 to 556, and the p99 2.4 against 2.0 s.
