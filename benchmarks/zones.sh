@@ -3,10 +3,10 @@
 # commit p50, worse p99 in ms, and failed calls.
 # Usage: benchmarks/zones.sh JUBILEE_BINARY FAULT..., where FAULT is kill, pause, cut, power-loss or packet-loss.
 # It needs root, iproute2, nftables and jq, and runs in its own network namespaces. With at least 4 more cores than
-# NODE_COUNT, each node has one core, and the clients have the others. The variables below set the size and the load.
+# STORAGE_NODES, each node has one core, and the clients have the others. The variables below set the size and the load.
 set -euo pipefail
 [ "${1:-}" = --isolated ] || exec unshare --net "$0" --isolated "$@"
-binary=$(realpath "$2") faults=("${@:3}") node_count=${NODE_COUNT:-6} loss_percent=${LOSS_PERCENT:-3}
+binary=$(realpath "$2") faults=("${@:3}") node_count=${STORAGE_NODES:-6} loss_percent=${LOSS_PERCENT:-3}
 normal_seconds=${NORMAL_SECONDS:-8} fault_seconds=${FAULT_SECONDS:-15} return_seconds=${RETURN_SECONDS:-15}
 bench_flags=(--workload boards --rate "${RATE:-2500}" --clients "${CLIENT_COUNT:-16}" --keys "${KEY_COUNT:-100000}" --max-outstanding 65536)
 for fault in "${faults[@]}"; do
@@ -26,8 +26,8 @@ unshare --net sleep infinity &
 in_zone=(nsenter --net --target $!)
 until [ "$(readlink "/proc/$!/ns/net")" != "$(readlink /proc/self/ns/net)" ]; do sleep 0.01; done
 ip link add uplink type veth peer name uplink netns $!
-ip -batch - <<<$'link set lo up\nlink set uplink up\naddress add 10.77.0.1/24 dev uplink'
-"${in_zone[@]}" ip -batch - <<<$'link set lo up\nlink set uplink up\naddress add 10.77.0.2/24 dev uplink'
+ip -batch - <<<$'link set lo up\nlink set uplink up\naddress add 192.0.2.1/24 dev uplink'
+"${in_zone[@]}" ip -batch - <<<$'link set lo up\nlink set uplink up\naddress add 192.0.2.2/24 dev uplink'
 
 set_loss() {
   local rules="table ip loss {}; delete table ip loss; table ip loss { chain input { type filter hook input priority 0;
@@ -63,7 +63,7 @@ end_fault() {
 }
 
 zones=(c a b) hosts=()
-for node in $(seq "$node_count"); do hosts+=("10.77.0.$((node % 3 ? 1 : 2)):$((7000 + node))@${zones[node % 3]}"); done
+for node in $(seq "$node_count"); do hosts+=("192.0.2.$((node % 3 ? 1 : 2)):$((7000 + node))@${zones[node % 3]}"); done
 "$binary" init --output-dir "$directory/cluster" --storage-hosts "$(join_words "${hosts[@]}")" --shards $((5 * node_count)) >/dev/null
 echo "tuning: {${TUNING:-}}" >>"$JUBILEE_CONFIG"
 for node in $(seq "$node_count"); do start_node "$node"; done
