@@ -42,7 +42,10 @@ func TestQueuedEntriesOfSeveralShardsCauseNoElection(t *testing.T) {
 	for _, entryBytes := range []int{100 << 10, 900 << 10, 2 << 20} {
 		t.Run(fmt.Sprint(entryBytes, " bytes"), func(t *testing.T) {
 			runWithSlowShards(t, shardCount, 0, func(t *testing.T, c *slowCluster) {
-				initialShards := c.getStatus(2).Shards
+				var initialTerms []uint64
+				for shard, ids := range c.replicas { // A follower may not have heard of the first election yet.
+					initialTerms = append(initialTerms, c.getStatus(ids[0]).Shards[shard].Term)
+				}
 				var group sync.WaitGroup
 				for _, shard := range []int{0, 3, 6} {
 					for range maxInflightBytes / entryBytes {
@@ -56,7 +59,7 @@ func TestQueuedEntriesOfSeveralShardsCauseNoElection(t *testing.T) {
 				group.Wait()
 				c.requireEqualReplicas()
 				for shard, status := range c.getStatus(2).Shards {
-					require.Equal(t, initialShards[shard].Term, status.Term, "term of shard %d", shard)
+					require.Equal(t, initialTerms[shard], status.Term, "term of shard %d", shard)
 				}
 			})
 		})
