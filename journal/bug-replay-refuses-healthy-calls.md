@@ -59,4 +59,4 @@ At b1dfc132, on a lightly loaded host, 50 of 5,305 healthy commits failed after 
 
 ## Fixed
 
-The suspected queries were one of [three causes](overload-latency.md#after-an-outage). That test then passed 100 of 100 runs, and is no longer allowed to fail.
+The suspected queries were one of [several causes](overload-latency.md#after-an-outage). That test then passed 180 of 180 runs, and is no longer allowed to fail.

@@ -24,7 +24,7 @@ Three nodes with `GOMEMLIMIT=384MiB` on four cores of a busy host. After reads o
 | Before | 498; 533; 476 | 11 to 24 |
 | The pool alone | 460; 536; 535 | 15 to 21 |
 | Also, an unused item that exceeds its shard's cache is evicted while other classes borrow | 492 | **30, then 0 to 3** |
-| Also, large Prepares wait while the store is full, and their queue keeps its former size | **455** | 36 to 41 |
+| Also, large Prepares wait while the store is full, and their queue keeps its former size | **455**; 444 | 36 to 41; 17 to 35 with refusals, at a host load above 100 |
 
 **Wrong guess: the limits' sum was the cause.** Heap profiles above 440 MiB had little in any queue that had a limit. They showed two other causes:
 

@@ -32,6 +32,23 @@ An experimental build multiplied each report by a constant. At 8,000/s the p99 w
 
 Severity changes nothing until calls are refused anyway. It cannot sustain itself unless a factor of 2 costs a fifth of the throughput, and the earlier measurements on VMs put that at a tenth.
 
+## Result on real processes
+
+The same VM, with three clusters at a time and alternating builds. The later build also has other work, which halves its median at 8,000/s. 36,000/s followed 8,000/s directly, and lasted 10 s.
+Ranges cover six runs with 16 clients, and three with 1,000. The host withheld CPU time in the first run of the earlier build.
+
+| | Before | After |
+|---|---|---|
+| 16 clients, 8,000/s: p99 | 46-155 | 43-96 |
+| 36,000/s, last 7 s: done per second | 6,896-12,093 | **14,573-17,550** |
+| Median second's p99 | 2,957-4,465 | **236-546**, which is 4 to 12 times that of the first phase at 8,000/s |
+| p99 of all 10 s; failures other than refusals | 4,624-4,854; 1,166-9,697 | 715-1,348; none |
+| 1,000 clients, 18,000/s against a peak of at least 10,000: done per second | 4,180-5,870 | 7,236-8,002 |
+| Their p99; failures other than refusals | 4,919-4,956; 7,016-16,294 | **4,499-4,596**; 1,926-3,874 |
+
+So 16 clients exceed the target for goodput, and meet the one for latency only in their best runs. 1,000 clients on three nodes miss both.
+A mild overload is now the worse case: at 16,000/s nearly nothing was refused, so the queues stayed long, and only 12,300 to 14,500 were done.
+
 ## What failed
 
 | Attempt | Result |
@@ -46,17 +63,23 @@ Severity changes nothing until calls are refused anyway. It cannot sustain itsel
 
 ## After an outage
 
-A trace of [the replay](bug-replay-refuses-healthy-calls.md) showed three causes. Runs of its test that failed:
+A trace of [the replay](bug-replay-refuses-healthy-calls.md) showed several causes. Runs of its test that failed:
 
 | After this change | Failed |
 |---|---|
 | None | 19 of 20 |
 | A parked commit no longer sends its status query, outside the window. 500 of those had saturated the returning node for 1.5 s. | 8 of 32 |
 | A reply's own delay counts for at most twice the report. One that included the outage had counted as 5 s of queueing. | 2 of 60 |
-| A call that has yielded long enough still waits while its node reports over 112 ms, for half of its remaining time. | 0 of 100 |
+| A call that has yielded long enough still waits while its node reports over 112 ms, for half of its remaining time. | 0 of 100, but 5 of 72 on a later build |
+| Instead, no call of an outage of 2 s or more bypasses the window of resumed calls. A failover's calls no longer wait longer. | 3 of 140 |
+| Beside new calls, such a call costs four times as much in that window. All clients had seen the same spare capacity at once. | 0 of 180 |
+
+Letting every call wait until its deadline after such an outage failed 5 of 120, with timeouts of healthy calls that had been parked briefly.
 
 ## Not reached
 
+- On 42 VMs, 63,000/s had a p99 of 3.1 s, with 28% refused. The refusals name single nodes. Severity applies to all nodes of a client, and whether that cost goodput there was not measured.
+- Flow control was to end with half of its 14 mechanisms. The [memory pool](memory-pool.md) joined five, and severity added one.
 - **Very small clients react too late.** With 7 calls per second each, 160 clients need 0.7 s to see the overload. Commits then outlast the orphan timeout, and the model does under 10% for 6 s. At four times the capacity it had not recovered after 16 s.
 - A gradual slowdown of a link or an outside store is no step, and nothing at the node tells it from a slight overload. It still counts as normal only after 5 to 20 s.
 - Clients still learn a normal latency, for the queues in their own process and connections.

@@ -37,6 +37,8 @@ A seccomp filter delayed each `fsync` and `fdatasync`. The build preceded the as
 
 In the model, syncs of 150 ms got 1,676 of 4,000 calls refused without the sync time, and none with it (`TestLoadIsNotRefusedWhenSyncsBecomeSlower`).
 
+Later, a filter also hid each asynchronous append's completion until its delay had passed. Over the 25 s after a slowdown to 50 ms, 0.4.0 then failed 3.2%, and this release none in two runs, at a commit p50 of 220 to 244 ms.
+
 ## Cost in an overload
 
 At twice the model's capacity with syncs of 50 ms, 1,596 to 1,651 of 3,600 calls were done, against 1,609 to 1,698 without the sync time. The median rose from 389-428 to 456-486 ms,

@@ -72,19 +72,21 @@ type Cluster struct {
 
 // Host runs the calls of one client under one configuration. Its methods are safe for concurrent use.
 type Host struct {
-	options          Options
-	cluster          Cluster
-	router           router.Router
-	loop             *eventloop.Loop // That of a router.Client, or nil.
-	polling          pollingPolicy
-	origin           time.Time
-	stripes          []*stripe
-	isClosed         atomic.Bool
-	inFlightCount    atomic.Int64
-	nodes            nodeTable
-	gate             clientGate
-	resumeGate       gate         // See admitResumedCall.
-	newCallsUntil    atomic.Int64 // A time.Duration. See hasSpareCapacity.
+	options       Options
+	cluster       Cluster
+	router        router.Router
+	loop          *eventloop.Loop // That of a router.Client, or nil.
+	polling       pollingPolicy
+	origin        time.Time
+	stripes       []*stripe
+	isClosed      atomic.Bool
+	inFlightCount atomic.Int64
+	nodes         nodeTable
+	gate          clientGate
+	resumeGate    gate         // See admitResumedCall.
+	newCallsUntil atomic.Int64 // A time.Duration. See hasSpareCapacity.
+	// longOutageEnd is the time.Duration at which the latest outage of at least longOutage ended.
+	longOutageEnd    atomic.Int64
 	shedder          shedder
 	largeCommits     *bulk.Limiter
 	tracer           trace.Tracer // nil without a TracerProvider.

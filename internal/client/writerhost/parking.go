@@ -19,6 +19,8 @@ const (
 	maxYieldInterval = 500 * time.Millisecond
 	// After reportDelay, the reports show a queue of up to that length that an operation has joined. A slow disk only delays its end.
 	reportDelay = sparseTarget
+	// longOutage exceeds a failover.
+	longOutage = 2 * time.Second
 	// A client has new calls for newCallLifetime after an operation has ended whose call was never parked.
 	newCallLifetime = 2 * time.Second
 )
@@ -47,24 +49,31 @@ func getParkObserver(ctx context.Context) ParkObserver {
 // admitResumedCall waits until an operation that was parked at parkedAt may resume. A node's report does not include the operations
 // that have only just resumed, so Host.resumeGate limits their number. release, which may be repeated, must follow when the operation ends or is parked.
 func (h *Host) admitResumedCall(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) (release func()) {
-	for end := getYieldEnd(parkedAt, deadline, h.getElapsed()); ; h.resumeGate.removeCost(requestCost) {
+	h.recordOutage(parkedAt, h.getElapsed())
+	for end := getYieldEnd(parkedAt, deadline, h.getElapsed()); ; {
+		cost := h.getResumeCost(parkedAt)
 		h.yieldToNewCalls(ctx, w, parkedAt, end)
 		if h.resumeGate.usedCost.Load() == 0 && h.resumeGate.queueLength.Load() == 0 { // An unused limit says nothing about the present load.
 			h.resumeGate.limit.Store(minLimit)
 		}
-		if timeout := end - h.getElapsed(); timeout <= 0 || len(w.events) > 0 || ctx.Err() != nil || h.resumeGate.waitForRoom(ctx, requestCost, timeout, 0) != nil {
-			h.yieldUntil(ctx, w, parkedAt, (h.getElapsed()+deadline)/2, h.isBelowSaturation)
-			return func() {}
+		if timeout := end - h.getElapsed(); timeout <= 0 || len(w.events) > 0 || ctx.Err() != nil || h.resumeGate.waitForRoom(ctx, cost, timeout, 0) != nil {
+			// The backlog of a long outage takes all spare capacity, so its youngest calls must not pass the gate either.
+			if end == deadline || int64(parkedAt) >= h.longOutageEnd.Load() {
+				return func() {}
+			}
+			end = deadline
+			continue
 		}
 		if h.hasSpareCapacity(w.shards, h.getElapsed()) {
-			return h.scheduleResumeRelease(slices.Clone(w.shards))
+			return h.scheduleResumeRelease(slices.Clone(w.shards), cost)
 		}
+		h.resumeGate.removeCost(cost)
 	}
 }
 
 // scheduleResumeRelease removes an operation from Host.resumeGate after reportLifetime, or after reportDelay if it only waits for the store,
 // unless the result is called earlier. The limit grows if the nodes of shards then still have spare capacity.
-func (h *Host) scheduleResumeRelease(shards []int) (release func()) {
+func (h *Host) scheduleResumeRelease(shards []int, cost int64) (release func()) {
 	release = sync.OnceFunc(func() {
 		load, now := maxLoad, h.getElapsed()
 		if h.hasSpareCapacity(shards, now) {
@@ -73,7 +82,7 @@ func (h *Host) scheduleResumeRelease(shards []int) (release func()) {
 		h.resumeGate.mutex.Lock()
 		h.resumeGate.countReply(0, load, now)
 		h.resumeGate.mutex.Unlock()
-		h.resumeGate.removeCost(requestCost)
+		h.resumeGate.removeCost(cost)
 	})
 	time.AfterFunc(reportDelay, func() {
 		if now := h.getElapsed(); h.hasSpareCapacity(shards, now) && (!h.hasNewCalls(now) || !slices.ContainsFunc(shards, h.isSlowInTransit)) {
@@ -91,11 +100,9 @@ func getYieldEnd(parkedAt, deadline, now time.Duration) time.Duration {
 // yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity. An old one may
 // reach its deadline first. It joins no queue, where it would cause the shedding of new calls.
 func (h *Host) yieldToNewCalls(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) {
-	h.yieldUntil(ctx, w, parkedAt, getYieldEnd(parkedAt, deadline, h.getElapsed()), h.hasSpareCapacity)
-}
-
-func (h *Host) yieldUntil(ctx context.Context, w *waiter, parkedAt, end time.Duration, mayResume func([]int, time.Duration) bool) {
-	for now := h.getElapsed(); now < end && len(w.events) == 0 && !mayResume(w.shards, now); now = h.getElapsed() {
+	now := h.getElapsed()
+	end := getYieldEnd(parkedAt, deadline, now)
+	for ; now < end && len(w.events) == 0 && !h.hasSpareCapacity(w.shards, now); now = h.getElapsed() {
 		if wait.ForDuration(ctx, min(rand.N(min(maxYieldInterval, (now-parkedAt)/8+1)), end-now)) != nil {
 			return
 		}
@@ -117,13 +124,20 @@ func (h *Host) isSlowInTransit(shard int) bool {
 	return time.Duration(found.transitTime.Load()) > maxSpareQueueing
 }
 
-// isBelowSaturation is the weaker condition for an operation that has yielded long enough. Without it, the
-// operation would raise the queue to the point at which new calls are refused.
-func (h *Host) isBelowSaturation(shards []int, now time.Duration) bool {
-	return !h.hasNewCalls(now) || !slices.ContainsFunc(shards, func(shard int) bool {
-		found, _ := h.findNode(shard)
-		return now-time.Duration(found.reportedAt.Load()) < reportLifetime && time.Duration(found.queueing.Load()) > sparseTarget
-	})
+// getResumeCost slows the backlog of a long outage while new calls compete with it. All clients have one, and they
+// see the same spare capacity at the same time.
+func (h *Host) getResumeCost(parkedAt time.Duration) int64 {
+	if int64(parkedAt) < h.longOutageEnd.Load() && h.hasNewCalls(h.getElapsed()) {
+		return 2 * minLimit
+	}
+	return requestCost
+}
+
+// recordOutage sets longOutageEnd when the first operation of such an outage may resume.
+func (h *Host) recordOutage(parkedAt, now time.Duration) {
+	if now-parkedAt >= longOutage && int64(parkedAt) >= h.longOutageEnd.Load() {
+		h.longOutageEnd.Store(int64(now))
+	}
 }
 
 // hasSpareCapacity reports whether a resumed operation may use the nodes of shards. A node's window and report also follow a disk that has
