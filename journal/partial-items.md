@@ -13,7 +13,7 @@ A request loaded each of its items whole, and kept them until it ended. Sixty li
 | Keep the chunks encoded, with an index | Not built. It saves a factor of about 8 for small fields, but no factor bounds 1,000 keys. |
 | Load only the chunks with the requested names | Not built. The chunks are a log, so they need an index, and the limits of C4 need stored totals. Both are new formats, which 0.4.0 would erase. |
 | Always keep only the requested entries | Not built. Each read of another member would read all chunks again, however large the cache is. |
-| **Load a few items whole, and then free their unused entries, but only in a request that was refused before** | Chosen. No format or message changes, and a request within the budget frees nothing. |
+| **Load a few items whole, and then free their unused entries, but only in a request that was refused before** | Chosen. No format or message changes, and a request that never waits for the budget frees nothing. |
 
 ## Safety
 
@@ -42,6 +42,9 @@ The read selects a random member of every list and 900 small items, while a writ
 | 3 | Read | 11.6 s | 1.1, 1.2 s | 291 |
 | 15 | Commit | 20 of 20 refused | 0.6, 3.3 s | 422 |
 | 15 | Read | 13.7 s | 0.9, 1.4 s | 426 |
+
+**A later build timed out in 4 of 4 runs of that commit on 15 shards.** Probably the Prepares that fit the budget by themselves kept it until their attempt was aborted, while those of other shards waited.
+So a retried Prepare that has had to wait for the budget now also omits entries. Then 20 of 20 commits succeeded, the first in 3.8 s.
 
 ## Not reached
 

@@ -155,7 +155,7 @@ func (r *keyRequest) startLoads(loadedCount int) {
 	a, count := r.agent, len(r.pins)
 	if budget := a.config.LoadBudget; budget != nil {
 		r.requestReserve()
-		if r.isWide = r.isWide || r.exceedsLoadBudget(r.getDecodedBytes); r.isWide {
+		if r.isWide = r.isWide || r.needsReserve && r.isRetriedPrepare() || r.exceedsLoadBudget(r.getDecodedBytes); r.isWide {
 			r.omitUnusedEntries()
 		}
 		if r.refuseLoads() {
@@ -177,3 +177,10 @@ func (r *keyRequest) startLoads(loadedCount int) {
 
 // isLarge reports whether the load of k uses the budget, or would if its omitted entries were needed.
 func (k *keyState) isLarge() bool { return k.chargedBytes > 0 || k.isPostponed || k.base.IsPartial() }
+
+// isRetriedPrepare reports whether an earlier attempt of the request's commit has failed. The commit may be wide across
+// the shards of the process, each of whose Prepares would keep its items until all others have loaded theirs.
+func (r *keyRequest) isRetriedPrepare() bool {
+	prepare, isPrepare := r.handler.(*prepareRequest)
+	return isPrepare && prepare.attempt.Number > 1
+}

@@ -159,3 +159,20 @@ func TestUnusedItemBeyondTheCacheYieldsToRequests(t *testing.T) {
 		require.Equal(t, borrowedBytes == 0, h.agent.findKey(testKey) != nil)
 	}
 }
+
+// The undecided attempts stand for the Prepares of the same commit on other shards.
+func TestRetriedPrepareThatWaitedForLoadBudgetOmitsUnusedEntries(t *testing.T) {
+	for attemptNumber, isExpectedPartial := range map[uint32]bool{1: false, 2: true} {
+		keys := listTestKeys(budgetItemCount + 1)
+		h := newLargeItemHarness(t, keys, record.Operation_SET_FIELD)
+		for index, key := range keys {
+			transaction(len(keys)+index+1).sendPrepare(setField("b"), func(r *message.PrepareRequest) {
+				r.Keys[0].Key, r.Attempt.Number = key, attemptNumber
+			}).run(h)
+		}
+		h.advanceTime(h.agent.config.RetryInterval)
+		require.Len(t, h.listReceivers("prepared"), len(keys))
+		require.False(t, h.agent.findKey(keys[0]).base.IsPartial())
+		require.Equal(t, isExpectedPartial, h.agent.findKey(keys[budgetItemCount]).base.IsPartial())
+	}
+}
