@@ -59,3 +59,15 @@ But one limit of 4 ms is too wide. By calculation, 32 clients with one caller ea
 So each kind has a limit just above its latency in an idle cluster.
 
 In `benchmarks/compare` with 32 callers, Jubilee did 6,123 to 6,190 transactions/s and PostgreSQL 18 did 11,008 to 12,208. That is 0.55, as in the release. Its reads take 0.3 ms and ours 3.0, and commits 5.0 against 7.2.
+
+With those limits, 4a7d67cf against 8b23ec4e, in three alternating, checked runs of 1.5 s with `--clients 8 --closed-loop 1,8`:
+
+| Load | | 8b23ec4e | 4a7d67cf |
+|---|---|---|---|
+| One caller | Read p50 | 0.84 (0.83-0.85) | 0.61 (0.52-0.69) |
+| | Commit p50 | 2.88 (2.84-2.92) | 2.21 (1.95-2.26) |
+| | CPU: nodes; client | 5,426; 599 | 2,784; 1,085 |
+| Eight clients with one caller each | Transactions/s | 2,168 (1,869-2,272) | 2,281 (2,061-2,404) |
+| | CPU: nodes; client | 2,671; 529 | 1,315; 454 |
+
+So the ratios are 0.72 and 0.77, and the eight callers do not pay for polling.

@@ -31,3 +31,12 @@ In a profile of those nodes, no function of the agent, its host or the codecs ex
 
 At 750 transactions/s per node there were about 500 allocations per transaction. About two thirds were those of Raft and its frames. The agent's largest group was the closures
 and lists of each store batch, with about a tenth. [Removing allocations](protocol-allocation.md) had gained nothing before, so I left them.
+
+## Other interfaces
+
+7cc56e11 and the release ran at the same time on the same four cores, three times, with 256 callers, three nodes and one coordinator. The host was busy. Cells are the median transactions per core.
+
+| Build | Library | gRPC | JSON |
+|---|---|---|---|
+| 8b23ec4e | 2,190 | 1,648, or 0.75 | 1,020, or 0.47 |
+| 7cc56e11 | 2,306 | 1,760, or 0.76 | 1,035, or 0.45 |

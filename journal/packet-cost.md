@@ -52,7 +52,7 @@ The host was busy. Cells are three checked runs of 10 s, and the writes are from
 | 20 ms after the first frame | 84, 84, 86 | 43, 43, 43 | 951, 956, 1,040 | 3,808 |
 | **Ticks** | 72, 73, 75 | 39, 40, 41 | 825, 854, 902 | 3,873 |
 
-This was not measured on separate machines. Replies keep the first rule: only the last one of a round matters, and it waits 14 ms on average under either.
+A rerun on 42 machines had this change, but no build without it. Replies keep the first rule: only the last one of a round matters, and it waits 14 ms on average under either.
 
 ## Relays in a small cluster
 
@@ -77,7 +77,16 @@ The host delayed the first run of the last two series. With 3,000 callers, up to
 With one relay, a round of a transaction is one packet in each direction. So a small client now uses relays in any cluster, while replies report at least 60 clients and 10 ms of queueing.
 Without a queue the two further hops would only add latency. The rule regulates itself: a client returns to direct requests 2 s after the last such report. Release 0.4.0 serves the envelopes in a cluster of any size.
 
-**The peak with 1,000 clients is 0.58 to 0.72 of that with 16, and the target was 0.8.** The relays leave 1.8 packets per transaction in each direction, which is the number of its rounds, and double the frames.
+The peak with 1,000 clients was then 0.58 to 0.72 of that with 16. The relays leave 1.8 packets per transaction in each direction, which is the number of its rounds, and double the frames.
+
+4a7d67cf also has [fewer second rounds](overlapping-queries.md) and other changes. It alternated with the release on three one-core nodes, and both numbers of clients ran at the same time:
+
+| Build | 16 clients: transactions/s | 1,000 clients | Ratio; the target is 0.8 | CPU with 1,000: nodes; clients | Reads in one round |
+|---|---|---|---|---|---|
+| 8b23ec4e | 8,767; 12,744; 11,079 | 4,983; 7,181; 6,577 | 0.57; 0.56; 0.59 | 426; 569 | 33% |
+| 4a7d67cf | 10,896; 11,442; 12,325 | 8,146; 9,576; 9,482 | **0.75; 0.84; 0.77** | 306; 321 | 76% |
+
+[On 42 machines](zones-on-42-machines.md), which used relays before, 1,000 clients still have twice the median latency of 80, and `commits` from them still overloads.
 
 ### What I did not build
 
