@@ -32,6 +32,16 @@ All comparisons are with another link, so a uniformly bad network moves nothing.
 
 The report is one new flag in a frame, which needs cluster version 5. Safety is not involved: the rules only start or omit ordinary handovers and elections.
 
+## Results
+
+| Case | Before | After |
+|---|---|---|
+| 3% loss in one zone, six one-core nodes of an idle VM, 6,500/s: p99 of each second from the third on, against 14-27 ms | 82-894 ms | 13-34 ms |
+| The same at 2,500/s on shared cores: ratio of the commit p99 after 30 s | 4.5 | 1.2 |
+| 3% loss in all zones for 40 s; 2.5 times the peak for 40 s | | No node was degraded. |
+
+Each is one run. `benchmarks/zones.sh` repeats the first.
+
 ## Heavy loss
 
 With 30% of one node's outgoing packets lost, the first version let 1% of 40 s of calls fail in 1 of 20 runs, all in the first 5 s. Its last shard left after 1.5 to 4.2 s (12 runs):
@@ -41,6 +51,8 @@ the notice and the handover both cross the lossy links, and an election needed b
 - A follower with an unstable link to the leader joins the other follower's election, and campaigns if its log is longer. It forgets the leader exactly as after a lost connection.
   No read or commit relies on a leader's lease, so an election is safe at any time.
 - A preferred replica that has seen repeated stalls follows for 5 s instead of 1 s before it asks to lead. In 1 of those 12 runs, it still took its shards back once.
+
+The scenario then had no failed call in 20 runs.
 
 ## Options
 

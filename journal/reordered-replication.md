@@ -94,6 +94,7 @@ message, and a sparse client would then repeat its requests at each stall of a n
 | 50 | 175-187 | 950 | 436 |
 
 No call failed with loss. One control without loss, with 2 clients and the new code, had a p99 of 862 ms and 136 failures. The host's load is the likely cause.
+On an idle VM at 750/s, loss raised the commit p99 from 178 to 356 ms with 2 clients, and from 300 to 740 ms with 100, and no call failed. The p99 of reads rose 2.9 and 4.0 times.
 
 Without faults, at 10,000/s, the nodes used 372 to 378 µs per transaction before, and 373 to 381 µs now. The commit median was 14 to 25 ms before, and 19 to 23 ms now; it followed the VM's waits for its host.
 Three more pairs, alone on a VM, had 354 to 382 against 356 to 371 µs, medians of 9.1 to 11.5 against 8.6 to 10.1 ms, and a p99 of 16 to 33 against 16 to 21 ms.

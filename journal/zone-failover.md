@@ -19,7 +19,11 @@ A request also no longer waits for the reply to its earlier copy if the leader h
 | After | 1,221 and 1,068 ms | 2 |
 
 With the [later changes of flow control](overload-latency.md), three pauses of six nodes at 2,000/s had 943, 867 and 702 ms, and their returns 294, 197 and 277 ms.
-The election timeout of 0.5 s is now most of it.
+
+**That fix was incomplete.** On an idle 32-core VM, six one-core nodes at 6,500/s still had a worst second of 2.1 to 2.3 s after a pause, a cut or a power loss, as before it. I suspected the host's window,
+the backoff of blocked commits, and that of the agents' queries; a trace and two experiments excluded all three. A Writer measured the outage from its own last result of the shard.
+One of several Writers of a client, or a small client of a large cluster, can have had none for seconds, and then took a failover for a long outage. It now counts at most 250 ms before it found the shard down.
+On three nodes at 3,500/s and four busy cores, the worst second fell from 2,296-2,372 ms to 1,641 and 1,144 ms.
 
 ## What 133 failed nodes add
 
@@ -38,3 +42,8 @@ The 205 snapshots on the 42 machines were the [changed keys](restart-time.md) of
 A lower rate was not built: it conflicts with the target for the time until a restarted node votes, and one machine cannot show the cost of their network.
 
 The later seconds with timeouts coincided with moves of leaders from and to nodes whose hosts took 0.8 to 1.0 of their two cores. The double wait probably turned those short interruptions into timeouts.
+
+## 99 processes
+
+On one idle 32-core VM, 99 nodes and 24 clients had a peak of 17,600/s. A first run used 15,000/s, which is 85% of that instead of the intended 60%, and preceded the second fix above.
+A pause, a kill and a cut failed 0.6%, 1.6% and 6.6% of the calls of 10 s, and their returns 39%, 24% and 8% of 14 s. No answer was wrong. A returning zone takes its cores from the other nodes there.

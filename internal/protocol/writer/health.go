@@ -13,10 +13,11 @@ import (
 // silent starts a probe. An unanswered probe, or maxRedirectCount redirects, marks the shard down.
 // Any result marks it up. A request that only waits in a healthy agent therefore never marks it down.
 type shardHealth struct {
-	lastResultAt time.Duration
-	probe        *probe
-	parkedCount  int
-	isDown       bool
+	// downAt is when isDown was last set.
+	lastResultAt, downAt time.Duration
+	probe                *probe
+	parkedCount          int
+	isDown               bool
 }
 
 // probe is a status query that waits for nothing but the shard's store.
@@ -86,7 +87,7 @@ func (w *Writer) markShardDown(shard int) {
 		return
 	}
 	w.countPath("shard marked down")
-	w.shards[shard].isDown = true
+	w.shards[shard].isDown, w.shards[shard].downAt = true, w.now
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isLive && r.getShard() == shard && !r.isProbe() {
@@ -101,7 +102,8 @@ func (w *Writer) markShardDown(shard int) {
 // markShardUp records that shard gave a result to receiver.
 func (w *Writer) markShardUp(shard int, receiver *task) {
 	health := &w.shards[shard]
-	outage := w.now - health.lastResultAt
+	// A Writer that seldom uses the shard had its last result long before the outage.
+	outage := w.now - max(health.lastResultAt, health.downAt-w.config.MaxTimeout/4)
 	health.lastResultAt, health.isDown = w.now, false
 	if isSuspected := &w.config.SuspectedShards[shard]; isSuspected.Load() { // A store for each result would be contended.
 		isSuspected.Store(false)

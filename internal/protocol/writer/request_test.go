@@ -278,6 +278,7 @@ func TestBacklogOfAFailoverResumesAtOnce(t *testing.T) {
 	h, peer := newHarness(t), &Peer{}
 	h.writer.config.FindPeer = func(int) (*Peer, time.Duration) { return peer, time.Second }
 	h.writer.markShardUp(1, nil)
+	h.advanceTime(time.Minute) // The shard is healthy, but unused.
 	for range readCount {
 		h.startRead(1)
 	}
@@ -286,6 +287,6 @@ func TestBacklogOfAFailoverResumesAtOnce(t *testing.T) {
 	h.takeMessages("Read 1")
 	peer = &Peer{}
 	h.writer.markShardUp(1, nil)
-	h.advanceTime(outage / 8)
+	h.advanceTime(outage / 5)
 	require.Len(t, h.takeMessages("Read 1"), readCount)
 }
