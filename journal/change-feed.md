@@ -70,13 +70,20 @@ A restore creates a cluster without feeds, and a new feed has a new random ID.
 | A feed | 39,000; 51,000; 51,800 | −13.7% | 442; 458; 466 µs | 61 KB | |
 | A feed and one consumer | 48,200; 49,600; 51,400 | −16.1% | 436; 438; 447 µs | 59 KB | 1.37 to 1.38 s |
 
-So the target of 15% is met without a consumer and missed with one, both by less than the spread of the runs. Disk writes double.
+A second series at commit d87eca96, with 4 s at 10,000 transactions/s and 4 s at the peak, had only the variants without a feed and with a consumer:
+
+| Workload | No feed | A feed and one consumer | Median | Lag p99 |
+|---|---|---|---|---|
+| `boards` | 59,600; 60,200; 61,000 | 47,000; 48,200; 51,300 | −20.0% | 1.37 s |
+| `commits` | 27,800; 37,800; 39,700 | 20,100; 27,700; 30,000 | −26.6% | 1.36 to 1.40 s |
+
+So the target of 15% is missed with a consumer. Without one it is met by less than the spread of the runs. Disk writes double.
 
 | Other target | Result |
 |---|---|
 | No cost without a feed | 600 seeds of the simulation had the same 2,994,808 events and path counts before and after the agent's hooks. |
 | Lag p99 at most 3 s | See above. Most of it is the orphan timeout: the benchmark abandons one commit in 1,000, and each holds the feed back for 1 s. |
-| Consumers keep up with the peak of `commits` | One consumer had a lag p99 of 1.8, 1.8 and 2.0 s, up to peaks of 16,100 to 19,600 commits/s, at commit d90e0491 on a VM whose host was busy. Without a feed those peaks were 21,900 to 24,400. |
+| Consumers keep up with the peak of `commits` | One consumer did, up to 30,000 commits/s: its largest lag was 1.44 s. |
 | 2,000 shards | On three nodes that shared four busy cores, lag p99 was 1.7 s. That cluster was saturated without a feed too: it served 460 of 500 transactions/s, and 222 with a feed, its consumer and 100 probes/s. A consumer makes each idle shard store its ceiling once per second. |
 
 ### Where the cost is
@@ -89,7 +96,7 @@ The first version cost 18% of the peak (38,100 against 31,200 transactions/s, on
 | They are sent as a delta against their own Raft entry, which has the same values in its data records | At 6,000 transactions/s, a node's Raft log grew by 24 MB/s instead of 40. Without a feed it grew by 13. |
 | A segment's key has its last commitTs and its offset | Trimming, and the first span of a scan, decode nothing. Not measured. |
 
-The remaining copy is the segment, which is logged once and flushed once. Agents also decode each segment for a consumer, about 1% of their time, which passing it through would save.
+These changes reduce bytes and CPU time, but the peaks do not show a gain beyond their spread. The remaining copy is the segment, which is logged once and flushed once. Agents also decode each segment for a consumer, about 1% of their time, which passing it through would save.
 
 ## Verification
 
