@@ -14,28 +14,52 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [asynchronous-log-writes.md](asynchronous-log-writes.md) | Asynchronous log writes |
 | [audit-of-0.5.md](audit-of-0.5.md) | History check and review of recovery, storage and versions after 0.4.0 |
 | [blocking-snapshots.md](blocking-snapshots.md) | The copy that a shard waits for after `accept-loss` |
+| [callers-run-cycles.md](callers-run-cycles.md) | Callers run the cycles of an idle client |
+| [change-feed.md](change-feed.md) | Change feed |
+| [client-cache-misses.md](client-cache-misses.md) | Cache misses in a saturated client |
 | [coordinator-rebalancing.md](coordinator-rebalancing.md) | Coordinators behind a load balancer |
 | [cycle-pacing.md](cycle-pacing.md) | Fewer and cheaper cycles |
+| [embedded-begin.md](embedded-begin.md) | Begin inside the home shard's Prepare |
 | [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
+| [five-replicas.md](five-replicas.md) | Five replicas |
 | [hot-key-ceiling.md](hot-key-ceiling.md) | The ceiling of one key |
 | [import-from-standard-input.md](import-from-standard-input.md) | Import from standard input |
+| [item-full-error.md](item-full-error.md) | An error for a full item |
+| [lazy-follower-batches.md](lazy-follower-batches.md) | Batches for the lazy follower |
+| [link-quality.md](link-quality.md) | Leaders leave a node whose links lose packets |
+| [live-board.md](live-board.md) | Live updates of the example board |
+| [memory-pool.md](memory-pool.md) | One memory pool per node |
 | [mutation-directives.md](mutation-directives.md) | Mutations that move with the code |
 | [offline-export.md](offline-export.md) | Exporting given-up data directories offline |
+| [overlapping-queries.md](overlapping-queries.md) | Commit bounds and overlapping status queries |
+| [overload-latency.md](overload-latency.md) | Short queues in a deep overload, and none inferred from a slower store |
+| [ownership-round.md](ownership-round.md) | The ownership round of a read |
+| [paced-admission.md](paced-admission.md) | Pacing the admission, not every cycle |
+| [packet-cost.md](packet-cost.md) | The cost of a packet, and of a small client |
+| [parallel-restore.md](parallel-restore.md) | A restore by many processes, without transactions |
+| [partial-items.md](partial-items.md) | A wide request keeps only the entries that it uses |
+| [quiescent-shards.md](quiescent-shards.md) | Quiescent shards |
 | [recovery-decision.md](recovery-decision.md) | One decision function for recovery |
 | [remove-undo.md](remove-undo.md) | Removing `node undo` and rule G13 |
 | [reordered-replication.md](reordered-replication.md) | Replication over a network that reorders frames |
 | [review-of-0.5-safety-fixes.md](review-of-0.5-safety-fixes.md) | Review of the safety fixes of 0.5.0 |
+| [review-of-five-replicas-and-feeds.md](review-of-five-replicas-and-feeds.md) | Review and history check of five replicas, feeds and the changes beside them |
 | [review-of-tickets-and-watches.md](review-of-tickets-and-watches.md) | Review of tickets, hot keys and watches |
 | [rolling-upgrades.md](rolling-upgrades.md) | Rolling upgrades: fence every node, then permit new formats |
+| [selective-recovery.md](selective-recovery.md) | Recovering some keys from a backup |
 | [space-allocation.md](space-allocation.md) | One allocator for disk space, and a planner that knows sizes |
 | [sync-service-time.md](sync-service-time.md) | A slow sync is not a queue |
 | [test-changes-0.5.md](test-changes-0.5.md) | Released tests that changed after 0.4.0 |
 | [test-tiers.md](test-tiers.md) | Quick and integration tests, and parallel CI |
 | [tickets.md](tickets.md) | Tickets: real-time order without validations |
+| [typescript-closures.md](typescript-closures.md) | Closures in the TypeScript client |
 | [validity-lookahead.md](validity-lookahead.md) | A longer lookahead of validUntilTs |
 | [watches.md](watches.md) | Watches |
+| [zeroed-log-segments.md](zeroed-log-segments.md) | Zeroed log segments |
+| [zone-failover.md](zone-failover.md) | The loss, pause and return of a zone |
 | [zone-maintenance.md](zone-maintenance.md) | Moving only the leaders out of a zone |
 | [zone-placement.md](zone-placement.md) | Every shard spans the zones, at any node count |
+| [zones-on-42-machines.md](zones-on-42-machines.md) | Three zones on 42 machines |
 
 ## Design and protocol
 
