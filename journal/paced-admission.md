@@ -111,3 +111,7 @@ On four cores of a loaded host, with three nodes, one series of `width.sh` (four
 | 1adb1a20, with them | 61-128 | 305-764; 1,364-2,472 |
 
 Three shorter runs of 1d0f6ff9 had a p99 of 423 to 615 ms. With `--scenario pause`, the outage was 561 to 620 ms against 539 to 556, and the p99 2.4 against 2.0 s.
+
+The idle 32-core VM confirms it, in three alternating runs on six nodes at 6,000/s. The affected commits had a p99 of 687 to 770 ms and a maximum of 2.0 to 2.4 s, against 25 to 131 ms and 0.12 to 0.35 s. No call failed.
+
+The same runs had six pinned two-core nodes at 4,500/s. Nodes and client took 671 + 235 µs per transaction against 792 + 361, which is 1.27 times per core. Commits took 5.5/16 ms against 6.9/15.

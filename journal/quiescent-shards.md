@@ -38,7 +38,7 @@ Three nodes on four cores of a host with a load of 25 to 55, one run of 6 to 10 
 | Quiescent 6 ticks after the last request | 13.6% |
 | After 2 ticks, and a tick resizes at most 32 tables on average | 8.5% |
 
-Later, with the default `GOMAXPROCS`, one run gave 6.9%. Two clusters with a coordinator, side by side on the same cores for 30 s, gave 11% against 16% for 8b23ec4e. **So the target is missed.**
+Later, with the default `GOMAXPROCS`, one run gave 6.9%. Two clusters with a coordinator, side by side on the same cores for 30 s, gave 11% against 16% for 8b23ec4e. On an idle 32-core VM, from 5 to 9 s after the start, three runs gave 20 to 22% against 25 to 33%. I did not check whether those clusters had settled. **So the target is missed.**
 
 I had expected idle shards to stay suspended. But each agent writes its shard record every 2 s, so 1,000 shards commit 500 entries per second. Those are most of what remains, and they
 belong to the garbage collection of the protocol.
