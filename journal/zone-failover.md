@@ -24,6 +24,7 @@ With the [later changes of flow control](overload-latency.md), three pauses of s
 the backoff of blocked commits, and that of the agents' queries; a trace and two experiments excluded all three. A Writer measured the outage from its own last result of the shard.
 One of several Writers of a client, or a small client of a large cluster, can have had none for seconds, and then took a failover for a long outage. It now counts at most 250 ms before it found the shard down.
 On three nodes at 3,500/s and four busy cores, the worst second fell from 2,296-2,372 ms to 1,641 and 1,144 ms.
+On the idle VM, 69542e86 then had 821 and 947 ms after a pause, and 902 ms after a power loss. The returns had at most 129 ms, and no call failed.
 
 ## What 133 failed nodes add
 
@@ -47,3 +48,14 @@ The later seconds with timeouts coincided with moves of leaders from and to node
 
 On one idle 32-core VM, 99 nodes and 24 clients had a peak of 17,600/s. A first run used 15,000/s, which is 85% of that instead of the intended 60%, and preceded the second fix above.
 A pause, a kill and a cut failed 0.6%, 1.6% and 6.6% of the calls of 10 s, and their returns 39%, 24% and 8% of 14 s. No answer was wrong. A returning zone takes its cores from the other nodes there.
+
+**At 60%, or 10,500/s, the target is missed too.** 69542e86 ran once, with faults of 8 s in this order, and returns of 12 s. The normal p99 was 188 to 633 ms, and no answer was wrong.
+
+| Fault | Failed during it | Worst second | Failed during its return |
+|---|---|---|---|
+| Pause | 0 | 2.1 s | 6.4% |
+| Kill | 0 | 0.65 s | 17.6%, and still rising at the end |
+| Cut | 10.3%; it began during that overload | 4.8 s | 4.6% |
+
+The run used 28 of the 32 cores on average, so 33 nodes that catch up together probably saturate the machine. That is unconfirmed, and so is the cause of the late overload after the restart,
+which may be the return of the leaders. A catch-up rate that follows the latency of requests is the next thing to try. An absence of 10 minutes was not run.
