@@ -32,7 +32,7 @@ func TestItemFullErrorHasKeyAndLimit(t *testing.T) {
 		{"entries", record.MaxItemEntries, record.MaxItemEntries, 0},
 	} {
 		session := startCluster(t).Client.NewSession()
-		ctx := newFaultContext(t)
+		ctx := t.Context()
 		commitWrites(t, session, newPutWithFields("list", test.fieldCount, test.fieldBytes))
 		writes := []jubilee.Write{jubilee.PutValue("card", nil), jubilee.SetField("list", "new", nil)}
 		_, commitError := session.Commit(ctx, jubilee.CommitRequest{Writes: writes})
