@@ -60,3 +60,6 @@ At b1dfc132, on a lightly loaded host, 50 of 5,305 healthy commits failed after 
 ## Fixed
 
 The suspected queries were one of [several causes](overload-latency.md#after-an-outage). That test then passed 180 of 180 runs, and is no longer allowed to fail.
+
+**The fix is not complete.** At 93ea65b9, on a loaded host, `TestHealthyCallsSucceedWhenShardsReturnAtHighLoad` failed 2 of 221 runs. The one that was examined refused 2 of 1,245 calls, where it permits 1. I suspected the later change e499920d,
+but without that it failed 5 of 178. The test is unchanged, so it can fail in CI.

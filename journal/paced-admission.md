@@ -115,3 +115,21 @@ Three shorter runs of 1d0f6ff9 had a p99 of 423 to 615 ms. With `--scenario paus
 The idle 32-core VM confirms it, in three alternating runs on six nodes at 6,000/s. The affected commits had a p99 of 687 to 770 ms and a maximum of 2.0 to 2.4 s, against 25 to 131 ms and 0.12 to 0.35 s. No call failed.
 
 The same runs had six pinned two-core nodes at 4,500/s. Nodes and client took 671 + 235 µs per transaction against 792 + 361, which is 1.27 times per core. Commits took 5.5/16 ms against 6.9/15.
+
+## All changes together, at 93ea65b9
+
+Three alternating checked runs of 5 s on a 32-core VM, with six nodes and 100,000 keys. A cell is the median and the range. The host delayed the first run of each build.
+
+| Load | 8b23ec4e | 93ea65b9 |
+|---|---|---|
+| `boards`, 4,500/s: per core | 568 (539-592) | 1,044 (908-1,059) |
+| Its commit p50; p99, ms | 7.4 (6.5-9.0); 12.4 (11.0-25.4) | 7.4 (7.2-8.7); 14.3 (14.0-17.3) |
+| `boards`, 25,000/s: per core | 1,875 (1,583-1,897) | 2,228 (2,013-2,292) |
+| Its commit p50; p99, ms | 13.5 (13.5-21.7); 27 (24-80) | 12.7 (12.0-17.6); 29 (27-95) |
+| `boards`, 80,000/s offered: done | 42,945 (28,946-44,629) | 43,320 (33,592-46,999) |
+| The same: per core | 1,660 (1,210-1,731) | 1,717 (1,449-1,863) |
+| `commits`, 60,000/s offered: done | 23,973 (19,232-25,670) | 24,141 (21,926-26,280) |
+| `--scenario kill` at 6,000/s, affected commits: p99; maximum, ms | 96 (69-138); 310 (288-406) | 162 (131-194); 215 (201-243) |
+
+The failover tail of 2 s is gone. Its cause was a Writer that took a short failover for a long outage ([zone-failover.md](zone-failover.md)).
+The p99 is still higher, probably because a killed node [keeps its sockets 60 ms longer](asynchronous-log-writes.md#a-killed-node-keeps-its-sockets-longer). The peak has not moved.

@@ -52,3 +52,12 @@ Reading once gives up a released property: all damage was found before the first
 | This | 31; 1 | 5.1 | 54 | 139 |
 
 Three processes restored 400,000 items from 12 shards into 7 while each was killed twice and each storage node once. The export of the result equalled that of the backup.
+
+On an otherwise idle 32-core VM, 8b23ec4e and 93ea65b9 alternately restored the same kind of backup, 0.62 GB, into 30 shards. The host took much CPU time from the runs in brackets.
+
+| Build | Seconds | Core-seconds per GB: command | Nodes |
+|---|---|---|---|
+| 0.4.0 | (24.7), (9.0), 4.8 | (61), (37), 13.9 | (164), (94), 54 |
+| This | (7.9), 2.7, 2.8 | (9.5), 3.9, 4.1 | (80), 34, 36 |
+
+Not measured yet: 10 GB or more, a second cluster size, and two-core nodes.

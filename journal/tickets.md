@@ -155,3 +155,8 @@ Two earlier pairs at 3,000/s gave 1,064 and 1,177 per core-second with tickets, 
 - [Later changes](overlapping-queries.md) reached 80% of reads in one round, although I doubted that above.
 - Shard 0 and the aggregators can share a node with a hot key. Nothing moves the sequencer elsewhere while shard 0 is cut off.
 - Conditions (V4) use no tickets.
+
+## Seeds after the last protocol changes
+
+1,000,000 seeds of profile `tickets` from 6,000,001 passed at 06b8bfba. At ae2d6018, 500,000 of `tickets` and 500,000 of `all`, each from 7,000,001, passed.
+The first million did not find [the split write that was read early](bug-split-write-is-read-early.md), because no seed fills an undo log enough to index it. A review did.
