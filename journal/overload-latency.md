@@ -83,3 +83,8 @@ Letting every call wait until its deadline after such an outage failed 5 of 120,
 - **Very small clients react too late.** With 7 calls per second each, 160 clients need 0.7 s to see the overload. Commits then outlast the orphan timeout, and the model does under 10% for 6 s. At four times the capacity it had not recovered after 16 s.
 - A gradual slowdown of a link or an outside store is no step, and nothing at the node tells it from a slight overload. It still counts as normal only after 5 to 20 s.
 - Clients still learn a normal latency, for the queues in their own process and connections.
+
+## Remaining refusals
+
+Two fixes leave a smaller fault. [The replay after a cut](bug-replay-refuses-healthy-calls.md) still refused a few healthy calls in 2 of 221 runs.
+[Slow uploads](bug-slow-connections-hold-budget.md) still refuse other calls until the coordinator resets them, and their test commits only after that.
