@@ -64,7 +64,7 @@ end_fault() {
 
 zones=(c a b) hosts=()
 for node in $(seq "$node_count"); do hosts+=("192.0.2.$((node % 3 ? 1 : 2)):$((7000 + node))@${zones[node % 3]}"); done
-"$binary" init --output-dir "$directory/cluster" --storage-hosts "$(join_words "${hosts[@]}")" --shards $((5 * node_count)) >/dev/null
+"$binary" init --output-dir "$directory/cluster" --storage-hosts "$(join_words "${hosts[@]}")" --shards "${SHARD_COUNT:-$((5 * node_count))}" >/dev/null
 echo "tuning: {${TUNING:-}}" >>"$JUBILEE_CONFIG"
 for node in $(seq "$node_count"); do start_node "$node"; done
 until "$binary" status --check >/dev/null 2>&1; do

@@ -37,6 +37,19 @@ These were found by reading the code and the logs of the 42 machines. Each has a
 
 The controller starts no rebuild while a zone is out, and the gossip ring skips silent nodes, so neither needed a change.
 
+## One timeout per shard and process
+
+A route was per shard, and moved only when a request of that shard timed out. A client with 300 transactions/s uses each of 2,000 shards less than once a second, and so does a node for its status queries.
+So every process met shards that it had not yet tried for many seconds after the failover, and each cost a call its timeout.
+
+A timeout now counts for the node, and two nodes without any reply in between count for their zone. The next request of each affected shard goes to the next replica, with a copy to the old target.
+A wrong suspicion thus costs a copy and a redirect, and ends with the first reply. A process to which all replicas are silent keeps its routes.
+
+| 12 nodes on four shared cores, 120 shards, 100 clients, 700/s; one power loss each | p99 of the first seven seconds, ms |
+|---|---|
+| Before | 867, 1,027, 605, 496, 530, 282, 9 |
+| After | 892, 1,241, 32, 13, 27, 9, 17 |
+
 ## The return
 
 The 205 snapshots on the 42 machines were the [changed keys](restart-time.md) of each shard, and a node had all 15 within 0.6 to 2 s. The refusals fell into those seconds.

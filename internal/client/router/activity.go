@@ -20,7 +20,15 @@ const (
 	maxProbeInterval             = time.Second
 	// gapSmoothing is the number of replies over which the gap is averaged.
 	gapSmoothing = 8
+	// A zone is silent once minSilentNodeCount of its nodes have timed out since the last reply of any.
+	minSilentNodeCount = 2
 )
+
+// zoneActivity is shared by the nodes of one zone.
+type zoneActivity struct {
+	// silentNodeCount and timedOutAt cover the time since the last reply. timedOutAt is 0 unless the zone is silent.
+	silentNodeCount, timedOutAt atomic.Int64
+}
 
 // activity describes the traffic with one node. Its times are time.Durations. An update that is lost to a
 // concurrent one only costs a sample.
@@ -32,10 +40,13 @@ type activity struct {
 	expectedReplyInterval atomic.Int64
 	// probedAt is the time of the latest copy that the node got as a suspect.
 	probedAt atomic.Int64
+	// timedOutAt is the time of the latest timeout after repliedAt, or 0.
+	timedOutAt atomic.Int64
+	zone       *zoneActivity
 }
 
-func newActivity(node topology.NodeID) *activity {
-	created := &activity{node: node}
+func newActivity(node topology.NodeID, zone *zoneActivity) *activity {
+	created := &activity{node: node, zone: zone}
 	created.expectedReplyInterval.Store(int64(initialExpectedReplyInterval))
 	return created
 }
@@ -44,6 +55,22 @@ func (a *activity) recordReply(now time.Duration) {
 	gap, mean := now-time.Duration(a.repliedAt.Swap(int64(now))), a.getExpectedReplyInterval()
 	a.expectedReplyInterval.Store(int64(mean + (min(replyGapCount*max(gap, 0), maxExpectedReplyInterval)-mean)/gapSmoothing))
 	a.unansweredAt.Store(0)
+	a.timedOutAt.Store(0)
+	if a.zone.silentNodeCount.Load() != 0 { // A store for each reply would be contended.
+		a.zone.silentNodeCount.Store(0)
+		a.zone.timedOutAt.Store(0)
+	}
+}
+
+func (a *activity) recordTimeout(now time.Duration) {
+	if a.timedOutAt.Swap(int64(now)) == 0 && a.zone.silentNodeCount.Add(1) >= minSilentNodeCount {
+		a.zone.timedOutAt.Store(int64(now))
+	}
+}
+
+// hasTimedOutAfter reports whether the node or its zone has timed out after start, and has not replied since.
+func (a *activity) hasTimedOutAfter(start time.Duration) bool {
+	return max(a.timedOutAt.Load(), a.zone.timedOutAt.Load()) > int64(start)
 }
 
 func (a *activity) getExpectedReplyInterval() time.Duration {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,7 @@ func (v *view) getActivity(node topology.NodeID) *activity {
 	if found := v.activities[node]; found != nil {
 		return found
 	}
-	return newActivity(node)
+	return newActivity(node, &zoneActivity{})
 }
 
 // Table chooses the replica for each request, and learns from replies. It is lock-free.
@@ -53,6 +54,8 @@ type Table struct {
 	view       atomic.Pointer[view]
 	shards     []shardState
 	getElapsed func() time.Duration
+	// zones belongs to SetPlacement.
+	zones map[string]*zoneActivity
 }
 
 // NewTable returns a Table that routes each shard to its preferred leader.
@@ -62,6 +65,7 @@ func NewTable(placement *topology.Placement, network Network) *Table {
 		network:    network,
 		shards:     make([]shardState, placement.GetShardCount()),
 		getElapsed: func() time.Duration { return time.Since(origin) },
+		zones:      map[string]*zoneActivity{},
 	}
 	table.view.Store(&view{})
 	table.SetPlacement(placement)
@@ -76,7 +80,8 @@ func (t *Table) GetPlacement() *topology.Placement { return t.view.Load().Placem
 func (t *Table) SetPlacement(placement *topology.Placement) (reroutedShards []int) {
 	previous, next := t.view.Load(), &view{Placement: placement, activities: map[topology.NodeID]*activity{}}
 	for _, node := range placement.GetNodes() {
-		next.activities[node.ID] = previous.getActivity(node.ID)
+		t.zones[node.Zone] = cmp.Or(t.zones[node.Zone], &zoneActivity{})
+		next.activities[node.ID] = cmp.Or(previous.activities[node.ID], newActivity(node.ID, t.zones[node.Zone]))
 	}
 	t.view.Store(next)
 	for shard := range t.shards {
@@ -95,16 +100,23 @@ func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Durat
 	if shard >= len(t.shards) {
 		return false
 	}
-	current := t.shards[shard].route.Load()
-	if t.network.GetFailure(current.target) != nil {
+	current, needsProbe := t.shards[shard].route.Load(), false
+	switch {
+	case t.network.GetFailure(current.target) != nil:
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.suspect)
-	} else if isRetry && t.isSilent(current) {
+	case isRetry && t.isSilent(current):
 		t.network.CheckPath(current.target)
+		t.view.Load().getActivity(current.target).recordTimeout(t.getElapsed())
 		// A target that answers anything would say NOT_OWNER if it were not the leader.
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
+	case t.hasTimedOut(current.target, current) && message.ExpectsReply(request):
+		// A process that seldom uses each shard would otherwise wait for one timeout per shard, long after the failover.
+		if next := t.findNextReplica(shard, current); !t.hasTimedOut(next, current) {
+			current, needsProbe = t.replaceRoute(shard, current, next, current.target), true
+		}
 	}
 	if message.ExpectsReply(request) {
-		if current.suspect != 0 && t.view.Load().getActivity(current.suspect).takeProbe(t.getElapsed()) {
+		if current.suspect != 0 && (needsProbe || t.view.Load().getActivity(current.suspect).takeProbe(t.getElapsed())) {
 			t.network.Send(current.suspect, transport.ChannelProtocol, request, maxDelay)
 		}
 		if target := t.view.Load().getActivity(current.target); target.unansweredAt.Load() == 0 {
@@ -127,16 +139,23 @@ func (t *Table) isSilent(current *route) bool {
 	return unansweredAt != 0 && t.getElapsed()-max(current.changedAt, unansweredAt) >= target.getReplyTimeout()
 }
 
+// hasTimedOut reports whether node or its zone has become silent since the route was chosen, as any shard may have shown.
+func (t *Table) hasTimedOut(node topology.NodeID, current *route) bool {
+	return t.view.Load().getActivity(node).hasTimedOutAfter(current.changedAt)
+}
+
 // findNextReplica returns the first reachable replica after the target, preferring one that is not
-// the suspect. It returns the target if there is none.
+// the suspect and has not timed out. It returns the target if there is none.
 func (t *Table) findNextReplica(shard int, current *route) topology.NodeID {
 	replicas := t.view.Load().GetHolders(shard)
 	targetIndex, next := slices.Index(replicas, current.target), current.target
 	for offset := 1; offset < len(replicas); offset++ {
-		if candidate := replicas[(targetIndex+offset)%len(replicas)]; t.network.GetFailure(candidate) == nil {
-			if next = candidate; candidate != current.suspect {
-				break
-			}
+		switch candidate := replicas[(targetIndex+offset)%len(replicas)]; {
+		case t.network.GetFailure(candidate) != nil:
+		case candidate != current.suspect && !t.hasTimedOut(candidate, current):
+			return candidate
+		case next == current.target || next == current.suspect:
+			next = candidate
 		}
 	}
 	return next
