@@ -27,7 +27,7 @@ Claim: after the shard has opened, no CAS of a restore stores an item.
 3. The restore opens the shards only after an agent has stored an item of that key. That write follows v, and store versions do not repeat. So the CAS fails from then on.
 
 A delayed creating CAS leaves a blank record, which is an absent key and which G8 deletes. Without the check of step 1, a deposed agent could load that blank record and fill it.
-Each clause of S12 has a mutation that a scripted test detects. The random simulation does not run restores of items.
+Each clause of S12 has a mutation that a scripted test detects. The simulation's profile `restores` runs them under random faults.
 
 An item's version is a commitTs of its own shard, so T1 and V1 treat it as any loaded base. A snapshot that was pinned below it finds no pre-image, and fails by S5.
 

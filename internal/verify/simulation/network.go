@@ -13,6 +13,8 @@ type networkFaults struct {
 	resolveDropRate float64
 	// slowKeyRequestRate: a Read or Prepare takes up to maxDelay, so that whole transactions fit between two of one round.
 	slowKeyRequestRate float64
+	// slowReadAtRate: the same for a ReadAt alone.
+	slowReadAtRate float64
 	// staleRouteRate: a request goes to an agent that is not the newest of its shard.
 	staleRouteRate float64
 	staleRequests  requestClass
@@ -80,11 +82,14 @@ func (s *simulation) sendMessage(e envelope) {
 	if e.message.GetResolve() != nil && s.drawFault(s.resolveDropRate) || s.injectTicketFault(e) {
 		return
 	}
-	if isKeyRequest := e.message.GetRead() != nil || e.message.GetPrepare() != nil; isKeyRequest && s.drawFault(s.slowKeyRequestRate) {
+	isKeyRequest := e.message.GetRead() != nil || e.message.GetPrepare() != nil
+	isReadAt := e.message.GetRead().GetSnapshotTs() != 0
+	switch {
+	case isKeyRequest && s.drawFault(s.slowKeyRequestRate), isReadAt && s.drawFault(s.slowReadAtRate):
 		s.transmitMessage(e, s.drawDuration(0, s.maxDelay))
-	} else if s.drawFault(s.delayRate) {
+	case s.drawFault(s.delayRate):
 		s.transmitMessage(e, s.drawLongDelay(s.maxDelay))
-	} else {
+	default:
 		s.transmitMessage(e, s.drawLatency())
 	}
 	if s.drawFault(s.duplicateRate) {

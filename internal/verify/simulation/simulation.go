@@ -40,6 +40,8 @@ type simulation struct {
 	resolvedStateCopies [maxShardCount][]*record.ResolvedState
 	// wallTimeOffset is added to the wall time.
 	wallTimeOffset time.Duration
+	// restoreTimeMs is the time below which a restore has expired all IDs (S7), or 0.
+	restoreTimeMs int64
 
 	// sharedTicketLink is used by all agents, unless it is nil.
 	sharedTicketLink *sequencer.Link
@@ -143,9 +145,9 @@ func (s *simulation) loadShardRecord(shard int) *record.Shard {
 	return decodeValue[record.Shard](s, s.store.getValue(shard, record.ShardKey))
 }
 
-// mayBeExpired reports whether id is older than the retention period at the fastest cluster time.
+// mayBeExpired reports whether id is older than the retention period at the fastest cluster time, or than the restore.
 func (s *simulation) mayBeExpired(id record.ID) bool {
-	return id.GetTimeMs() < s.getWallTimeMs()+(s.maxClusterTimeError-s.agentConfig.IDRetention).Milliseconds()
+	return id.GetTimeMs() < max(s.restoreTimeMs, s.getWallTimeMs()+(s.maxClusterTimeError-s.agentConfig.IDRetention).Milliseconds())
 }
 
 // runSeed runs one seed and returns its first violation, or nil.
@@ -169,13 +171,23 @@ func (w *worker) runSeed(seed uint64, selected *profile, trace io.Writer) *Viola
 	return s.violation
 }
 
+func (s *simulation) scheduleAgentEvents() {
+	s.scheduleTakeovers()
+	s.scheduleClockSkew()
+}
+
 func (s *simulation) runPhases() {
+	if s.restoreProcessCount > 0 {
+		s.scheduleAgentEvents()
+		s.restoreItems()
+	}
 	s.startFeeds()
 	s.startWorkload()
 	s.startSnapshotReaders()
 	s.maintainWatches()
-	s.scheduleTakeovers()
-	s.scheduleClockSkew()
+	if s.restoreProcessCount == 0 {
+		s.scheduleAgentEvents()
+	}
 	s.schedulePartitions()
 	s.runFor(s.faultDuration)
 	s.oracle.checkHistory()

@@ -78,6 +78,11 @@ func TestQuickSeedsWithTickets(t *testing.T) {
 	runQuickProfile(t, "tickets", "writer: N5 ReadAt for tickets", "oracle: ordered commit reported", "fault: tickets lost")
 }
 
+func TestQuickSeedsWithRestores(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	runQuickProfile(t, "restores", "restore: shards opened", "restore: items refused")
+}
+
 // expectedPaths holds the paths that are absent from the counts unless they run.
 var expectedPaths = []string{
 	"client: ID retried after an unknown outcome", "client: ID reused with different writes",

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -26,9 +25,7 @@ func favorSnapshots(s *scheduler, p *parameters) {
 // snapshotReader is the process of a backup. It pins a snapshot on all shards, scans them, checks
 // each page against the oracle, and starts again while faults are enabled.
 type snapshotReader struct {
-	*process
-	// handlers holds the continuation of each request that awaits a reply.
-	handlers       map[uint64]func(*message.Message)
+	*snapshotCaller
 	start          callContext
 	snapshotTs     hlc.Timestamp
 	lookahead      time.Duration
@@ -44,8 +41,7 @@ func (s *simulation) startSnapshotReaders() {
 }
 
 func (s *simulation) startSnapshotReader() *snapshotReader {
-	r := &snapshotReader{process: s.newProcess("snapshot reader", s.shardCount), lookahead: chooseMilliseconds(s.scheduler, 1, 5)}
-	r.machine = r
+	r := &snapshotReader{snapshotCaller: s.newSnapshotCaller("snapshot reader"), lookahead: chooseMilliseconds(s.scheduler, 1, 5)}
 	r.runLater(r.probeShards)
 	return r
 }
@@ -77,36 +73,6 @@ func (s *simulation) checkSnapshotItem(call callContext, snapshotTs hlc.Timestam
 	read := observation{callContext: call, key: key, snapshotTs: snapshotTs, read: &message.KeyRead{Key: key}, state: convertKeyState(state)}
 	s.oracle.checkObservation(&read)
 	s.oracle.observations = append(s.oracle.observations, read)
-}
-
-// Receive implements stateMachine. A failure that is not final is followed by a retransmission.
-func (r *snapshotReader) Receive(_ agent.Address, m *message.Message) {
-	reason := m.GetFailure().GetReason()
-	isFinal := m.GetSnapshotReply() != nil || reason == message.Failure_SNAPSHOT_TOO_OLD || reason == message.Failure_INVALID
-	if handle := r.handlers[m.RequestId]; handle != nil && isFinal {
-		delete(r.handlers, m.RequestId)
-		handle(m)
-	}
-}
-
-// Flush implements stateMachine.
-func (r *snapshotReader) Flush() time.Duration { return never }
-
-func (r *snapshotReader) runLater(step func()) {
-	r.schedule(r.drawDuration(0, chooseMilliseconds(r.scheduler, 1, 5, 30)), func() { r.runStep(step) })
-}
-
-func (r *snapshotReader) sendRequest(shard int, body *message.SnapshotRequest, handle func(*message.Message)) {
-	request := &message.Message{Shard: uint32(shard), RequestId: r.random.Uint64(), Body: &message.Message_Snapshot{Snapshot: body}}
-	r.handlers[request.RequestId] = handle
-	var transmit func()
-	transmit = func() {
-		if r.handlers[request.RequestId] != nil {
-			r.sendMessage(envelope{sender: r.process, message: request})
-			r.schedule(r.minWriterTimeout, func() { r.runStep(transmit) })
-		}
-	}
-	transmit()
 }
 
 // sendToAllShards calls next once every shard has given a result, and gives up the snapshot after a failure.

@@ -77,7 +77,7 @@ func (s *scenario) startScan(snapshotTs hlc.Timestamp) func() int {
 	return func() int {
 		s.runFor(20 * time.Millisecond)
 		for _, e := range replies.envelopes {
-			(&snapshotReader{process: sender, snapshotTs: snapshotTs}).checkPage(0, "", e.message.GetSnapshotReply())
+			(&snapshotReader{snapshotCaller: &snapshotCaller{process: sender}, snapshotTs: snapshotTs}).checkPage(0, "", e.message.GetSnapshotReply())
 		}
 		s.requireNoViolation()
 		return len(replies.envelopes)
