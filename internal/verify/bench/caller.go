@@ -136,7 +136,7 @@ func (r *runner) newLocalID(ctx context.Context, homeKeys ...string) (uuid.UUID,
 	if r.options.System != nil {
 		return uuid.Nil, nil
 	}
-	return r.libraries[0].client.NewTransactionID(ctx, homeKeys...)
+	return r.libraries[0].client.Load().NewTransactionID(ctx, homeKeys...)
 }
 
 // recordIntent makes it durable that transaction is about to be submitted under id, or under a new ID

@@ -48,7 +48,7 @@ func RunCrashClient(ctx context.Context, configPath string, input io.Reader, out
 		return err
 	}
 	defer client.Close()
-	library, selectors := &libraryDriver{client: client}, make([]workload.Selector, warmupKeyCount)
+	library, selectors := newLibraryDriver(client, IDsHome), make([]workload.Selector, warmupKeyCount)
 	for index := range selectors {
 		selectors[index].Key = "bench/warm-up/" + strconv.Itoa(index)
 	}

@@ -127,12 +127,26 @@ func TestProcessesSurviveACrashAndCheckTogether(t *testing.T) {
 	}
 }
 
+func TestSessionsContinueOnRestartedClients(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	var lines []string
+	var result bench.Result
+	output := newProcessGroup(t, startCluster(t).ConfigPath).runAll(0, func(line string, _ []*exec.Cmd) { lines = append(lines, line) },
+		"bench", "--clients=3", "--phase=rate=300,duration=2s,restart-clients=1s")
+	require.NoError(t, json.Unmarshal(output, &result))
+	assert.Contains(t, lines, "restarted 3 clients")
+	assert.Positive(t, result.SucceededCount)
+	assert.Zero(t, result.FailedCount)
+	assert.Positive(t, result.CheckedTransactionCount)
+}
+
 func TestPhaseSettings(t *testing.T) {
 	phase, err := bench.ParsePhase("name=a,workload=commits,rate=2.5,duration=1ns,search,write-ahead,nodes=3+7,shards=0")
 	require.NoError(t, err)
 	assert.Equal(t, bench.Phase{Name: "a", Workload: "commits", Rate: 2.5, Duration: 1, ShouldSearch: true, IsWriteAhead: true,
 		FaultedNodes: []int{3, 7}, FaultedShards: []int{0}}, phase)
-	for _, text := range []string{"", "rate=NaN", "rate=0", "duration=5", "nodes=3,7", "shards=-1", "workload=x", "write-ahead=false"} {
+	for _, text := range []string{"", "rate=NaN", "rate=0", "duration=5", "restart-clients=0s", "nodes=3,7", "shards=-1", "workload=x", "write-ahead=false"} {
 		_, err := bench.ParsePhase(text)
 		assert.ErrorContains(t, err, fmt.Sprintf("phase %q", text))
 	}

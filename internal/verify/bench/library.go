@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/google/uuid"
 
@@ -14,29 +15,38 @@ import (
 
 // libraryDriver runs the protocol in this process. With IDsHome, the library picks the home key.
 type libraryDriver struct {
-	client *jubilee.Client
+	client atomic.Pointer[jubilee.Client]
 	ids    string
 }
 
+func newLibraryDriver(client *jubilee.Client, ids string) *libraryDriver {
+	d := &libraryDriver{ids: ids}
+	d.client.Store(client)
+	return d
+}
+
 func (d *libraryDriver) openSession(token jubilee.Token) (session, error) {
-	resumed, err := d.client.ResumeSession(token)
-	return librarySession{d, resumed}, err
+	client := d.client.Load()
+	resumed, err := client.ResumeSession(token)
+	return librarySession{d, client, resumed}, err
 }
 
 func (d *libraryDriver) newSession() librarySession {
-	return librarySession{d, d.client.NewSession()}
+	client := d.client.Load()
+	return librarySession{d, client, client.NewSession()}
 }
 
 func (d *libraryDriver) newTransactionID(ctx context.Context, homeKey string) (uuid.UUID, error) {
-	return d.client.NewTransactionID(ctx, homeKey)
+	return d.client.Load().NewTransactionID(ctx, homeKey)
 }
 
 func (d *libraryDriver) settleID(ctx context.Context, id uuid.UUID) (jubilee.OutcomeResult, error) {
-	return d.client.NewSession().Settle(ctx, id)
+	return d.client.Load().NewSession().Settle(ctx, id)
 }
 
 type librarySession struct {
 	driver  *libraryDriver
+	client  *jubilee.Client
 	session *jubilee.Session
 }
 

@@ -165,7 +165,7 @@ func (l *load) runWorker(workerIndex int, jobs chan job) {
 		return
 	}
 	for scheduled := range jobs {
-		current = l.executeChain(current, scheduled)
+		current = l.executeChain(current.followRestart(), scheduled)
 		l.releaseWorker(jobs)
 	}
 }

@@ -153,12 +153,15 @@ func (m *member) runLoad(ctx context.Context, step *Step, report *StepReport) er
 		}
 	}))
 	defer m.onHeartbeat.Store(nil)
-	var reporter sync.WaitGroup
-	reporter.Go(func() { m.reportSeconds(ctx, loadContext, step.Number, meter) })
+	var background sync.WaitGroup
+	background.Go(func() { m.reportSeconds(ctx, loadContext, step.Number, meter) })
+	if period := min(step.Phase.RestartPeriod, step.Phase.Duration); period > 0 {
+		background.Go(func() { m.restartClients(loadContext, meter.start, period) })
+	}
 	if wait.ForDuration(loadContext, time.Until(meter.start.Add(-step.Warmup))) == nil {
 		_ = m.offerLoad(loadContext, step.Phase.Rate*share, share, meter) // The leader stopped it, or ctx ended.
 	}
-	reporter.Wait()
+	background.Wait()
 	report.Delta = meter.takeDelta()
 	return context.Cause(ctx)
 }

@@ -20,6 +20,8 @@ type Phase struct {
 	Duration     time.Duration
 	// IsWriteAhead keeps the history checkable if a process dies, at the cost of one sync before each commit.
 	IsWriteAhead bool
+	// Within the first RestartPeriod of the timed run, every library client is replaced once. Zero means never.
+	RestartPeriod time.Duration
 	// FaultedNodes and FaultedShards name the targets of a fault from outside. Transactions that touch
 	// those shards, or one that those nodes lead at any time in the phase, are measured apart.
 	FaultedNodes, FaultedShards []int
@@ -52,17 +54,25 @@ func (p *Phase) applySetting(setting string) (err error) {
 			return fmt.Errorf("rate is not a number above 0 and up to %d", maxRate)
 		}
 	case key == "duration":
-		if p.Duration, err = time.ParseDuration(value); err != nil || p.Duration <= 0 {
-			return errors.New("duration is not a positive duration such as 90s")
-		}
+		p.Duration, err = parsePositiveDuration(value)
+	case key == "restart-clients":
+		p.RestartPeriod, err = parsePositiveDuration(value)
 	case key == "nodes":
 		p.FaultedNodes, err = parseNumbers(value)
 	case key == "shards":
 		p.FaultedShards, err = parseNumbers(value)
 	default:
-		return errors.New("expected name=, workload=, rate=, duration=, nodes=, shards=, search or write-ahead")
+		return errors.New("expected name=, workload=, rate=, duration=, restart-clients=, nodes=, shards=, search or write-ahead")
 	}
 	return err
+}
+
+func parsePositiveDuration(text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		return 0, errors.New("expected a positive duration such as 90s")
+	}
+	return duration, nil
 }
 
 func parseNumbers(text string) (numbers []int, err error) {
