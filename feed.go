@@ -197,12 +197,10 @@ func (s *changeScan) wrapError(err error) error {
 
 func convertBatch(batch feed.Batch) ChangeBatch {
 	converted := ChangeBatch{Cursor: Cursor(batch.Cursor.String()), IsSnapshotComplete: batch.IsSnapshot && !batch.Cursor.IsInSnapshot}
-	if len(batch.Items) > 0 {
-		reads, states := make([]KeyRead, len(batch.Items)), make([]*message.KeyState, len(batch.Items))
-		for index, item := range batch.Items {
-			reads[index].Key, states[index] = item.Key, &message.KeyState{Exists: true, Version: item.Version, Value: item.Value, Entries: item.Entries}
-		}
-		converted.Items = convertStates(reads, states)
+	converted.Items = slices.Grow(converted.Items, len(batch.Items))
+	for _, item := range batch.Items {
+		state := &message.KeyState{Exists: true, Version: item.Version, Value: item.Value, Entries: item.Entries}
+		converted.Items = append(converted.Items, convertState(item.Key, state))
 	}
 	converted.Transactions = slices.Grow(converted.Transactions, len(batch.Transactions))
 	for _, transaction := range batch.Transactions {

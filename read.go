@@ -21,7 +21,7 @@ func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, er
 	if err != nil {
 		return ReadResult{}, s.wrapError("read", err)
 	}
-	return ReadResult{Items: convertStates(request.Keys, result.States), RoundCount: result.RoundCount}, nil
+	return ReadResult{Items: convertResult(request.Keys, result), RoundCount: result.RoundCount}, nil
 }
 
 func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPageVersions bool) (result writer.ReadResult, err error) {
@@ -32,6 +32,9 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPa
 	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys, ignoresPageVersions), convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
+	}
+	if err == nil {
+		err = followReferences(read, request.Keys)
 	}
 	if err == nil {
 		err = s.runOperation(ctx, host, read)
@@ -84,31 +87,56 @@ func convertKeyReads(reads []KeyRead, ignoresPageVersions bool) []*message.KeyRe
 	return pointers
 }
 
-func convertStates(reads []KeyRead, states []*message.KeyState) []Item {
-	items := make([]Item, len(states))
-	for index, state := range states {
-		item := &items[index]
-		*item = Item{Key: reads[index].Key, Exists: state.Exists, Version: Version(state.Version), Value: state.Value}
-		if state.IsVersionUnknown {
-			item.Version = generateUnknownVersion()
-		}
-		for _, entry := range state.Entries {
-			if entry.HasField {
-				if item.Fields == nil {
-					item.Fields = make(map[string][]byte, len(state.Entries))
-				}
-				item.Fields[entry.Name] = entry.Field
-			}
-			if entry.HasCounter {
-				if item.Counters == nil {
-					item.Counters = make(map[string]int64)
-				}
-				item.Counters[entry.Name] = entry.Counter
-			}
-			if state.HasMore {
-				item.NextStartAfter = entry.Name
+func followReferences(read *writer.Read, reads []KeyRead) error {
+	for index := range reads {
+		reference := writer.Reference{Prefix: reads[index].ReferencedKeyPrefix, UsesValue: reads[index].ReferencesByValue}
+		if reference != (writer.Reference{}) {
+			if err := read.FollowReferences(index, reference); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
+}
+
+func convertResult(reads []KeyRead, result writer.ReadResult) []Item {
+	items := make([]Item, len(result.States))
+	for index, state := range result.States {
+		items[index] = convertState(reads[index].Key, state)
+		if reads[index].ReferencedKeyPrefix == "" {
+			continue
+		}
+		references := result.References[index]
+		referenced := make([]Item, len(references.Keys))
+		for offset, key := range references.Keys {
+			referenced[offset] = convertState(key, references.States[offset])
+		}
+		items[index].ReferencedItems = referenced
+	}
 	return items
+}
+
+func convertState(key string, state *message.KeyState) Item {
+	item := Item{Key: key, Exists: state.Exists, Version: Version(state.Version), Value: state.Value}
+	if state.IsVersionUnknown {
+		item.Version = generateUnknownVersion()
+	}
+	for _, entry := range state.Entries {
+		if entry.HasField {
+			if item.Fields == nil {
+				item.Fields = make(map[string][]byte, len(state.Entries))
+			}
+			item.Fields[entry.Name] = entry.Field
+		}
+		if entry.HasCounter {
+			if item.Counters == nil {
+				item.Counters = make(map[string]int64)
+			}
+			item.Counters[entry.Name] = entry.Counter
+		}
+		if state.HasMore {
+			item.NextStartAfter = entry.Name
+		}
+	}
+	return item
 }

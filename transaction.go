@@ -163,8 +163,8 @@ func (s *Snapshot) runClosure(closure func() error) error {
 	return closure()
 }
 
-// GetItems reads several keys in one round, and returns one item per element of reads. One closure
-// may make 1,000 different reads.
+// GetItems reads several keys in one round, and returns one item per element of reads. A read-only closure
+// may make 100,000 different reads, and a Transaction 1,000. Each referenced key counts as one.
 //
 // In a Transaction, a read of named Fields conflicts only with writes to those names, as long as one
 // of them exists. Otherwise Item.Exists depends on every write to the key; GetField avoids that.
@@ -201,6 +201,9 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	}
 	read, err := s.state.NewRead(convertKeyReads(reads, !s.isReadOnly), needsExistence)
 	if err == nil {
+		err = followReferences(read, reads)
+	}
+	if err == nil {
 		_, span := s.session.startSpan(ctx, "GetItems")
 		s.renewBarrier()
 		s.call.Run(ctx, read)
@@ -212,7 +215,7 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	if err != nil {
 		return nil, s.session.wrapError("read", err)
 	}
-	return convertStates(reads, read.Result.States), nil
+	return convertResult(reads, read.Result), nil
 }
 
 func (s *Snapshot) renewBarrier() {

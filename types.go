@@ -77,6 +77,11 @@ type KeyRead struct {
 	// FieldRange, if not nil, selects one page of fields and counters, without the value. It cannot
 	// be combined with Fields.
 	FieldRange *FieldRange
+	// ReferencedKeyPrefix, if not empty, treats the selected fields as an index. For each, the read also returns
+	// the whole item whose key is this prefix followed by the field's name, from the same snapshot.
+	ReferencedKeyPrefix string
+	// ReferencesByValue appends each field's value to ReferencedKeyPrefix, instead of its name.
+	ReferencesByValue bool
 }
 
 // FieldRange selects the first Limit names above StartAfter, in byte order. A Limit of 0 means 1,000.
@@ -107,6 +112,8 @@ type Item struct {
 	Counters map[string]int64
 	// NextStartAfter is the StartAfter of the next page of a FieldRange; empty on the last page.
 	NextStartAfter string
+	// ReferencedItems has one item per field, in name order, if the read had a ReferencedKeyPrefix.
+	ReferencedItems []Item
 }
 
 // Entry is the field and the counter of one name.

@@ -98,7 +98,7 @@ func (w *Watch) PollSnapshot(ctx context.Context) (*ReadResult, error) {
 		}
 		if digest := w.computeDigest(result.States); !w.hasDigest || digest != w.digest {
 			w.digest, w.hasDigest = digest, true
-			return &ReadResult{Items: convertStates(w.request.Keys, result.States), RoundCount: result.RoundCount}, nil
+			return &ReadResult{Items: convertResult(w.request.Keys, *result), RoundCount: result.RoundCount}, nil
 		}
 	}
 }
@@ -161,6 +161,12 @@ func (w *Watch) readStates(ctx context.Context, host *writerhost.Host) (writer.R
 func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host) error {
 	if id := w.request.ReserveFor; id != (TransactionID{}) {
 		return fmt.Errorf("%w: ReserveFor is %s, but must be zero in a watch", ErrInvalidArgument, id)
+	}
+	for index, read := range w.request.Keys {
+		if read.ReferencedKeyPrefix != "" || read.ReferencesByValue {
+			return fmt.Errorf("%w: keys[%d]: a watch cannot follow references; watch the index, and read it after each change",
+				ErrInvalidArgument, index)
+		}
 	}
 	keys, conditions := convertKeyReads(w.request.Keys, false), convertConditions(w.request.Conditions)
 	read, err := writer.NewRead(host.GetShardCount(), &w.session.state, keys, conditions)

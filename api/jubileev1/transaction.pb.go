@@ -210,10 +210,15 @@ type KeySelector struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Limits the item to the fields and counters with these names.
-	Fields        []string    `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
-	FieldRange    *FieldRange `protobuf:"bytes,3,opt,name=field_range,json=fieldRange,proto3" json:"field_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fields     []string    `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
+	FieldRange *FieldRange `protobuf:"bytes,3,opt,name=field_range,json=fieldRange,proto3" json:"field_range,omitempty"`
+	// Optional. For each selected field, the reply also has the whole item whose key is this prefix followed by the
+	// field's name. A watch refuses it.
+	ReferencedKeyPrefix string `protobuf:"bytes,4,opt,name=referenced_key_prefix,json=referencedKeyPrefix,proto3" json:"referenced_key_prefix,omitempty"`
+	// Appends each field's value to `referenced_key_prefix`, instead of its name.
+	ReferencesByValue bool `protobuf:"varint,5,opt,name=references_by_value,json=referencesByValue,proto3" json:"references_by_value,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *KeySelector) Reset() {
@@ -265,6 +270,20 @@ func (x *KeySelector) GetFieldRange() *FieldRange {
 		return x.FieldRange
 	}
 	return nil
+}
+
+func (x *KeySelector) GetReferencedKeyPrefix() string {
+	if x != nil {
+		return x.ReferencedKeyPrefix
+	}
+	return ""
+}
+
+func (x *KeySelector) GetReferencesByValue() bool {
+	if x != nil {
+		return x.ReferencesByValue
+	}
+	return false
 }
 
 // FieldRange selects one page of fields and counters, in byte order of their names.
@@ -759,7 +778,9 @@ type Item struct {
 	Fields   map[string][]byte `protobuf:"bytes,5,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Counters map[string]int64  `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// More names follow the requested `field_range`.
-	HasMore       bool `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// Set if the selector has a `referenced_key_prefix`.
+	Referenced    *ReferencedItems `protobuf:"bytes,8,opt,name=referenced,proto3" json:"referenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +864,58 @@ func (x *Item) GetHasMore() bool {
 	return false
 }
 
+func (x *Item) GetReferenced() *ReferencedItems {
+	if x != nil {
+		return x.Referenced
+	}
+	return nil
+}
+
+// ReferencedItems has one item per field of an index, in byte order of the field names, absent keys included.
+type ReferencedItems struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReferencedItems) Reset() {
+	*x = ReferencedItems{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReferencedItems) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReferencedItems) ProtoMessage() {}
+
+func (x *ReferencedItems) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReferencedItems.ProtoReflect.Descriptor instead.
+func (*ReferencedItems) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReferencedItems) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // Condition is a predicate on one key. It has exactly one kind.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -861,7 +934,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +946,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +959,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Condition) GetKey() string {
@@ -992,7 +1065,7 @@ type FieldEquals struct {
 
 func (x *FieldEquals) Reset() {
 	*x = FieldEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1077,7 @@ func (x *FieldEquals) String() string {
 func (*FieldEquals) ProtoMessage() {}
 
 func (x *FieldEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1090,7 @@ func (x *FieldEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldEquals.ProtoReflect.Descriptor instead.
 func (*FieldEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FieldEquals) GetField() string {
@@ -1045,7 +1118,7 @@ type FieldExists struct {
 
 func (x *FieldExists) Reset() {
 	*x = FieldExists{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1130,7 @@ func (x *FieldExists) String() string {
 func (*FieldExists) ProtoMessage() {}
 
 func (x *FieldExists) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1143,7 @@ func (x *FieldExists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldExists.ProtoReflect.Descriptor instead.
 func (*FieldExists) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FieldExists) GetField() string {
@@ -1098,7 +1171,7 @@ type CounterEquals struct {
 
 func (x *CounterEquals) Reset() {
 	*x = CounterEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1183,7 @@ func (x *CounterEquals) String() string {
 func (*CounterEquals) ProtoMessage() {}
 
 func (x *CounterEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1196,7 @@ func (x *CounterEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterEquals.ProtoReflect.Descriptor instead.
 func (*CounterEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CounterEquals) GetCounter() string {
@@ -1158,7 +1231,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1243,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1256,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Write) GetKey() string {
@@ -1291,7 +1364,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1376,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1389,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Put) GetValue() []byte {
@@ -1348,7 +1421,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1433,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1446,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 // SetField creates the key if it is absent.
@@ -1387,7 +1460,7 @@ type SetField struct {
 
 func (x *SetField) Reset() {
 	*x = SetField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1472,7 @@ func (x *SetField) String() string {
 func (*SetField) ProtoMessage() {}
 
 func (x *SetField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1485,7 @@ func (x *SetField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetField.ProtoReflect.Descriptor instead.
 func (*SetField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetField) GetField() string {
@@ -1438,7 +1511,7 @@ type DeleteField struct {
 
 func (x *DeleteField) Reset() {
 	*x = DeleteField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1523,7 @@ func (x *DeleteField) String() string {
 func (*DeleteField) ProtoMessage() {}
 
 func (x *DeleteField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1536,7 @@ func (x *DeleteField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteField.ProtoReflect.Descriptor instead.
 func (*DeleteField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteField) GetField() string {
@@ -1487,7 +1560,7 @@ type AddCounter struct {
 
 func (x *AddCounter) Reset() {
 	*x = AddCounter{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1572,7 @@ func (x *AddCounter) String() string {
 func (*AddCounter) ProtoMessage() {}
 
 func (x *AddCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1585,7 @@ func (x *AddCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCounter.ProtoReflect.Descriptor instead.
 func (*AddCounter) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddCounter) GetCounter() string {
@@ -1560,7 +1633,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1645,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1658,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1634,7 +1707,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1719,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1732,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitResponse) GetSessionToken() string {
@@ -1687,7 +1760,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1772,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1785,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SettleRequest) GetTransactionId() string {
@@ -1741,7 +1814,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1826,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1839,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettleResponse) GetSessionToken() string {
@@ -1801,7 +1874,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1886,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1899,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1855,7 +1928,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1940,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1953,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetOutcomeResponse) GetSessionToken() string {
@@ -1913,7 +1986,7 @@ type NewTransactionIdRequest struct {
 
 func (x *NewTransactionIdRequest) Reset() {
 	*x = NewTransactionIdRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1998,7 @@ func (x *NewTransactionIdRequest) String() string {
 func (*NewTransactionIdRequest) ProtoMessage() {}
 
 func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2011,7 @@ func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NewTransactionIdRequest) GetHomeKey() string {
@@ -1959,7 +2032,7 @@ type NewTransactionIdResponse struct {
 
 func (x *NewTransactionIdResponse) Reset() {
 	*x = NewTransactionIdResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2044,7 @@ func (x *NewTransactionIdResponse) String() string {
 func (*NewTransactionIdResponse) ProtoMessage() {}
 
 func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2057,7 @@ func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NewTransactionIdResponse) GetTransactionId() string {
@@ -2016,7 +2089,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2101,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2114,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Rejection) GetCode() string {
@@ -2075,7 +2148,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2160,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2173,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FailedCondition) GetIndex() int32 {
@@ -2148,7 +2221,7 @@ type UnavailableShard struct {
 
 func (x *UnavailableShard) Reset() {
 	*x = UnavailableShard{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2233,7 @@ func (x *UnavailableShard) String() string {
 func (*UnavailableShard) ProtoMessage() {}
 
 func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2246,7 @@ func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableShard.ProtoReflect.Descriptor instead.
 func (*UnavailableShard) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UnavailableShard) GetShard() int32 {
@@ -2197,7 +2270,7 @@ type ItemFull struct {
 
 func (x *ItemFull) Reset() {
 	*x = ItemFull{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2282,7 @@ func (x *ItemFull) String() string {
 func (*ItemFull) ProtoMessage() {}
 
 func (x *ItemFull) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2295,7 @@ func (x *ItemFull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemFull.ProtoReflect.Descriptor instead.
 func (*ItemFull) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ItemFull) GetKey() string {
@@ -2256,7 +2329,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2341,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2354,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -2312,7 +2385,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2397,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2410,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -2450,7 +2523,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2535,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2548,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -2503,7 +2576,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2588,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2601,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -2656,7 +2729,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2741,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2754,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{36}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CallError) GetCode() string {
@@ -2738,12 +2811,14 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"conditions\x18\x02 \x03(\v2\x15.jubilee.v1.ConditionR\n" +
 	"conditions\x12+\n" +
 	"\x04keys\x18\x03 \x03(\v2\x17.jubilee.v1.KeySelectorR\x04keys\x12;\n" +
-	"\x1areserve_for_transaction_id\x18\x04 \x01(\tR\x17reserveForTransactionId\"p\n" +
+	"\x1areserve_for_transaction_id\x18\x04 \x01(\tR\x17reserveForTransactionId\"\xd4\x01\n" +
 	"\vKeySelector\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x127\n" +
 	"\vfield_range\x18\x03 \x01(\v2\x16.jubilee.v1.FieldRangeR\n" +
-	"fieldRange\"C\n" +
+	"fieldRange\x122\n" +
+	"\x15referenced_key_prefix\x18\x04 \x01(\tR\x13referencedKeyPrefix\x12.\n" +
+	"\x13references_by_value\x18\x05 \x01(\bR\x11referencesByValue\"C\n" +
 	"\n" +
 	"FieldRange\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\tR\n" +
@@ -2784,7 +2859,7 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
 	"\x06writes\x18\x03 \x03(\v2\x11.jubilee.v1.WriteR\x06writes\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xe5\x02\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa2\x03\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x18\n" +
@@ -2792,13 +2867,18 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x124\n" +
 	"\x06fields\x18\x05 \x03(\v2\x1c.jubilee.v1.Item.FieldsEntryR\x06fields\x12:\n" +
 	"\bcounters\x18\x06 \x03(\v2\x1e.jubilee.v1.Item.CountersEntryR\bcounters\x12\x19\n" +
-	"\bhas_more\x18\a \x01(\bR\ahasMore\x1a9\n" +
+	"\bhas_more\x18\a \x01(\bR\ahasMore\x12;\n" +
+	"\n" +
+	"referenced\x18\b \x01(\v2\x1b.jubilee.v1.ReferencedItemsR\n" +
+	"referenced\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa8\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"9\n" +
+	"\x0fReferencedItems\x12&\n" +
+	"\x05items\x18\x01 \x03(\v2\x10.jubilee.v1.ItemR\x05items\"\xa8\x02\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x0eversion_equals\x18\x02 \x01(\tH\x00R\rversionEquals\x12\x18\n" +
@@ -2962,7 +3042,7 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(ScanChangesRequest_Start)(0),    // 1: jubilee.v1.ScanChangesRequest.Start
@@ -2976,106 +3056,109 @@ var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(*ChangeBatch)(nil),              // 9: jubilee.v1.ChangeBatch
 	(*CommittedTransaction)(nil),     // 10: jubilee.v1.CommittedTransaction
 	(*Item)(nil),                     // 11: jubilee.v1.Item
-	(*Condition)(nil),                // 12: jubilee.v1.Condition
-	(*FieldEquals)(nil),              // 13: jubilee.v1.FieldEquals
-	(*FieldExists)(nil),              // 14: jubilee.v1.FieldExists
-	(*CounterEquals)(nil),            // 15: jubilee.v1.CounterEquals
-	(*Write)(nil),                    // 16: jubilee.v1.Write
-	(*Put)(nil),                      // 17: jubilee.v1.Put
-	(*Delete)(nil),                   // 18: jubilee.v1.Delete
-	(*SetField)(nil),                 // 19: jubilee.v1.SetField
-	(*DeleteField)(nil),              // 20: jubilee.v1.DeleteField
-	(*AddCounter)(nil),               // 21: jubilee.v1.AddCounter
-	(*CommitRequest)(nil),            // 22: jubilee.v1.CommitRequest
-	(*CommitResponse)(nil),           // 23: jubilee.v1.CommitResponse
-	(*SettleRequest)(nil),            // 24: jubilee.v1.SettleRequest
-	(*SettleResponse)(nil),           // 25: jubilee.v1.SettleResponse
-	(*GetOutcomeRequest)(nil),        // 26: jubilee.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 27: jubilee.v1.GetOutcomeResponse
-	(*NewTransactionIdRequest)(nil),  // 28: jubilee.v1.NewTransactionIdRequest
-	(*NewTransactionIdResponse)(nil), // 29: jubilee.v1.NewTransactionIdResponse
-	(*Rejection)(nil),                // 30: jubilee.v1.Rejection
-	(*FailedCondition)(nil),          // 31: jubilee.v1.FailedCondition
-	(*UnavailableShard)(nil),         // 32: jubilee.v1.UnavailableShard
-	(*ItemFull)(nil),                 // 33: jubilee.v1.ItemFull
-	(*ExecuteRequest)(nil),           // 34: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 35: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 36: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 37: jubilee.v1.CallResult
-	(*CallError)(nil),                // 38: jubilee.v1.CallError
-	nil,                              // 39: jubilee.v1.Item.FieldsEntry
-	nil,                              // 40: jubilee.v1.Item.CountersEntry
-	nil,                              // 41: jubilee.v1.Put.FieldsEntry
-	nil,                              // 42: jubilee.v1.Put.CountersEntry
+	(*ReferencedItems)(nil),          // 12: jubilee.v1.ReferencedItems
+	(*Condition)(nil),                // 13: jubilee.v1.Condition
+	(*FieldEquals)(nil),              // 14: jubilee.v1.FieldEquals
+	(*FieldExists)(nil),              // 15: jubilee.v1.FieldExists
+	(*CounterEquals)(nil),            // 16: jubilee.v1.CounterEquals
+	(*Write)(nil),                    // 17: jubilee.v1.Write
+	(*Put)(nil),                      // 18: jubilee.v1.Put
+	(*Delete)(nil),                   // 19: jubilee.v1.Delete
+	(*SetField)(nil),                 // 20: jubilee.v1.SetField
+	(*DeleteField)(nil),              // 21: jubilee.v1.DeleteField
+	(*AddCounter)(nil),               // 22: jubilee.v1.AddCounter
+	(*CommitRequest)(nil),            // 23: jubilee.v1.CommitRequest
+	(*CommitResponse)(nil),           // 24: jubilee.v1.CommitResponse
+	(*SettleRequest)(nil),            // 25: jubilee.v1.SettleRequest
+	(*SettleResponse)(nil),           // 26: jubilee.v1.SettleResponse
+	(*GetOutcomeRequest)(nil),        // 27: jubilee.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 28: jubilee.v1.GetOutcomeResponse
+	(*NewTransactionIdRequest)(nil),  // 29: jubilee.v1.NewTransactionIdRequest
+	(*NewTransactionIdResponse)(nil), // 30: jubilee.v1.NewTransactionIdResponse
+	(*Rejection)(nil),                // 31: jubilee.v1.Rejection
+	(*FailedCondition)(nil),          // 32: jubilee.v1.FailedCondition
+	(*UnavailableShard)(nil),         // 33: jubilee.v1.UnavailableShard
+	(*ItemFull)(nil),                 // 34: jubilee.v1.ItemFull
+	(*ExecuteRequest)(nil),           // 35: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 36: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 37: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 38: jubilee.v1.CallResult
+	(*CallError)(nil),                // 39: jubilee.v1.CallError
+	nil,                              // 40: jubilee.v1.Item.FieldsEntry
+	nil,                              // 41: jubilee.v1.Item.CountersEntry
+	nil,                              // 42: jubilee.v1.Put.FieldsEntry
+	nil,                              // 43: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
-	12, // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
+	13, // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
 	3,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
 	4,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
 	11, // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
 	5,  // 4: jubilee.v1.WatchResponse.snapshot:type_name -> jubilee.v1.ReadResponse
-	38, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
-	38, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
+	39, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
+	39, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
 	1,  // 7: jubilee.v1.ScanChangesRequest.start:type_name -> jubilee.v1.ScanChangesRequest.Start
 	9,  // 8: jubilee.v1.ScanChangesResponse.batch:type_name -> jubilee.v1.ChangeBatch
-	38, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
-	38, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
+	39, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
+	39, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
 	10, // 11: jubilee.v1.ChangeBatch.transactions:type_name -> jubilee.v1.CommittedTransaction
 	11, // 12: jubilee.v1.ChangeBatch.items:type_name -> jubilee.v1.Item
-	16, // 13: jubilee.v1.CommittedTransaction.writes:type_name -> jubilee.v1.Write
-	39, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	40, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
-	13, // 16: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
-	14, // 17: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
-	15, // 18: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
-	17, // 19: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
-	18, // 20: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
-	19, // 21: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
-	20, // 22: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
-	21, // 23: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	41, // 24: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	42, // 25: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
-	12, // 26: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
-	16, // 27: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
-	0,  // 28: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
-	0,  // 29: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	35, // 30: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
-	2,  // 31: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
-	22, // 32: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
-	24, // 33: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
-	26, // 34: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
-	28, // 35: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	37, // 36: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	38, // 37: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
-	5,  // 38: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
-	23, // 39: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
-	25, // 40: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
-	27, // 41: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
-	29, // 42: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
-	31, // 43: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
-	32, // 44: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
-	33, // 45: jubilee.v1.CallError.item_full:type_name -> jubilee.v1.ItemFull
-	2,  // 46: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	22, // 47: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	24, // 48: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	26, // 49: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	28, // 50: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	34, // 51: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
-	2,  // 52: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
-	7,  // 53: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
-	5,  // 54: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	23, // 55: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	25, // 56: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	27, // 57: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	29, // 58: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	36, // 59: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
-	6,  // 60: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
-	8,  // 61: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
-	54, // [54:62] is the sub-list for method output_type
-	46, // [46:54] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	17, // 13: jubilee.v1.CommittedTransaction.writes:type_name -> jubilee.v1.Write
+	40, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	41, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	12, // 16: jubilee.v1.Item.referenced:type_name -> jubilee.v1.ReferencedItems
+	11, // 17: jubilee.v1.ReferencedItems.items:type_name -> jubilee.v1.Item
+	14, // 18: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
+	15, // 19: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
+	16, // 20: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
+	18, // 21: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
+	19, // 22: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
+	20, // 23: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
+	21, // 24: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
+	22, // 25: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
+	42, // 26: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	43, // 27: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	13, // 28: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
+	17, // 29: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
+	0,  // 30: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
+	0,  // 31: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
+	36, // 32: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	2,  // 33: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
+	23, // 34: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
+	25, // 35: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
+	27, // 36: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
+	29, // 37: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
+	38, // 38: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	39, // 39: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	5,  // 40: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
+	24, // 41: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
+	26, // 42: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
+	28, // 43: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
+	30, // 44: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
+	32, // 45: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	33, // 46: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	34, // 47: jubilee.v1.CallError.item_full:type_name -> jubilee.v1.ItemFull
+	2,  // 48: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	23, // 49: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	25, // 50: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	27, // 51: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	29, // 52: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	35, // 53: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	2,  // 54: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
+	7,  // 55: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
+	5,  // 56: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	24, // 57: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	26, // 58: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	28, // 59: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	30, // 60: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	37, // 61: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	6,  // 62: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
+	8,  // 63: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
+	56, // [56:64] is the sub-list for method output_type
+	48, // [48:56] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -3083,30 +3166,30 @@ func file_jubilee_v1_transaction_proto_init() {
 	if File_jubilee_v1_transaction_proto != nil {
 		return
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[10].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{
 		(*Condition_VersionEquals)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_FieldEquals)(nil),
 		(*Condition_FieldExists)(nil),
 		(*Condition_CounterEquals)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[12].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{
 		(*Write_Put)(nil),
 		(*Write_Delete)(nil),
 		(*Write_SetField)(nil),
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[33].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[20].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[34].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[35].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[36].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
@@ -3120,7 +3203,7 @@ func file_jubilee_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

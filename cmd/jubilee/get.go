@@ -31,7 +31,9 @@ func (f *selectionFlags) buildRequest() jubilee.ReadRequest {
 
 type getCommand struct {
 	selectionFlags
-	Raw bool `help:"Print only the bytes of one key's value, or of its one --field. Fail if there is none."`
+	ReferencedKeyPrefix string `placeholder:"PREFIX" help:"For each field, also read the key that is PREFIX followed by the field's name."`
+	ReferencesByValue   bool   `help:"Append each field's value to --referenced-key-prefix, instead of its name."`
+	Raw                 bool   `help:"Print only the bytes of one key's value, or of its one --field. Fail if there is none."`
 }
 
 type getResult struct {
@@ -46,14 +48,20 @@ type itemResult struct {
 	Value    []byte            `json:"value"`
 	Fields   map[string][]byte `json:"fields"`
 	Counters map[string]string `json:"counters"`
+	// ReferencedItems is nil without --referenced-key-prefix.
+	ReferencedItems []itemResult `json:"referenced_items,omitzero"`
 }
 
 func (c *getCommand) Run(ctx context.Context, env *environment) error {
-	if c.Raw && (len(c.Keys) > 1 || len(c.Fields) > 1 || env.JSON) {
-		return withExitCode(exitUsage, errors.New("--raw takes one key, at most one --field, and no --json"))
+	if c.Raw && (len(c.Keys) > 1 || len(c.Fields) > 1 || env.JSON || c.ReferencedKeyPrefix != "") {
+		return withExitCode(exitUsage, errors.New("--raw takes one key, at most one --field, and neither --json nor --referenced-key-prefix"))
+	}
+	request := c.buildRequest()
+	for index := range request.Keys {
+		request.Keys[index].ReferencedKeyPrefix, request.Keys[index].ReferencesByValue = c.ReferencedKeyPrefix, c.ReferencesByValue
 	}
 	return c.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
-		snapshot, err := session.Read(ctx, c.buildRequest())
+		snapshot, err := session.Read(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -70,6 +78,9 @@ func printSnapshot(env *environment, session *jubilee.Session, snapshot jubilee.
 	for _, item := range snapshot.Items {
 		result.Items = append(result.Items, newItemResult(item))
 		lines = append(lines, formatItem(item)...)
+		for _, referenced := range item.ReferencedItems {
+			lines = append(lines, formatItem(referenced)...)
+		}
 	}
 	return env.printResult(result, strings.Join(lines, "\n"))
 }
@@ -98,6 +109,12 @@ func newItemResult(item jubilee.Item) itemResult {
 	}
 	for name, value := range item.Counters {
 		result.Counters[name] = strconv.FormatInt(value, 10)
+	}
+	if item.ReferencedItems != nil {
+		result.ReferencedItems = make([]itemResult, len(item.ReferencedItems))
+	}
+	for index, referenced := range item.ReferencedItems {
+		result.ReferencedItems[index] = newItemResult(referenced)
 	}
 	return result
 }

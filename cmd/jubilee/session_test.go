@@ -79,6 +79,12 @@ func TestCommandThatWaitsForInputRemembersAnUnknownCommit(t *testing.T) {
 func TestCommandsReportWhatTheyCommitted(t *testing.T) {
 	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
 	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // After the build, whose cache is there too.
+	t.Run("referenced keys", func(t *testing.T) {
+		up.runClient(t, exitSuccess, "", "put", "members", "", "--field=ana")
+		up.runClient(t, exitSuccess, "", "put", "user/ana", "Ana")
+		output := up.runClient(t, exitSuccess, "", "get", "members", "--referenced-key-prefix=user/", "--json")
+		require.Regexp(t, `"referenced_items":\s*\[\s*{\s*"key":\s*"user/ana"[^]]*"QW5h"`, output.stdout)
+	})
 	t.Run("repeated flags", func(t *testing.T) {
 		for _, name := range []string{"ana", "carl", "dave"} {
 			up.runClient(t, exitSuccess, "", "put", "acl", "", "--field", name)

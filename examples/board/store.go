@@ -6,9 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee"
@@ -96,50 +95,39 @@ func readBoard(ctx context.Context, session *jubilee.Session, user, boardID stri
 }
 
 func readContent(ctx context.Context, snapshot *jubilee.Snapshot, result *board) error {
+	cards := selectPage(getCardListKey(result.ID), result.Cursor.Card)
+	cards.ReferencedKeyPrefix = getCardKey(result.ID, "")
 	items, err := snapshot.GetItems(ctx, jubilee.KeyRead{Key: getBoardKey(result.ID)},
-		selectPage(getAccessListKey(result.ID), result.Cursor.Member), selectPage(getCardListKey(result.ID), result.Cursor.Card))
+		selectPage(getAccessListKey(result.ID), result.Cursor.Member), cards)
 	if err != nil {
 		return err
 	}
 	result.Title, result.Members = string(items[0].Value), items[1].Fields
 	result.NextCursor = pageCursor{Member: items[1].NextStartAfter, Card: items[2].NextStartAfter}
-	var reads []jubilee.KeyRead
-	for _, cardID := range slices.Sorted(maps.Keys(items[2].Fields)) {
-		result.Cards = append(result.Cards, card{ID: cardID})
-		reads = append(reads, jubilee.KeyRead{Key: getCardKey(result.ID, cardID)})
+	for _, item := range items[2].ReferencedItems {
+		decoded := card{ID: strings.TrimPrefix(item.Key, cards.ReferencedKeyPrefix)}
+		if err := json.Unmarshal(item.Value, &decoded); err != nil {
+			return err
+		}
+		result.Cards = append(result.Cards, decoded)
 	}
-	if len(reads) == 0 {
-		return nil
-	}
-	items, err = snapshot.GetItems(ctx, reads...)
-	for index, item := range items {
-		err = errors.Join(err, json.Unmarshal(item.Value, &result.Cards[index]))
-	}
-	return err
+	return nil
 }
 
 // readBoardList returns the IDs and titles of one page of the boards of user. The list changes in the same commit
 // as the access lists, so it authorizes the titles in its snapshot.
-func readBoardList(ctx context.Context, session *jubilee.Session, user string, cursor pageCursor) (result boardList, err error) {
-	_, err = session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
-		result = boardList{Cursor: cursor}
-		lists, err := snapshot.GetItems(ctx, selectPage(getBoardListKey(user), cursor.Board))
-		if err != nil || len(lists[0].Fields) == 0 {
-			return err
-		}
-		result.NextCursor.Board = lists[0].NextStartAfter
-		var reads []jubilee.KeyRead
-		boardIDs := slices.Sorted(maps.Keys(lists[0].Fields))
-		for _, boardID := range boardIDs {
-			reads = append(reads, jubilee.KeyRead{Key: getBoardKey(boardID)})
-		}
-		items, err := snapshot.GetItems(ctx, reads...)
-		for index, item := range items {
-			result.Boards = append(result.Boards, board{ID: boardIDs[index], Title: string(item.Value)})
-		}
-		return err
-	})
-	return result, err
+func readBoardList(ctx context.Context, session *jubilee.Session, user string, cursor pageCursor) (boardList, error) {
+	boards := selectPage(getBoardListKey(user), cursor.Board)
+	boards.ReferencedKeyPrefix = getBoardKey("")
+	snapshot, err := session.Read(ctx, jubilee.ReadRequest{Keys: []jubilee.KeyRead{boards}})
+	if err != nil {
+		return boardList{}, err
+	}
+	result := boardList{Cursor: cursor, NextCursor: pageCursor{Board: snapshot.Items[0].NextStartAfter}}
+	for _, item := range snapshot.Items[0].ReferencedItems {
+		result.Boards = append(result.Boards, board{ID: strings.TrimPrefix(item.Key, boards.ReferencedKeyPrefix), Title: string(item.Value)})
+	}
+	return result, nil
 }
 
 // observeAccessList orders the session's next commit after every removal that is committed. Jubilee does that

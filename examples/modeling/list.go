@@ -2,22 +2,16 @@
 package modeling
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"jubilee.example/jubilee"
 )
 
-var (
-	errNoSuchCard   = errors.New("card does not exist")
-	errAccessDenied = errors.New("access denied")
-)
+var errNoSuchCard = errors.New("card does not exist")
 
 func appendCard(ctx context.Context, session *jubilee.Session, board, card, text string) error {
 	position := newLastPosition()
@@ -48,27 +42,15 @@ func moveCard(ctx context.Context, tx *jubilee.Transaction, board, card, positio
 }
 
 // readPage returns at most limit cards after the position startAfter, and the startAfter of the next page, which is empty after the last.
-func readPage(ctx context.Context, snapshot *jubilee.Snapshot, user, board, startAfter string, limit int) ([]jubilee.Item, string, error) {
-	const maxCardCount = 998 // A closure makes at most 1,000 reads, and the two lists take one each.
-	limit = min(cmp.Or(limit, maxCardCount), maxCardCount)
-	items, err := snapshot.GetItems(ctx,
-		jubilee.KeyRead{Key: "acl/" + board, Fields: []string{user}},
-		jubilee.KeyRead{Key: "cards/" + board, FieldRange: &jubilee.FieldRange{StartAfter: startAfter, Limit: limit}})
+func readBoard(ctx context.Context, session *jubilee.Session, user, board string, page *jubilee.FieldRange) ([]jubilee.Item, string, error) {
+	result, err := session.Read(ctx, jubilee.ReadRequest{
+		Conditions: []jubilee.Condition{jubilee.RequireFieldExists("acl/"+board, user)},
+		Keys:       []jubilee.KeyRead{{Key: "cards/" + board, FieldRange: page, ReferencedKeyPrefix: "card/", ReferencesByValue: true}},
+	})
 	if err != nil {
 		return nil, "", err
 	}
-	if _, isMember := items[0].Fields[user]; !isMember {
-		return nil, "", errAccessDenied
-	}
-	var reads []jubilee.KeyRead
-	for _, position := range slices.Sorted(maps.Keys(items[1].Fields)) {
-		reads = append(reads, jubilee.KeyRead{Key: "card/" + string(items[1].Fields[position])})
-	}
-	if len(reads) == 0 {
-		return nil, "", nil
-	}
-	cards, err := snapshot.GetItems(ctx, reads...)
-	return cards, items[1].NextStartAfter, err
+	return result.Items[0].ReferencedItems, result.Items[0].NextStartAfter, nil
 }
 
 // newSuffix makes a position unique. Its last digit is not 0, so there is always a position before it.

@@ -54,12 +54,7 @@ func TestMovedCardsArePagedInOrder(t *testing.T) {
 	session := newCluster(t).Client.NewSession()
 	readBoard := func() (texts string, err error) {
 		for startAfter := ""; ; {
-			var cards []jubilee.Item
-			var next string
-			_, err = session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) (err error) {
-				cards, next, err = readPage(ctx, snapshot, "ana", "7", startAfter, 3)
-				return err
-			})
+			cards, next, err := readBoard(t.Context(), session, "ana", "7", &jubilee.FieldRange{StartAfter: startAfter, Limit: 3})
 			for _, card := range cards {
 				texts += string(card.Value)
 			}
@@ -81,7 +76,7 @@ func TestMovedCardsArePagedInOrder(t *testing.T) {
 	}
 	require.ErrorIs(t, moveCardTo("absent", first), errNoSuchCard)
 	_, err := readBoard()
-	require.ErrorIs(t, err, errAccessDenied)
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
 	_, err = session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.SetField("acl/7", "ana", nil)}})
 	require.NoError(t, err)
 	actual, err := readBoard()

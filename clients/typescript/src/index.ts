@@ -7,7 +7,7 @@ export {
   addCounter, addCounterWithin, deleteField, deleteKey, putItem, putValue, setField,
   requireCounterEquals, requireFieldAbsent, requireFieldEquals, requireFieldExists, requireKeyAbsent, requireKeyExists, requireVersion,
 } from "./operations.js";
-export type { Bytes, Condition, ItemContent, KeyRead, Write } from "./operations.js";
+export type { Bytes, Condition, ItemContent, KeyRead, References, Write } from "./operations.js";
 export type { CallOptions } from "./pool.js";
 export type { CommitRequest, CommitResult, OutcomeResult, ReadRequest, Session, TransactionResult } from "./session.js";
 export type { Transaction } from "./transaction.js";

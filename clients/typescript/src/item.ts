@@ -11,6 +11,8 @@ export interface Item {
   readonly counters: Map<string, bigint>;
   /** The `startAfter` of the next page of a `fieldRange`; undefined on the last page. */
   readonly nextStartAfter: string | undefined;
+  /** Present if the read had a `referencedKeyPrefix`: one item per element of `fields`, in its order. */
+  readonly referencedItems?: Item[];
 }
 
 /** `bytes` is a view of a reply, which has the results of other sessions too. `Buffer.from` would copy it into a pool that the whole process shares. */
@@ -48,5 +50,6 @@ export function convertItem(item: api.Item): Item {
   for (const name of fieldNames) fields.set(name, copyBytes(item.fields[name] as Uint8Array));
   for (const name of counterNames) counters.set(name, item.counters[name] as bigint);
   const nextStartAfter = item.hasMore ? sortNames([...fieldNames.slice(-1), ...counterNames.slice(-1)]).at(-1) : undefined;
-  return { key: item.key, exists: item.exists, version: item.version, value: copyBytes(item.value), fields, counters, nextStartAfter };
+  const converted = { key: item.key, exists: item.exists, version: item.version, value: copyBytes(item.value), fields, counters, nextStartAfter };
+  return item.referenced === undefined ? converted : { ...converted, referencedItems: item.referenced.items.map(convertItem) };
 }

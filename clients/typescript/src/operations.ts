@@ -7,11 +7,18 @@ export type Bytes = Uint8Array | string;
 export type Condition = api.Condition;
 export type Write = api.Write;
 
+/** For each selected field, also reads the key that is `referencedKeyPrefix` followed by the field's name, or else its value. */
+export interface References {
+  readonly referencedKeyPrefix: string;
+  readonly referencesByValue?: boolean;
+}
+
 /** A key selects its whole item. `fields` and `fieldRange` select fields and counters, without the value. */
 export type KeyRead =
   | string
-  | { readonly key: string; readonly fields: readonly string[] }
-  | { readonly key: string; readonly fieldRange: { readonly startAfter?: string; readonly limit?: number } };
+  | ({ readonly key: string } & References)
+  | ({ readonly key: string; readonly fields: readonly string[] } & Partial<References>)
+  | ({ readonly key: string; readonly fieldRange: { readonly startAfter?: string; readonly limit?: number } } & Partial<References>);
 
 type NamedValues<T> = ReadonlyMap<string, T> | Readonly<Record<string, T>>;
 
@@ -84,20 +91,25 @@ function convertNamedValues<T, U>(values: NamedValues<T>, convert: (value: T) =>
 
 export function convertKeyRead(read: KeyRead): MessageInitShape<typeof api.KeySelectorSchema> {
   if (typeof read === "string") return { key: checkName(read) };
+  const { referencedKeyPrefix, referencesByValue } = read;
+  if (referencedKeyPrefix === "") throw new JubileeError("invalid_argument", `referencedKeyPrefix of key ${JSON.stringify(read.key)} is empty`);
+  const selector = { key: checkName(read.key), referencedKeyPrefix: checkName(referencedKeyPrefix ?? ""), referencesByValue: referencesByValue ?? false };
+  const properties = ["key", "referencedKeyPrefix", "referencesByValue"] as const;
   if ("fields" in read) {
-    checkProperties("key read", read, ["key", "fields"]);
+    checkProperties("key read", read, [...properties, "fields"]);
     if (read.fields.length === 0) { // The API cannot tell an empty list from none.
       throw new JubileeError("invalid_argument", `fields of key ${JSON.stringify(read.key)} is empty; a string selects the whole item`);
     }
-    return { key: checkName(read.key), fields: read.fields.map(checkName) };
+    return { ...selector, fields: read.fields.map(checkName) };
   }
-  checkProperties("key read", read, ["key", "fieldRange"]);
-  if (typeof read.fieldRange !== "object" || read.fieldRange === null) {
+  checkProperties("key read", read as object, [...properties, "fieldRange"] as never[]);
+  if (!("fieldRange" in read) && referencedKeyPrefix !== undefined) return selector;
+  if (!("fieldRange" in read) || typeof read.fieldRange !== "object" || read.fieldRange === null) {
     throw new JubileeError("invalid_argument", "key read has neither fields nor fieldRange; a string selects the whole item");
   }
   checkProperties("fieldRange", read.fieldRange, ["startAfter", "limit"]);
   checkName(read.fieldRange.startAfter ?? "");
-  return { key: checkName(read.key), fieldRange: read.fieldRange };
+  return { ...selector, fieldRange: read.fieldRange };
 }
 
 function newWrite(key: string, kind: NonNullable<MessageInitShape<typeof api.WriteSchema>["kind"]>): Write {

@@ -127,6 +127,9 @@ export class TransactionRun implements Transaction {
     const writeCount = this.writes.length;
     const result = this.#readQueue.then(async () => {
       if (this.#failure !== undefined) throw this.#failure;
+      if (keys.some((read) => typeof read !== "string" && read.referencedKeyPrefix !== undefined)) {
+        throw new JubileeError("invalid_argument", "a closure cannot use referencedKeyPrefix; read the index, and then its keys");
+      }
       const wholeItemKeys = field === undefined ? keys.flatMap((read) => (typeof read === "string" ? [] : read.key)) : [];
       const storedItems = await this.sendRead(keys, this.getConditions(), [...new Set(wholeItemKeys)]);
       for (const item of storedItems) this.#recordCondition(item, field);

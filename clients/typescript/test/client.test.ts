@@ -260,3 +260,22 @@ test("a commit beyond an item's limit names the key and the limit", async () => 
     name: "NotCommittedError", code: "invalid_argument", itemFull: { key: "full", limit: 8 << 20, unit: "bytes" },
   });
 });
+
+test("a read follows an index to more keys than a request may name", async () => {
+  const session = client.newSession();
+  const names = Array.from({ length: 1500 }, (_, index) => String(index).padStart(4, "0"));
+  await session.commit({ writes: [
+    jubilee.putItem("index", { fields: new Map(names.map((name) => [name, "1499"])) }), jubilee.putValue("entry/1499", "last"),
+  ] });
+  const [whole, page, plain] = await session.read({ keys: [
+    { key: "index", referencedKeyPrefix: "entry/" },
+    { key: "index", fieldRange: { limit: 2 }, referencedKeyPrefix: "entry/", referencesByValue: true },
+    "index",
+  ] });
+  assert.deepEqual(whole.referencedItems?.map((item) => item.key), names.map((name) => `entry/${name}`));
+  assert.deepEqual(whole.referencedItems?.filter((item) => item.exists).map((item) => item.value.toString()), ["last"]);
+  assert.deepEqual(page.referencedItems?.map((item) => item.value.toString()), ["last", "last"]);
+  assert.equal(plain.referencedItems, undefined);
+  await assert.rejects(session.read({ keys: [{ key: "index", referencedKeyPrefix: "" }] }), { code: "invalid_argument" });
+  await assert.rejects(session.runTransaction((tx) => tx.getItem({ key: "index", referencedKeyPrefix: "entry/" })), { code: "invalid_argument" });
+});

@@ -16,6 +16,7 @@ const (
 	MaxItemBytes    = 8 << 20
 	MaxItemEntries  = 100_000 // Distinct field and counter names of one item.
 	MaxRequestKeys  = 1000
+	MaxSnapshotKeys = 100_000 // Different reads of a read-only closure.
 	MaxRequestBytes = 16 << 20
 	MaxReplyBytes   = 64 << 20
 	MaxDigestBytes  = 32

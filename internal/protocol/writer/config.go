@@ -55,6 +55,8 @@ type Config struct {
 	// MaxOrdinaryRounds is the number of rounds of a read after which the next is synchronized (V5). It is also the number of
 	// failed validations after which a read-only closure synchronizes all shards (V3).
 	MaxOrdinaryRounds int
+	// MaxNarrowKeys is the number of keys above which a read is synchronized earlier (R8).
+	MaxNarrowKeys int
 	// DownTimeout is the least time that a probe stays unanswered before its shard counts as down.
 	DownTimeout time.Duration
 	// MaxParkedRequests bounds the requests that wait for down shards or blocked keys. At the bound, a further
@@ -83,6 +85,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		MaxEarlyCopies:    3,
 		MaxEmbeddingBytes: 32 << 10,
 		MaxOrdinaryRounds: 3,
+		MaxNarrowKeys:     1000,
 		DownTimeout:       150 * time.Millisecond,
 		MaxParkedRequests: 1024,
 		ReplyBudget:       memory.NewQuota(1 << 30),

@@ -145,8 +145,8 @@ func validateConditions(conditions []Condition) (byteCount int, err error) {
 }
 
 // validateSelections returns the number of bytes that selections add to a request.
-func validateSelections(selections []*message.KeyRead) (byteCount int, err error) {
-	if err := checkLimit("key count", len(selections), record.MaxRequestKeys); err != nil {
+func validateSelections(selections []*message.KeyRead, maxCount int) (byteCount int, err error) {
+	if err := checkLimit("key count", len(selections), maxCount); err != nil {
 		return 0, err
 	}
 	for index, selection := range selections {

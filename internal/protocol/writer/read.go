@@ -25,6 +25,7 @@ type Read struct {
 	// keyLookups and conditionLookups hold the index of the lookup of each key and condition.
 	keyLookups, conditionLookups []int
 	conditions                   []Condition
+	indexReads                   []indexRead
 	// roundLookups holds the indexes of the lookups that the current round reads, ordered by shard. A
 	// request's index is the offset of its first lookup.
 	roundLookups             []int
@@ -40,7 +41,7 @@ type Read struct {
 	lastSyncRound int
 	// synchronizesAllShards means that the first round is a synchronized one of all shards (V3).
 	synchronizesAllShards bool
-	// isFetching means that the lookups of the current round had no state.
+	// isFetching means that no lookup of the current round had a state.
 	isFetching bool
 	// isCheckingToken means that the current round is that of sendTokenCheck.
 	isCheckingToken bool
@@ -53,7 +54,9 @@ type Read struct {
 
 // ReadResult has one state per key, in request order. The caller owns the states.
 type ReadResult struct {
-	States     []*message.KeyState
+	States []*message.KeyState
+	// References has one element per key if the read follows references, and is otherwise nil.
+	References []References
 	SnapshotTs uint64
 	RoundCount int
 }
@@ -68,7 +71,7 @@ type readCall struct {
 
 // NewRead validates a one-shot read. It takes ownership of keys, and uses conditions until it ends.
 func NewRead(shardCount int, session *Session, keys []*message.KeyRead, conditions []Condition) (*Read, error) {
-	keyBytes, err := validateSelections(keys)
+	keyBytes, err := validateSelections(keys, record.MaxRequestKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -186,6 +189,12 @@ func (r *Read) wakeUp() { r.startRound() }
 func (r *Read) startRound() {
 	s, hasOmittedLookups := r.snapshot, r.syncRound != nil && r.syncRound.omitsStableLookups
 	r.retireRequests()
+	if len(r.indexReads) > 0 {
+		if err := r.addReferencedLookups(); err != nil {
+			r.finishOperation(err)
+			return
+		}
+	}
 	r.isFetching, r.isValidating, r.isCheckingToken, r.syncRound = false, false, false, nil
 	//mutation:R4.readAt false predicate
 	//mutation:R5.reread replace candidate.validUntilTs < s.timestamp => !candidate.isExposed && candidate.validUntilTs < s.timestamp
@@ -223,7 +232,14 @@ func (r *Read) sendFirstReads() {
 		r.sendSyncRound(true)
 		return
 	}
-	s.assignViews()
+	//mutation:R8.busyIndex false
+	if r.followsBusyIndex() {
+		r.writer.countPath("R8 references read in a synchronized round")
+		r.isFetching = false
+		r.sendSyncRound(false)
+		return
+	}
+	s.assignViews(r.writer.config.ShardCount)
 	//mutation:V3.readAt false
 	if r.areRoundShardsSynchronized() && r.session.GetToken() <= s.timestamp {
 		r.writer.countPath("V3 later key read at the snapshot")
@@ -256,7 +272,8 @@ func (r *Read) sendValidation() {
 }
 
 func (r *Read) sendReads() {
-	if retainedCount := r.snapshot.views.startRound(r.writer); retainedCount == 0 && r.transaction != nil {
+	mayAddKeys := r.transaction != nil || len(r.indexReads) > 0
+	if retainedCount := r.snapshot.views.startRound(r.writer); retainedCount == 0 && mayAddKeys {
 		r.snapshot.clockSamples = r.writer.sampleAllClocks()
 	}
 	r.snapshot.isShardSynchronized = nil
@@ -355,7 +372,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	}
 	for offset, state := range result.States {
 		target := &s.lookups[r.roundLookups[request.index+offset]]
-		if !r.isFetching && (state.Version != target.state.Version || !state.Exists) {
+		if target.state != nil && (state.Version != target.state.Version || !state.Exists) {
 			target.isVolatile = true
 		}
 		//mutation:N5.tokenCheck true
@@ -363,7 +380,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 			target.tickets = sequencer.DecodeBounds(result.TicketBounds)
 		}
 		switch {
-		case r.isFetching:
+		case target.state == nil:
 			//mutation:R4.commitTs replace state.Version => 0
 			s.timestamp = max(s.timestamp, state.Version)
 			replyBytes += state.SizeVT()
@@ -468,22 +485,40 @@ func (r *Read) collectResult() error {
 	} else if r.session.HasClosureReads() {
 		r.recordObservation(s.getObservation())
 	}
+	if err := r.checkConditions(); err != nil {
+		return err
+	}
+	if err := r.collectReferences(); err != nil {
+		return err
+	}
+	var err error
+	r.Result.States, err = r.exposeLookups(r.keyLookups)
+	return err
+}
+
+// checkConditions returns the error of the first condition that is false in the current states.
+func (r *Read) checkConditions() error {
 	for index := range r.conditions {
-		condition, state := &r.conditions[index], s.lookups[r.conditionLookups[index]].state
+		condition, state := &r.conditions[index], r.snapshot.lookups[r.conditionLookups[index]].state
 		var encoded record.Condition
 		if condition.encodeTo(&encoded); !encoded.IsSatisfied(state.Version, getEntry(state, condition.Name)) {
 			return &ConditionError{Index: index, Key: condition.Key, Name: condition.Name}
 		}
 	}
-	states := make([]*message.KeyState, len(r.keyLookups))
-	for index, lookupIndex := range r.keyLookups {
-		exposed := &s.lookups[lookupIndex]
+	return nil
+}
+
+// exposeLookups returns the states that the caller sees.
+func (r *Read) exposeLookups(lookupIndexes []int) ([]*message.KeyState, error) {
+	states := make([]*message.KeyState, len(lookupIndexes))
+	for index, lookupIndex := range lookupIndexes {
+		exposed := &r.snapshot.lookups[lookupIndex]
 		if states[index] = exposed.state; r.transaction != nil {
 			exposed.isExposed = true
 			r.transaction.hideConflictingVersion(exposed)
 			state, err := r.transaction.applyWrites(exposed.selection, exposed.state)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			states[index] = state
 		}
@@ -491,8 +526,7 @@ func (r *Read) collectResult() error {
 			states[index].IsVersionUnknown = states[index].Exists // An absent item has version 0.
 		}
 	}
-	r.Result.States = states
-	return nil
+	return states, nil
 }
 
 func (r *Read) cancelOperation(cause error) {

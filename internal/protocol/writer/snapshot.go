@@ -11,11 +11,21 @@ import (
 	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
+const (
+	// maxScannedLookups is the number of lookups up to which a linear search is cheaper than a table.
+	maxScannedLookups = 64
+	// minDifferenceValueBytes is the size from which a value is worth a request for a difference.
+	minDifferenceValueBytes = 64
+)
+
 // snapshot is a set of reads. It is consistent when every lookup has a state that is valid at
 // timestamp (R4), and no shard needs a validation (V2).
 type snapshot struct {
-	lookups   []lookup
-	timestamp uint64
+	lookups []lookup
+	// firstLookups has the index of the first lookup of each key among the first indexedCount, for findOrAddLookup.
+	firstLookups map[string]int
+	indexedCount int
+	timestamp    uint64
 	// newestWriteTs is the largest minSnapshotTs of the replies. Unlike timestamp, it does not include the session token.
 	newestWriteTs uint64
 	views         shardViews
@@ -75,8 +85,9 @@ func (s *snapshot) addLookup(selection *message.KeyRead, shardCount int) int {
 
 // findOrAddLookup is addLookup, unless a lookup has an equal selection.
 func (s *snapshot) findOrAddLookup(selection *message.KeyRead, shardCount int) int {
+	firstIndex := s.skipOtherKeys(selection.Key)
 	newIndex := s.addLookup(selection, shardCount)
-	for index := range s.lookups[:newIndex] {
+	for index := firstIndex; index < newIndex; index++ {
 		if isSameSelection(s.lookups[index].selection, selection) {
 			s.lookups = s.lookups[:newIndex]
 			s.lookups[index].isRequested = true
@@ -86,28 +97,83 @@ func (s *snapshot) findOrAddLookup(selection *message.KeyRead, shardCount int) i
 	return newIndex
 }
 
+// skipOtherKeys returns an index below which no lookup has key.
+func (s *snapshot) skipOtherKeys(key string) int {
+	if len(s.lookups) <= maxScannedLookups {
+		return 0
+	}
+	if s.firstLookups == nil {
+		s.firstLookups = make(map[string]int, cap(s.lookups))
+	}
+	for ; s.indexedCount < len(s.lookups); s.indexedCount++ {
+		added := s.lookups[s.indexedCount].selection.Key
+		if _, hasLookup := s.firstLookups[added]; !hasLookup {
+			s.firstLookups[added] = s.indexedCount
+		}
+	}
+	if index, hasLookup := s.firstLookups[key]; hasLookup {
+		return index
+	}
+	return len(s.lookups)
+}
+
+func (s *snapshot) reserveLookups(addedCount int) { s.lookups = slices.Grow(s.lookups, addedCount) }
+
+func (s *snapshot) hasUnreadLookup() bool {
+	return slices.ContainsFunc(s.lookups, func(candidate lookup) bool { return candidate.state == nil })
+}
+
+// measureRequestedLookups returns their number, and the bytes that they add to a request.
+func (s *snapshot) measureRequestedLookups() (lookupCount, byteCount int) {
+	for index := range s.lookups {
+		if candidate := &s.lookups[index]; candidate.isRequested {
+			lookupCount++
+			byteCount += getSelectionBytes(candidate.selection)
+		}
+	}
+	return lookupCount, byteCount
+}
+
 // assignViews gives each new lookup the view of its shard.
-func (s *snapshot) assignViews() {
-	s.views = slices.Grow(s.views, len(s.lookups)-len(s.views))
+func (s *snapshot) assignViews(shardCount int) {
+	s.views = slices.Grow(s.views, min(len(s.lookups), shardCount)-len(s.views))
+	// viewNumbers caches, by shard, 1 plus the index of its view.
+	var viewNumbers []int
+	if len(s.lookups) > maxScannedLookups {
+		viewNumbers = make([]int, shardCount)
+	}
 	for index := range s.lookups {
 		added := &s.lookups[index]
 		if added.hasView {
 			continue
 		}
-		added.hasView, added.viewIndex = true, slices.IndexFunc(s.views, func(view shardView) bool { return view.shard == added.shard })
-		if added.viewIndex < 0 {
-			view := shardView{shard: added.shard, readTs: hlc.Infinity}
-			if s.clockSamples != nil {
-				view.known = s.clockSamples[added.shard] // V3
-			}
-			added.viewIndex, s.views = len(s.views), append(s.views, view)
+		added.hasView = true
+		if viewNumbers == nil {
+			added.viewIndex = s.findOrAddView(added.shard)
+			continue
 		}
+		if viewNumbers[added.shard] == 0 {
+			viewNumbers[added.shard] = 1 + s.findOrAddView(added.shard)
+		}
+		added.viewIndex = viewNumbers[added.shard] - 1
 	}
+}
+
+func (s *snapshot) findOrAddView(shard int) int {
+	if index := slices.IndexFunc(s.views, func(view shardView) bool { return view.shard == shard }); index >= 0 {
+		return index
+	}
+	view := shardView{shard: shard, readTs: hlc.Infinity}
+	if s.clockSamples != nil {
+		view.known = s.clockSamples[shard] // V3
+	}
+	s.views = append(s.views, view)
+	return len(s.views) - 1
 }
 
 // getRequestedSelection permits a difference as the reply to a further read (V2).
 func (s *lookup) getRequestedSelection() *message.KeyRead {
-	if len(s.state.GetEntries()) == 0 {
+	if len(s.state.GetEntries()) == 0 && len(s.state.GetValue()) < minDifferenceValueBytes {
 		return s.selection
 	}
 	requested := copySelection(s.selection)

@@ -23,13 +23,14 @@ type syncRound struct {
 func (r *Read) sendSyncRound(includesAllShards bool) {
 	s := r.snapshot
 	r.writer.countPath("V5 round synchronized")
-	s.assignViews()
+	s.assignViews(r.writer.config.ShardCount)
 	for index := range s.views {
 		s.views[index].isRetained = false
 	}
 	//mutation:V5.stableKeys true 1 of 3
 	omitsStableLookups := r.wasSplit && !includesAllShards && slices.ContainsFunc(s.lookups, func(candidate lookup) bool { return candidate.isVolatile })
 	r.selectLookups(func(candidate *lookup) bool { return candidate.isVolatile || !omitsStableLookups })
+	omitsStableLookups = len(r.roundLookups) < len(s.lookups)
 	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards, omitsStableLookups: omitsStableLookups}, !includesAllShards
 	r.sendReads()
 	s.clockSamples, r.lastSyncRound = slices.Clone(s.clockSamples), r.Result.RoundCount

@@ -111,6 +111,9 @@ func (r *Read) selectUncoveredLookups() bool {
 }
 
 func (r *Read) getMaxOrdinaryRounds() int {
+	if r.isWide(len(r.snapshot.lookups)) {
+		return min(maxWideRounds, r.writer.config.MaxOrdinaryRounds)
+	}
 	//mutation:N5.distantReader true 2 of 3
 	//mutation:N5.orderedRounds false 3 of 3
 	if r.snapshot.getSequencer() != 0 && (r.writer.now-r.startedAt < maxUnorderedDuration || r.hasOrderingShard) {

@@ -128,7 +128,7 @@ func (t *Transaction) Restart() {
 // NAMES selections.
 func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Read, error) {
 	if t.err == nil {
-		_, t.err = validateSelections(keys)
+		_, t.err = validateSelections(keys, t.getMaxReadCount())
 	}
 	if t.err != nil {
 		return nil, t.err
@@ -146,17 +146,23 @@ func (t *Transaction) NewRead(keys []*message.KeyRead, needsExistence bool) (*Re
 			t.snapshot.lookups[r.keyLookups[index]].needsExistence = true
 		}
 	}
-	keyCount, byteCount := 0, 0
-	for index := range t.snapshot.lookups {
-		if s := &t.snapshot.lookups[index]; s.isRequested {
-			keyCount++
-			byteCount += getSelectionBytes(s.selection)
-		}
-	}
-	if t.err = cmp.Or(checkLimit("count of different reads", keyCount, record.MaxRequestKeys), checkRequestLimits(0, byteCount)); t.err != nil {
+	if t.err = t.checkReadLimits(); t.err != nil {
 		return nil, t.err
 	}
 	return r, nil
+}
+
+// getMaxReadCount is lower for a transaction that writes, because its reads become the conditions of one commit (R6).
+func (t *Transaction) getMaxReadCount() int {
+	if t.isReadOnly {
+		return record.MaxSnapshotKeys
+	}
+	return record.MaxRequestKeys
+}
+
+func (t *Transaction) checkReadLimits() error {
+	keyCount, byteCount := t.snapshot.measureRequestedLookups()
+	return cmp.Or(checkLimit("count of different reads", keyCount, t.getMaxReadCount()), checkRequestLimits(0, byteCount))
 }
 
 // startRead returns the backoff before a read. It gives a generated ID a provisional home shard,

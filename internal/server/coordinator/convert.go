@@ -73,7 +73,10 @@ func convertWrite(write *jubileev1.Write) (jubilee.Write, error) {
 func convertReadRequest(message *jubileev1.ReadRequest) (request jubilee.ReadRequest, err error) {
 	request.Keys = make([]jubilee.KeyRead, len(message.GetKeys()))
 	for index, selector := range message.GetKeys() {
-		request.Keys[index] = jubilee.KeyRead{Key: selector.GetKey(), Fields: selector.GetFields()}
+		request.Keys[index] = jubilee.KeyRead{
+			Key: selector.GetKey(), Fields: selector.GetFields(),
+			ReferencedKeyPrefix: selector.GetReferencedKeyPrefix(), ReferencesByValue: selector.GetReferencesByValue(),
+		}
 		if page := selector.GetFieldRange(); page != nil {
 			request.Keys[index].FieldRange = &jubilee.FieldRange{StartAfter: page.GetStartAfter(), Limit: int(page.GetLimit())}
 		}
@@ -122,6 +125,9 @@ func convertItems(items []jubilee.Item) []*jubileev1.Item {
 			Fields:   item.Fields,
 			Counters: item.Counters,
 			HasMore:  item.NextStartAfter != "",
+		}
+		if item.ReferencedItems != nil {
+			messages[index].Referenced = &jubileev1.ReferencedItems{Items: convertItems(item.ReferencedItems)}
 		}
 	}
 	return messages

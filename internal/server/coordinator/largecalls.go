@@ -96,12 +96,17 @@ const (
 
 var keySeed = maphash.MakeSeed()
 
-// findElement returns nil if selector reads only a part of its item.
+// findElement returns nil if selector reads only a part of its item. An index with its referenced items has an element of its own.
 func (t *itemSizeTable) findElement(selector *jubileev1.KeySelector) (element *atomic.Uint64, tag uint64) {
-	if len(selector.GetFields()) > 0 || selector.GetFieldRange() != nil {
+	hash := maphash.String(keySeed, selector.GetKey())
+	if prefix := selector.GetReferencedKeyPrefix(); prefix != "" {
+		hash ^= maphash.Comparable(keySeed, struct {
+			prefix                string
+			fieldCount, pageLimit int
+		}{prefix, len(selector.GetFields()), int(selector.GetFieldRange().GetLimit())})
+	} else if len(selector.GetFields()) > 0 || selector.GetFieldRange() != nil {
 		return nil, 0
 	}
-	hash := maphash.String(keySeed, selector.GetKey())
 	return &t[hash%uint64(len(t))], hash &^ sizeMask
 }
 

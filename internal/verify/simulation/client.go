@@ -72,12 +72,12 @@ func (c *client) readKeys(keys []*message.KeyRead, conditions []writer.Condition
 		c.countPath("client: one-shot read reserved its keys")
 		c.requireValid(read.ReserveKeys(c.host.writer.NewID()))
 	}
-	call := c.startCall()
+	call, indexes := c.startCall(), c.drawReferences(read, keys)
 	if c.isTracing() {
 		c.logEvent("%s READ on %s: %s %v", c.name, c.host.name, formatMessage(&message.ReadRequest{Keys: keys}), conditions)
 	}
 	c.host.runOperation(read, c.timeout, func() {
-		observations := c.collectObservations(call, keys, read)
+		observations := append(c.collectObservations(call, keys, read), c.collectReferences(call, indexes, read)...)
 		for _, condition := range conditions {
 			observations = append(observations, observation{callContext: call, key: condition.Key, condition: convertCondition(condition)})
 		}

@@ -91,7 +91,7 @@ func (r *closureRun) runStep(index int) {
 		r.finishClosure(err)
 		return
 	}
-	call := r.startCall()
+	call, indexes := r.startCall(), r.drawReferences(read, step.keys)
 	// A later read carries the session token as its message clock (T1), so only a lost clock lowers its floor.
 	if index == 0 || r.clockLossRate == 0 {
 		r.snapshotFloorTs = call.snapshotFloorTs
@@ -101,7 +101,8 @@ func (r *closureRun) runStep(index int) {
 		r.logEvent("%s CLOSURE READ %d on %s: %s", r.name, index, r.host.name, formatMessage(&message.ReadRequest{Keys: step.keys}))
 	}
 	r.host.runOperation(read, r.timeout, func() {
-		r.recordStep(step, r.collectObservations(call, step.keys, read), read.Result.SnapshotTs)
+		observations := append(r.collectObservations(call, step.keys, read), r.collectReferences(call, indexes, read)...)
+		r.recordStep(step, observations, read.Result.SnapshotTs)
 		switch {
 		case errors.Is(read.Err, writer.ErrRestart):
 			r.countPath("client: closure restarted by a read")

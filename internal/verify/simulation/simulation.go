@@ -74,6 +74,9 @@ func newSimulation(s *scheduler, p parameters) *simulation {
 		}
 		created.keys = append(created.keys, findKeyOnShard(index, shard, p.shardCount))
 	}
+	if p.referenceRate > 0 {
+		created.renameKeysAfterEntries()
+	}
 	for shard := range p.shardCount {
 		created.startAgent(shard)
 	}

@@ -36,6 +36,7 @@ func (s *simulation) startWriter() *writerHost {
 	if s.maxOrdinaryRounds != 0 {
 		config.MaxOrdinaryRounds = s.maxOrdinaryRounds
 	}
+	config.MaxNarrowKeys = cmp.Or(s.maxNarrowKeys, config.MaxNarrowKeys)
 	if s.drawChance(s.oldWriterRate) {
 		config.VersionGate = &version.Gate{}
 	}

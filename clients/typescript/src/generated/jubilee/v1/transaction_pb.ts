@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file jubilee/v1/transaction.proto.
  */
 export const file_jubilee_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSJXCgtLZXlTZWxlY3RvchILCgNrZXkYASABKAkSDgoGZmllbGRzGAIgAygJEisKC2ZpZWxkX3JhbmdlGAMgASgLMhYuanViaWxlZS52MS5GaWVsZFJhbmdlIjAKCkZpZWxkUmFuZ2USEwoLc3RhcnRfYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKAUiWwoMUmVhZFJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSHwoFaXRlbXMYAiADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SEwoLcm91bmRfY291bnQYAyABKAUijgEKDVdhdGNoUmVzcG9uc2USKgoIc25hcHNob3QYASABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRIrCgxpbnRlcnJ1cHRpb24YAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchIkCgVlcnJvchgDIAEoCzIVLmp1YmlsZWUudjEuQ2FsbEVycm9yIvABChJTY2FuQ2hhbmdlc1JlcXVlc3QSDAoEZmVlZBgBIAEoCRIOCgZjdXJzb3IYAiABKAkSMwoFc3RhcnQYAyABKA4yJC5qdWJpbGVlLnYxLlNjYW5DaGFuZ2VzUmVxdWVzdC5TdGFydBIOCgZmb2xsb3cYBCABKAgSFwoPcGFydGl0aW9uX2luZGV4GAUgASgFEhcKD3BhcnRpdGlvbl9jb3VudBgGIAEoBSJFCgVTdGFydBIVChFTVEFSVF9VTlNQRUNJRklFRBAAEhIKDlNUQVJUX1NOQVBTSE9UEAESEQoNU1RBUlRfUFJFU0VOVBACIqUBChNTY2FuQ2hhbmdlc1Jlc3BvbnNlEiYKBWJhdGNoGAEgASgLMhcuanViaWxlZS52MS5DaGFuZ2VCYXRjaBIrCgxpbnRlcnJ1cHRpb24YAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchIkCgVlcnJvchgDIAEoCzIVLmp1YmlsZWUudjEuQ2FsbEVycm9yEhMKC2lzX2NvbXBsZXRlGAQgASgIIpQBCgtDaGFuZ2VCYXRjaBIOCgZjdXJzb3IYASABKAkSNgoMdHJhbnNhY3Rpb25zGAIgAygLMiAuanViaWxlZS52MS5Db21taXR0ZWRUcmFuc2FjdGlvbhIfCgVpdGVtcxgDIAMoCzIQLmp1YmlsZWUudjEuSXRlbRIcChRpc19zbmFwc2hvdF9jb21wbGV0ZRgEIAEoCCJyChRDb21taXR0ZWRUcmFuc2FjdGlvbhIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEiEKBndyaXRlcxgDIAMoCzIRLmp1YmlsZWUudjEuV3JpdGUSDgoGY3Vyc29yGAQgASgJIpUCCgRJdGVtEgsKA2tleRgBIAEoCRIOCgZleGlzdHMYAiABKAgSDwoHdmVyc2lvbhgDIAEoCRINCgV2YWx1ZRgEIAEoDBIsCgZmaWVsZHMYBSADKAsyHC5qdWJpbGVlLnYxLkl0ZW0uRmllbGRzRW50cnkSMAoIY291bnRlcnMYBiADKAsyHi5qdWJpbGVlLnYxLkl0ZW0uQ291bnRlcnNFbnRyeRIQCghoYXNfbW9yZRgHIAEoCBotCgtGaWVsZHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAw6AjgBGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSI0CghJdGVtRnVsbBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKAUSDAoEdW5pdBgDIAEoCSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCKyAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SABCCQoHcmVxdWVzdCI6Cg9FeGVjdXRlUmVzcG9uc2USJwoHcmVzdWx0cxgBIAMoCzIWLmp1YmlsZWUudjEuQ2FsbFJlc3VsdCLSAgoKQ2FsbFJlc3VsdBIPCgdjYWxsX2lkGAEgASgDEiYKBWVycm9yGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3JIABIoCgRyZWFkGAMgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2VIABIsCgZjb21taXQYBCABKAsyGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlSAASLAoGc2V0dGxlGAUgASgLMhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZUgAEjUKC2dldF9vdXRjb21lGAYgASgLMh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2VIABJCChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZUgAQgoKCHJlc3BvbnNlItoBCglDYWxsRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDXNlc3Npb25fdG9rZW4YAyABKAkSNQoQZmFpbGVkX2NvbmRpdGlvbhgEIAEoCzIbLmp1YmlsZWUudjEuRmFpbGVkQ29uZGl0aW9uEjcKEXVuYXZhaWxhYmxlX3NoYXJkGAUgASgLMhwuanViaWxlZS52MS5VbmF2YWlsYWJsZVNoYXJkEicKCWl0ZW1fZnVsbBgGIAEoCzIULmp1YmlsZWUudjEuSXRlbUZ1bGwqegoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARITCg9PVVRDT01FX0FCT1JURUQQAhITCg9PVVRDT01FX0VYUElSRUQQAxIVChFPVVRDT01FX1VOREVDSURFRBAEMtYEChJUcmFuc2FjdGlvblNlcnZpY2USOQoEUmVhZBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRI/CgZDb21taXQSGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3QaGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlEj8KBlNldHRsZRIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdBoaLmp1YmlsZWUudjEuU2V0dGxlUmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZRJdChBOZXdUcmFuc2FjdGlvbklkEiMuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVxdWVzdBokLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEkYKB0V4ZWN1dGUSGi5qdWJpbGVlLnYxLkV4ZWN1dGVSZXF1ZXN0GhsuanViaWxlZS52MS5FeGVjdXRlUmVzcG9uc2UoATABEj0KBVdhdGNoEhcuanViaWxlZS52MS5SZWFkUmVxdWVzdBoZLmp1YmlsZWUudjEuV2F0Y2hSZXNwb25zZTABElAKC1NjYW5DaGFuZ2VzEh4uanViaWxlZS52MS5TY2FuQ2hhbmdlc1JlcXVlc3QaHy5qdWJpbGVlLnYxLlNjYW5DaGFuZ2VzUmVzcG9uc2UwAUInWiVqdWJpbGVlLmV4YW1wbGUvanViaWxlZS9hcGkvanViaWxlZXYxYgZwcm90bzM");
+  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSKTAQoLS2V5U2VsZWN0b3ISCwoDa2V5GAEgASgJEg4KBmZpZWxkcxgCIAMoCRIrCgtmaWVsZF9yYW5nZRgDIAEoCzIWLmp1YmlsZWUudjEuRmllbGRSYW5nZRIdChVyZWZlcmVuY2VkX2tleV9wcmVmaXgYBCABKAkSGwoTcmVmZXJlbmNlc19ieV92YWx1ZRgFIAEoCCIwCgpGaWVsZFJhbmdlEhMKC3N0YXJ0X2FmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgFIlsKDFJlYWRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEh8KBWl0ZW1zGAIgAygLMhAuanViaWxlZS52MS5JdGVtEhMKC3JvdW5kX2NvdW50GAMgASgFIo4BCg1XYXRjaFJlc3BvbnNlEioKCHNuYXBzaG90GAEgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2USKwoMaW50ZXJydXB0aW9uGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3ISJAoFZXJyb3IYAyABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvciLwAQoSU2NhbkNoYW5nZXNSZXF1ZXN0EgwKBGZlZWQYASABKAkSDgoGY3Vyc29yGAIgASgJEjMKBXN0YXJ0GAMgASgOMiQuanViaWxlZS52MS5TY2FuQ2hhbmdlc1JlcXVlc3QuU3RhcnQSDgoGZm9sbG93GAQgASgIEhcKD3BhcnRpdGlvbl9pbmRleBgFIAEoBRIXCg9wYXJ0aXRpb25fY291bnQYBiABKAUiRQoFU3RhcnQSFQoRU1RBUlRfVU5TUEVDSUZJRUQQABISCg5TVEFSVF9TTkFQU0hPVBABEhEKDVNUQVJUX1BSRVNFTlQQAiKlAQoTU2NhbkNoYW5nZXNSZXNwb25zZRImCgViYXRjaBgBIAEoCzIXLmp1YmlsZWUudjEuQ2hhbmdlQmF0Y2gSKwoMaW50ZXJydXB0aW9uGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3ISJAoFZXJyb3IYAyABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchITCgtpc19jb21wbGV0ZRgEIAEoCCKUAQoLQ2hhbmdlQmF0Y2gSDgoGY3Vyc29yGAEgASgJEjYKDHRyYW5zYWN0aW9ucxgCIAMoCzIgLmp1YmlsZWUudjEuQ29tbWl0dGVkVHJhbnNhY3Rpb24SHwoFaXRlbXMYAyADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SHAoUaXNfc25hcHNob3RfY29tcGxldGUYBCABKAgicgoUQ29tbWl0dGVkVHJhbnNhY3Rpb24SFgoOdHJhbnNhY3Rpb25faWQYASABKAkSDwoHdmVyc2lvbhgCIAEoCRIhCgZ3cml0ZXMYAyADKAsyES5qdWJpbGVlLnYxLldyaXRlEg4KBmN1cnNvchgEIAEoCSLGAgoESXRlbRILCgNrZXkYASABKAkSDgoGZXhpc3RzGAIgASgIEg8KB3ZlcnNpb24YAyABKAkSDQoFdmFsdWUYBCABKAwSLAoGZmllbGRzGAUgAygLMhwuanViaWxlZS52MS5JdGVtLkZpZWxkc0VudHJ5EjAKCGNvdW50ZXJzGAYgAygLMh4uanViaWxlZS52MS5JdGVtLkNvdW50ZXJzRW50cnkSEAoIaGFzX21vcmUYByABKAgSLwoKcmVmZXJlbmNlZBgIIAEoCzIbLmp1YmlsZWUudjEuUmVmZXJlbmNlZEl0ZW1zGi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjIKD1JlZmVyZW5jZWRJdGVtcxIfCgVpdGVtcxgBIAMoCzIQLmp1YmlsZWUudjEuSXRlbSLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSI0CghJdGVtRnVsbBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKAUSDAoEdW5pdBgDIAEoCSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCKyAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SABCCQoHcmVxdWVzdCI6Cg9FeGVjdXRlUmVzcG9uc2USJwoHcmVzdWx0cxgBIAMoCzIWLmp1YmlsZWUudjEuQ2FsbFJlc3VsdCLSAgoKQ2FsbFJlc3VsdBIPCgdjYWxsX2lkGAEgASgDEiYKBWVycm9yGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3JIABIoCgRyZWFkGAMgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2VIABIsCgZjb21taXQYBCABKAsyGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlSAASLAoGc2V0dGxlGAUgASgLMhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZUgAEjUKC2dldF9vdXRjb21lGAYgASgLMh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2VIABJCChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZUgAQgoKCHJlc3BvbnNlItoBCglDYWxsRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDXNlc3Npb25fdG9rZW4YAyABKAkSNQoQZmFpbGVkX2NvbmRpdGlvbhgEIAEoCzIbLmp1YmlsZWUudjEuRmFpbGVkQ29uZGl0aW9uEjcKEXVuYXZhaWxhYmxlX3NoYXJkGAUgASgLMhwuanViaWxlZS52MS5VbmF2YWlsYWJsZVNoYXJkEicKCWl0ZW1fZnVsbBgGIAEoCzIULmp1YmlsZWUudjEuSXRlbUZ1bGwqegoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARITCg9PVVRDT01FX0FCT1JURUQQAhITCg9PVVRDT01FX0VYUElSRUQQAxIVChFPVVRDT01FX1VOREVDSURFRBAEMtYEChJUcmFuc2FjdGlvblNlcnZpY2USOQoEUmVhZBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRI/CgZDb21taXQSGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3QaGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlEj8KBlNldHRsZRIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdBoaLmp1YmlsZWUudjEuU2V0dGxlUmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZRJdChBOZXdUcmFuc2FjdGlvbklkEiMuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVxdWVzdBokLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEkYKB0V4ZWN1dGUSGi5qdWJpbGVlLnYxLkV4ZWN1dGVSZXF1ZXN0GhsuanViaWxlZS52MS5FeGVjdXRlUmVzcG9uc2UoATABEj0KBVdhdGNoEhcuanViaWxlZS52MS5SZWFkUmVxdWVzdBoZLmp1YmlsZWUudjEuV2F0Y2hSZXNwb25zZTABElAKC1NjYW5DaGFuZ2VzEh4uanViaWxlZS52MS5TY2FuQ2hhbmdlc1JlcXVlc3QaHy5qdWJpbGVlLnYxLlNjYW5DaGFuZ2VzUmVzcG9uc2UwAUInWiVqdWJpbGVlLmV4YW1wbGUvanViaWxlZS9hcGkvanViaWxlZXYxYgZwcm90bzM");
 
 /**
  * @generated from message jubilee.v1.ReadRequest
@@ -75,6 +75,21 @@ export type KeySelector = Message<"jubilee.v1.KeySelector"> & {
    * @generated from field: jubilee.v1.FieldRange field_range = 3;
    */
   fieldRange?: FieldRange;
+
+  /**
+   * Optional. For each selected field, the reply also has the whole item whose key is this prefix followed by the
+   * field's name. A watch refuses it.
+   *
+   * @generated from field: string referenced_key_prefix = 4;
+   */
+  referencedKeyPrefix: string;
+
+  /**
+   * Appends each field's value to `referenced_key_prefix`, instead of its name.
+   *
+   * @generated from field: bool references_by_value = 5;
+   */
+  referencesByValue: boolean;
 };
 
 /**
@@ -415,6 +430,13 @@ export type Item = Message<"jubilee.v1.Item"> & {
    * @generated from field: bool has_more = 7;
    */
   hasMore: boolean;
+
+  /**
+   * Set if the selector has a `referenced_key_prefix`.
+   *
+   * @generated from field: jubilee.v1.ReferencedItems referenced = 8;
+   */
+  referenced?: ReferencedItems;
 };
 
 /**
@@ -423,6 +445,25 @@ export type Item = Message<"jubilee.v1.Item"> & {
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
   messageDesc(file_jubilee_v1_transaction, 9);
+
+/**
+ * ReferencedItems has one item per field of an index, in byte order of the field names, absent keys included.
+ *
+ * @generated from message jubilee.v1.ReferencedItems
+ */
+export type ReferencedItems = Message<"jubilee.v1.ReferencedItems"> & {
+  /**
+   * @generated from field: repeated jubilee.v1.Item items = 1;
+   */
+  items: Item[];
+};
+
+/**
+ * Describes the message jubilee.v1.ReferencedItems.
+ * Use `create(ReferencedItemsSchema)` to create a new message.
+ */
+export const ReferencedItemsSchema: GenMessage<ReferencedItems> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 10);
 
 /**
  * Condition is a predicate on one key. It has exactly one kind.
@@ -476,7 +517,7 @@ export type Condition = Message<"jubilee.v1.Condition"> & {
  * Use `create(ConditionSchema)` to create a new message.
  */
 export const ConditionSchema: GenMessage<Condition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 10);
+  messageDesc(file_jubilee_v1_transaction, 11);
 
 /**
  * @generated from message jubilee.v1.FieldEquals
@@ -498,7 +539,7 @@ export type FieldEquals = Message<"jubilee.v1.FieldEquals"> & {
  * Use `create(FieldEqualsSchema)` to create a new message.
  */
 export const FieldEqualsSchema: GenMessage<FieldEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 11);
+  messageDesc(file_jubilee_v1_transaction, 12);
 
 /**
  * @generated from message jubilee.v1.FieldExists
@@ -522,7 +563,7 @@ export type FieldExists = Message<"jubilee.v1.FieldExists"> & {
  * Use `create(FieldExistsSchema)` to create a new message.
  */
 export const FieldExistsSchema: GenMessage<FieldExists> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 12);
+  messageDesc(file_jubilee_v1_transaction, 13);
 
 /**
  * CounterEquals holds if the counter exists and has the value. An absent counter does not equal 0.
@@ -546,7 +587,7 @@ export type CounterEquals = Message<"jubilee.v1.CounterEquals"> & {
  * Use `create(CounterEqualsSchema)` to create a new message.
  */
 export const CounterEqualsSchema: GenMessage<CounterEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 13);
+  messageDesc(file_jubilee_v1_transaction, 14);
 
 /**
  * Write is an operation on one key. It has exactly one kind.
@@ -600,7 +641,7 @@ export type Write = Message<"jubilee.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 14);
+  messageDesc(file_jubilee_v1_transaction, 15);
 
 /**
  * Put replaces the whole item.
@@ -629,7 +670,7 @@ export type Put = Message<"jubilee.v1.Put"> & {
  * Use `create(PutSchema)` to create a new message.
  */
 export const PutSchema: GenMessage<Put> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 15);
+  messageDesc(file_jubilee_v1_transaction, 16);
 
 /**
  * @generated from message jubilee.v1.Delete
@@ -642,7 +683,7 @@ export type Delete = Message<"jubilee.v1.Delete"> & {
  * Use `create(DeleteSchema)` to create a new message.
  */
 export const DeleteSchema: GenMessage<Delete> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 16);
+  messageDesc(file_jubilee_v1_transaction, 17);
 
 /**
  * SetField creates the key if it is absent.
@@ -666,7 +707,7 @@ export type SetField = Message<"jubilee.v1.SetField"> & {
  * Use `create(SetFieldSchema)` to create a new message.
  */
 export const SetFieldSchema: GenMessage<SetField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 17);
+  messageDesc(file_jubilee_v1_transaction, 18);
 
 /**
  * @generated from message jubilee.v1.DeleteField
@@ -683,7 +724,7 @@ export type DeleteField = Message<"jubilee.v1.DeleteField"> & {
  * Use `create(DeleteFieldSchema)` to create a new message.
  */
 export const DeleteFieldSchema: GenMessage<DeleteField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 18);
+  messageDesc(file_jubilee_v1_transaction, 19);
 
 /**
  * AddCounter creates the key if it is absent. A counter starts at 0.
@@ -719,7 +760,7 @@ export type AddCounter = Message<"jubilee.v1.AddCounter"> & {
  * Use `create(AddCounterSchema)` to create a new message.
  */
 export const AddCounterSchema: GenMessage<AddCounter> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 19);
+  messageDesc(file_jubilee_v1_transaction, 20);
 
 /**
  * @generated from message jubilee.v1.CommitRequest
@@ -764,7 +805,7 @@ export type CommitRequest = Message<"jubilee.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 20);
+  messageDesc(file_jubilee_v1_transaction, 21);
 
 /**
  * @generated from message jubilee.v1.CommitResponse
@@ -788,7 +829,7 @@ export type CommitResponse = Message<"jubilee.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 21);
+  messageDesc(file_jubilee_v1_transaction, 22);
 
 /**
  * @generated from message jubilee.v1.SettleRequest
@@ -812,7 +853,7 @@ export type SettleRequest = Message<"jubilee.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 22);
+  messageDesc(file_jubilee_v1_transaction, 23);
 
 /**
  * @generated from message jubilee.v1.SettleResponse
@@ -841,7 +882,7 @@ export type SettleResponse = Message<"jubilee.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 23);
+  messageDesc(file_jubilee_v1_transaction, 24);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeRequest
@@ -865,7 +906,7 @@ export type GetOutcomeRequest = Message<"jubilee.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 24);
+  messageDesc(file_jubilee_v1_transaction, 25);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeResponse
@@ -894,7 +935,7 @@ export type GetOutcomeResponse = Message<"jubilee.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 25);
+  messageDesc(file_jubilee_v1_transaction, 26);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdRequest
@@ -911,7 +952,7 @@ export type NewTransactionIdRequest = Message<"jubilee.v1.NewTransactionIdReques
  * Use `create(NewTransactionIdRequestSchema)` to create a new message.
  */
 export const NewTransactionIdRequestSchema: GenMessage<NewTransactionIdRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 26);
+  messageDesc(file_jubilee_v1_transaction, 27);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdResponse
@@ -935,7 +976,7 @@ export type NewTransactionIdResponse = Message<"jubilee.v1.NewTransactionIdRespo
  * Use `create(NewTransactionIdResponseSchema)` to create a new message.
  */
 export const NewTransactionIdResponseSchema: GenMessage<NewTransactionIdResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 27);
+  messageDesc(file_jubilee_v1_transaction, 28);
 
 /**
  * Rejection is the error detail that states what became of a call. An error without it leaves the outcome
@@ -965,7 +1006,7 @@ export type Rejection = Message<"jubilee.v1.Rejection"> & {
  * Use `create(RejectionSchema)` to create a new message.
  */
 export const RejectionSchema: GenMessage<Rejection> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 28);
+  messageDesc(file_jubilee_v1_transaction, 29);
 
 /**
  * FailedCondition is the error detail of `failed_precondition`.
@@ -1009,7 +1050,7 @@ export type FailedCondition = Message<"jubilee.v1.FailedCondition"> & {
  * Use `create(FailedConditionSchema)` to create a new message.
  */
 export const FailedConditionSchema: GenMessage<FailedCondition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 29);
+  messageDesc(file_jubilee_v1_transaction, 30);
 
 /**
  * UnavailableShard is an error detail that names the shard that did not answer.
@@ -1028,7 +1069,7 @@ export type UnavailableShard = Message<"jubilee.v1.UnavailableShard"> & {
  * Use `create(UnavailableShardSchema)` to create a new message.
  */
 export const UnavailableShardSchema: GenMessage<UnavailableShard> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 30);
+  messageDesc(file_jubilee_v1_transaction, 31);
 
 /**
  * ItemFull is the error detail of `invalid_argument` for a write that could take an item beyond a limit.
@@ -1061,7 +1102,7 @@ export type ItemFull = Message<"jubilee.v1.ItemFull"> & {
  * Use `create(ItemFullSchema)` to create a new message.
  */
 export const ItemFullSchema: GenMessage<ItemFull> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 31);
+  messageDesc(file_jubilee_v1_transaction, 32);
 
 /**
  * ExecuteRequest holds independent calls. They run concurrently, in no particular order.
@@ -1080,7 +1121,7 @@ export type ExecuteRequest = Message<"jubilee.v1.ExecuteRequest"> & {
  * Use `create(ExecuteRequestSchema)` to create a new message.
  */
 export const ExecuteRequestSchema: GenMessage<ExecuteRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 32);
+  messageDesc(file_jubilee_v1_transaction, 33);
 
 /**
  * Call is one call of another method of the service.
@@ -1143,7 +1184,7 @@ export type Call = Message<"jubilee.v1.Call"> & {
  * Use `create(CallSchema)` to create a new message.
  */
 export const CallSchema: GenMessage<Call> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 33);
+  messageDesc(file_jubilee_v1_transaction, 34);
 
 /**
  * ExecuteResponse holds the results of calls that have ended, in no particular order.
@@ -1162,7 +1203,7 @@ export type ExecuteResponse = Message<"jubilee.v1.ExecuteResponse"> & {
  * Use `create(ExecuteResponseSchema)` to create a new message.
  */
 export const ExecuteResponseSchema: GenMessage<ExecuteResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 34);
+  messageDesc(file_jubilee_v1_transaction, 35);
 
 /**
  * @generated from message jubilee.v1.CallResult
@@ -1220,7 +1261,7 @@ export type CallResult = Message<"jubilee.v1.CallResult"> & {
  * Use `create(CallResultSchema)` to create a new message.
  */
 export const CallResultSchema: GenMessage<CallResult> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 35);
+  messageDesc(file_jubilee_v1_transaction, 36);
 
 /**
  * CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
@@ -1268,7 +1309,7 @@ export type CallError = Message<"jubilee.v1.CallError"> & {
  * Use `create(CallErrorSchema)` to create a new message.
  */
 export const CallErrorSchema: GenMessage<CallError> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 36);
+  messageDesc(file_jubilee_v1_transaction, 37);
 
 /**
  * @generated from enum jubilee.v1.Outcome

@@ -1,0 +1,173 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file lets a Read follow the field names of an index item to their keys (R8).
+
+const (
+	// maxWideRounds replaces MaxOrdinaryRounds for a wide read. One of its keys nearly always changes in each further round.
+	maxWideRounds = 2
+	// busyIndexAge is the age of an index's version below which a further write during the next round is likely.
+	busyIndexAge = 100 * time.Millisecond
+)
+
+// Reference maps a field to the key that consists of Prefix and the field's name, or with UsesValue its value.
+type Reference struct {
+	Prefix    string
+	UsesValue bool
+}
+
+// References holds the items that the fields of one requested key refer to, in name order.
+type References struct {
+	Keys   []string
+	States []*message.KeyState
+}
+
+// indexRead is a requested key whose fields refer to further keys.
+type indexRead struct {
+	keyIndex int
+	Reference
+	// followedState is the state of the index that lookupIndexes belongs to.
+	followedState *message.KeyState
+	lookupIndexes []int
+	// lookupsByName also has the names of earlier states. Their lookups stay in the snapshot, but not in the result.
+	lookupsByName map[string]int
+}
+
+// FollowReferences also reads, for each field in the state of keys[keyIndex], the whole item that it refers to.
+// It must precede the start of r.
+func (r *Read) FollowReferences(keyIndex int, reference Reference) error {
+	if err := validateName("referenced key prefix", reference.Prefix); err != nil {
+		err = fmt.Errorf("keys[%d]: %w", keyIndex, err)
+		if r.transaction != nil {
+			r.transaction.err = err
+		}
+		return err
+	}
+	r.indexReads = append(r.indexReads, indexRead{keyIndex: keyIndex, Reference: reference})
+	return nil
+}
+
+// addReferencedLookups gives each key that the current state of an index refers to a lookup. It adds none while a
+// condition is false, so that a denied read costs one round and reveals nothing of the referenced items.
+func (r *Read) addReferencedLookups() error {
+	s := r.snapshot
+	//mutation:R8.conditions false 2 of 2
+	if s.hasUnreadLookup() || r.checkConditions() != nil {
+		return nil
+	}
+	//mutation:R8.stableReads false
+	if r.syncRound != nil && r.syncRound.omitsStableLookups { // sendStableReads must come first (V5).
+		return nil
+	}
+	previousCount := len(s.lookups)
+	for index := range r.indexReads {
+		if err := r.followIndex(&r.indexReads[index]); err != nil {
+			return err
+		}
+	}
+	if len(s.lookups) == previousCount {
+		return nil
+	}
+	r.writer.countPath("R8 references followed")
+	if r.transaction != nil {
+		return r.transaction.checkReadLimits()
+	}
+	_, byteCount := s.measureRequestedLookups()
+	return checkRequestLimits(0, byteCount)
+}
+
+func (r *Read) followIndex(read *indexRead) (err error) {
+	source := &r.snapshot.lookups[r.keyLookups[read.keyIndex]]
+	state := source.state
+	//mutation:R8.changedIndex replace state == read.followedState => read.followedState != nil
+	if state == read.followedState {
+		return nil
+	}
+	read.followedState, read.lookupIndexes = state, read.lookupIndexes[:0]
+	if r.transaction != nil {
+		//mutation:R8.bufferedWrites skip
+		state, err = r.transaction.applyWrites(source.selection, state)
+		if err != nil {
+			return err
+		}
+	}
+	if read.lookupsByName == nil {
+		read.lookupsByName = make(map[string]int, len(state.Entries))
+		r.snapshot.reserveLookups(len(state.Entries))
+	}
+	for _, entry := range state.Entries {
+		if !entry.HasField {
+			continue
+		}
+		lookupIndex, hasLookup := read.lookupsByName[entry.Name]
+		//mutation:R8.changedValue false 2 of 3
+		if !hasLookup || read.UsesValue && r.snapshot.lookups[lookupIndex].selection.Key[len(read.Prefix):] != string(entry.Field) {
+			key := read.buildKey(entry)
+			if ValidateKey(key) != nil { // Its error would have a stored value.
+				return newInvalidError("keys[%d]: the key that field %q refers to is not UTF-8 of at most %d bytes",
+					read.keyIndex, entry.Name, record.MaxNameBytes)
+			}
+			lookupIndex = r.addReferencedLookup(key)
+			read.lookupsByName[entry.Name] = lookupIndex
+		}
+		read.lookupIndexes = append(read.lookupIndexes, lookupIndex)
+	}
+	return nil
+}
+
+func (reference Reference) buildKey(entry *record.Entry) string {
+	if reference.UsesValue {
+		return reference.Prefix + string(entry.Field)
+	}
+	return reference.Prefix + entry.Name
+}
+
+func (r *Read) addReferencedLookup(key string) int {
+	if r.transaction != nil {
+		return r.snapshot.findOrAddLookup(&message.KeyRead{Key: key}, r.writer.config.ShardCount)
+	}
+	return r.snapshot.addLookup(&message.KeyRead{Key: key}, r.writer.config.ShardCount)
+}
+
+// isWide reports whether a round of lookupCount lookups is too expensive to repeat in the hope that no key changes.
+func (r *Read) isWide(lookupCount int) bool {
+	return lookupCount > r.writer.config.MaxNarrowKeys && r.reservations == nil
+}
+
+// followsBusyIndex reports whether roundLookups are many referenced keys, and an index has just been written.
+func (r *Read) followsBusyIndex() bool {
+	return r.isWide(len(r.roundLookups)) && !r.wasSplit && slices.ContainsFunc(r.indexReads, func(read indexRead) bool {
+		source := &r.snapshot.lookups[r.keyLookups[read.keyIndex]]
+		return source.state != nil && source.state.Version+hlc.ConvertDuration(busyIndexAge) > source.validUntilTs
+	})
+}
+
+// collectReferences sets Result.References from the consistent snapshot.
+func (r *Read) collectReferences() error {
+	if len(r.indexReads) == 0 {
+		return nil
+	}
+	results := make([]References, len(r.keyLookups))
+	for _, read := range r.indexReads {
+		states, err := r.exposeLookups(read.lookupIndexes)
+		if err != nil {
+			return err
+		}
+		keys := make([]string, len(states))
+		for index, lookupIndex := range read.lookupIndexes {
+			keys[index] = r.snapshot.lookups[lookupIndex].selection.Key
+		}
+		results[read.keyIndex] = References{Keys: keys, States: states}
+	}
+	r.Result.References = results
+	return nil
+}

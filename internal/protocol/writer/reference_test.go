@@ -1,0 +1,64 @@
+package writer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// startIndexRead follows the values of an index on shard 0, with the first byte of every test key as the prefix.
+func (h *harness) startIndexRead(conditions ...Condition) *Read {
+	read, err := NewRead(testShardCount, h.session, newSelections(0), conditions)
+	require.NoError(h.t, err)
+	h.startOperation(read, read.FollowReferences(0, Reference{Prefix: findKey(0)[:1], UsesValue: true}))
+	return read
+}
+
+// replyIndex answers with a field "a" that refers to the key of referencedShard.
+func (h *harness) replyIndex(request *message.Message, version, validUntilTs uint64, referencedShard int) {
+	reply := &message.ReadReply{MinSnapshotTs: version, ValidUntilTs: validUntilTs}
+	for range request.GetRead().Keys {
+		entry := &record.Entry{Name: "a", HasField: true, Field: []byte(findKey(referencedShard)[1:])}
+		reply.States = append(reply.States, &message.KeyState{Exists: true, Version: version, Entries: []*record.Entry{entry}})
+	}
+	h.sendReply(request, &message.Message{Body: &message.Message_ReadReply{ReadReply: reply}})
+}
+
+func TestReadFollowsAFieldWhoseValueChangesBetweenRounds(t *testing.T) {
+	h := newHarness(t)
+	read := h.startIndexRead()
+	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
+	h.replyRead(h.expectMessages("Read 1")[0], 30, 40)
+	h.replyIndex(h.expectMessages("ReadAt 0")[0], 20, 30, 2)
+	h.replyRead(h.expectMessages("Read 2")[0], 20, 50)
+	require.NoError(t, read.Err)
+	require.Equal(t, []string{findKey(2)}, read.Result.References[0].Keys)
+	h.requireIdle()
+}
+
+func TestDeniedReadDoesNotFollowReferences(t *testing.T) {
+	h := newHarness(t)
+	read := h.startIndexRead(Condition{Key: findKey(0), Kind: record.Condition_FIELD_EXISTS, Name: "carl"})
+	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
+	require.ErrorIs(t, read.Err, ErrConditionFailed)
+	h.requireIdle()
+}
+
+func TestNewReferenceWaitsForTheStableKeysOfASynchronizedRound(t *testing.T) {
+	h := newHarness(t)
+	h.writer.config.MaxOrdinaryRounds = 2
+	read := h.startIndexRead()
+	read.wasSplit, read.snapshot.lookups[0].isVolatile = true, true
+	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
+	h.replyRead(h.expectMessages("Read 1")[0], 30, 40)
+	member := h.expectMessages("Read 0")[0]
+	require.NotNil(t, member.GetRead().SyncMember)
+	h.replyIndex(member, 20, 50, 2)
+	h.replyRead(h.expectMessages("Read 1")[0], 30, 50)
+	h.replyRead(h.expectMessages("Read 2")[0], 20, 50)
+	require.Equal(t, []string{findKey(2)}, read.Result.References[0].Keys)
+	h.requireIdle()
+}
