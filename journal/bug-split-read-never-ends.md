@@ -27,7 +27,7 @@ Another model found that the large items need not change. Beside 12 lists, a rea
 Almost every write hits a key that is not volatile yet, so each round requires another. Choosing the members by size is not tried, since a reader does not learn the sizes.
 Parts also never grow again. In the simulation, a read of 7 large items followed by 900 small ones exceeded 5 s without any write. With the small ones first, it ended beside 500 writes per second.
 
-**Second fix.** A read of fields or pages [keeps only those entries](partial-items.md), and is no longer split. One of [large values or whole lists](bug-whole-items-exceed-load-budget.md) still is.
+**Second fix.** A read of fields or pages [keeps only those entries](partial-items.md), and is no longer split. One of [large values or whole lists](bug-whole-items-exceed-load-budget.md) is split only for its first fetch. That replaced the first fix.
 
-**Tests.** `TestSplitReadEndsBesideWritesOfSmallItems`, `TestSplitReadValidatesStableKeysAfterItsSynchronizedRound`, and the mutations `V5.volatileKeys` and `V5.stableKeys`.
+**Tests.** `TestSplitReadEndsBesideWritesOfSmallItems` tests the first case.
 `TestSplitReadEndsBesideWritesOfLargeItems` and `TestSplitReadEndsBesideWritesOfManySmallItems` test the second fix.

@@ -13,6 +13,6 @@ On three real nodes with `GOMEMLIMIT=384MiB`, caches of 96 MiB and an overloaded
 Both tries failed as unavailable after 30 s, and a node reached 590 and 531 MiB resident. Without the change, nine such commits were refused in 11 s, at 514 MiB, of which 473 were anonymous.
 A node that its memory limit kills is worse than a refusal, so we dropped the change.
 
-**Fix.** Such a request [keeps only the entries that it uses](partial-items.md). [Large values](bug-whole-items-exceed-load-budget.md) still cause the refusal.
+**Fix.** Such a request [keeps only the entries that it uses](partial-items.md). [Large values](bug-whole-items-exceed-load-budget.md) followed later.
 
-**Tests.** `TestSmallCommitToItemsBeyondLoadBudgetSucceeds` and `TestWideRequestOmitsUnusedChunks`.
+**Tests.** `TestSmallCommitToItemsBeyondLoadBudgetSucceeds` and `TestWideRequestOmitsUnusedContent`.

@@ -48,6 +48,6 @@ So a retried Prepare that has had to wait for the budget now also omits entries.
 
 ## Not reached
 
-- [A value, and the fields of an item that is only replaced whole,](bug-whole-items-exceed-load-budget.md) stay in memory.
+- Values, and the fields of an item that is only replaced whole, [followed later](bug-whole-items-exceed-load-budget.md).
 - The simulation has no budget, so only unit tests and the runs above postpone a completion.
 - A partial item is not rewritten as a new log. Its runs accumulate until a complete load spills it, or until the scan of G8 finds a dead entry.

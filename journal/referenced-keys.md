@@ -19,7 +19,7 @@ The manual's ordered list has the position as a field's name and the card as its
 A later lookup is a later read of a closure (R5, V3) whose earlier lookups are prefetched and unexposed. It needs the watermarks of all shards from before the first round, which such a read now saves too.
 A synchronized round reads all lookups, whether they have a state or not, so V5 applies unchanged. Lookups that the index no longer refers to stay, which can only add rounds.
 
-One trap: a split read completes its synchronized round with a second part (V5), and a round for new keys must not replace that. The mutation `R8.stableReads` covers it.
+One trap: a split read completes its synchronized round with a second part (V5), and a round for new keys must not replace that. That second part has since been [removed](bug-whole-items-exceed-load-budget.md).
 
 ## Options
 

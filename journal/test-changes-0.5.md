@@ -80,3 +80,12 @@ The test now waits until that node serves a shard, and then makes the same asser
 
 `TestBudgetFollowsTheMemoryLimit` and `TestWriteQueuesFitInTheBudgetOfA512MiBNode` moved to `base/memory`. The second added three constants and was expected to fail. It now fills every class of a pool, which omits the log tails.
 `TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers` was expected to fail. It now waits until the slow uploads have been reset, and then requires success.
+
+## With [omitted values](bug-whole-items-exceed-load-budget.md)
+
+| Test | Change |
+|---|---|
+| `TestSplitReadValidatesStableKeysAfterItsSynchronizedRound`; the mutations `V5.volatileKeys`, `V5.stableKeys` and `V5.stableReads` | Removed with their mechanism. A synchronized round has all keys again. `TestSplitReadEndsBesideWritesOfSmallItems` stays. |
+| `TestWideRequestBeyondLoadBudgetIsRefused` | Only a first read of whole items is refused. Its other two requests must now succeed, in `TestWideRequestOmitsUnusedContent`. |
+| `TestRestartedClosureEndsAlthoughItsPrefetchExceedsLoadBudget` | Single pages now fit, and cause no restart. A prefetch of whole items causes the one restart. |
+| `TestRefusedReadContinuesInParts` | The part after a small reply is twice as long. |

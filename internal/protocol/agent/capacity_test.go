@@ -76,7 +76,7 @@ func TestDeletionsDuringSpillDoNotGrowRecord(t *testing.T) {
 			deletions = append(deletions, deleteField(fmt.Sprintf("%d/%01000d", sender, index)))
 		}
 		sender.requireCommit(t, h, deletions...)
-		require.Less(t, h.agent.buildDataRecord(h.agent.findKey(testKey)).SizeVT(), 2*h.agent.config.ChunkBytes)
+		require.Less(t, h.agent.buildDataRecord(h.agent.findKey(testKey), nil).SizeVT(), 2*h.agent.config.ChunkBytes)
 	}
 	releaseChunks()
 	h.requireCleanup(t)

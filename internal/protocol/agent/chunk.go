@@ -81,7 +81,7 @@ func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) 
 // splitEntries returns the chunk runs and the inline entries that together give the entries of state. The deletions
 // in the overlay have no bound during a spill, so the item itself replaces an overlay that exceeds both it and chunkBytes.
 func (c *chunkState) splitEntries(state *item.Item, chunkBytes int) ([]*record.ChunkRun, []*record.Entry) {
-	if c == nil || len(c.runs) == 0 || !state.IsPartial() && c.overlay.sizeBytes > max(sumEncodedBytes(state), chunkBytes) {
+	if c == nil || len(c.runs) == 0 || !state.LacksEntries() && c.overlay.sizeBytes > max(sumEncodedBytes(state), chunkBytes) {
 		return nil, state.ListEntries()
 	}
 	return c.runs, c.overlay.entries.Values()
@@ -93,12 +93,12 @@ func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	state := k.base.GetItem()
 	itemBytes := sumEncodedBytes(state)
 	//mutation:L1.replaced false 1 of 3
-	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 && !state.IsPartial() {
+	if footprint.IsWhole() || itemBytes <= a.config.MaxInlineBytes/2 && !state.LacksEntries() {
 		k.chunks = nil
 		return
 	}
 	if k.chunks == nil {
-		if itemBytes > a.config.MaxInlineBytes {
+		if itemBytes > a.config.MaxInlineBytes && !state.LacksEntries() {
 			k.chunks = &chunkState{}
 			a.startSpill(k, true)
 		}
@@ -115,7 +115,7 @@ func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	}
 	if !c.isSpilling() && c.overlay.sizeBytes > a.config.MaxInlineBytes {
 		isRewriteDue := c.runBytes+c.overlay.sizeBytes > 2*itemBytes || len(c.runs) >= maxChunkRuns
-		a.startSpill(k, isRewriteDue && !state.IsPartial())
+		a.startSpill(k, isRewriteDue && !state.LacksEntries())
 	}
 }
 

@@ -55,6 +55,8 @@ type keyState struct {
 	isDirty, isWriteRequested bool
 	// isWriteDelayed reports that the pacing interval of the previous CAS has not ended.
 	isWriteDelayed bool
+	// isRereading reports that the next CAS waits for the recordRereader.
+	isRereading bool
 	// restoreCount is the number of requests that need the key to have a record, also without an item (S12).
 	restoreCount uint16
 	// isPreserving reports that a pre-image is being stored, and preservedTs is that of the last one (S3).
@@ -249,10 +251,10 @@ func (c *keyCache) addIdleKey(k *keyState) {
 	}
 }
 
-// estimateItemBytes returns the memory of the value and the resident entries.
+// estimateItemBytes returns the memory of the resident content.
 func (k *keyState) estimateItemBytes() int {
-	entryCount, sizeBytes := k.base.GetItem().MeasureResidentEntries()
-	return len(k.base.GetItem().GetValue()) + sizeBytes + entryOverheadBytes*entryCount
+	entryCount, sizeBytes := k.base.GetItem().MeasureResidentContent()
+	return sizeBytes + entryOverheadBytes*entryCount
 }
 
 // measureIdleKey must follow a change of the resident entries of k.

@@ -30,6 +30,8 @@ type keyRequest struct {
 type keyPin struct {
 	key        *keyState
 	generation uint32
+	// isDifferenceUnknown reports that a read with a knownTs needs its whole selection (L4).
+	isDifferenceUnknown bool
 }
 
 // waitForLoads reports whether all pinned keys are loaded with the entries that the request uses, and notes their generations.
@@ -44,7 +46,7 @@ func (r *keyRequest) waitForLoads() bool {
 		pin.generation = pin.key.generation
 	}
 	if r.isWide || r.agent.config.AlwaysOmitsEntries {
-		r.omitUnusedEntries()
+		r.omitUnusedContent()
 	}
 	r.releaseReserve()
 	r.refreshes, r.newestAwaitedTs = nil, 0

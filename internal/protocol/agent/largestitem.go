@@ -36,7 +36,7 @@ func (t *largestItemTracker) advanceWindow(now time.Duration) {
 // recordWrite takes the state of key after a committed write, which is nil after a deletion.
 func (t *largestItemTracker) recordWrite(key string, state *item.Item, now time.Duration) {
 	t.advanceWindow(now)
-	sizeBytes := len(state.GetValue()) + state.SumEntryBytes()
+	sizeBytes := state.GetValueBytes() + state.SumEntryBytes()
 	ratio := max(float64(sizeBytes)/record.MaxItemBytes, float64(state.CountEntries())/record.MaxItemEntries)
 	if ratio > t.current.Ratio {
 		t.current = ItemUsage{Key: key, Ratio: ratio}

@@ -34,9 +34,8 @@ type loadCharge struct {
 	chargedBytes int
 	chargedAt    time.Duration
 	// decodedBytes is the most that a load of the key has decoded, including the discarded ones.
-	// recordBytes is the part of the data record, which stays in memory when entries are omitted.
-	decodedBytes, recordBytes int
-	// isCompleting reports that the omitted entries are being loaded (L4).
+	decodedBytes int
+	// isCompleting reports that the omitted content is being loaded (L4).
 	isCompleting bool
 	// isPostponed reports that the load waits for the budget, and hasReserve that the holder of the reserve has pinned the key.
 	isLoadStarted, isPostponed, hasReserve bool
@@ -134,7 +133,7 @@ func (l *keyLoad) resumeLoad(sizeBytes int) {
 	})
 }
 
-// startLoad starts the first load of k, or that of its omitted entries. It has no effect while either is in progress.
+// startLoad starts the first load of k, or that of its omitted content. It has no effect while either is in progress.
 func (a *Agent) startLoad(k *keyState) {
 	switch {
 	case !k.isLoadStarted:
@@ -156,7 +155,7 @@ func (r *keyRequest) startLoads(loadedCount int) {
 	if budget := a.config.LoadBudget; budget != nil {
 		r.requestReserve()
 		if r.isWide = r.isWide || r.needsReserve && r.isRetriedPrepare() || r.exceedsLoadBudget(r.getDecodedBytes); r.isWide {
-			r.omitUnusedEntries()
+			r.omitUnusedContent()
 		}
 		if r.refuseLoads() {
 			return
@@ -175,7 +174,7 @@ func (r *keyRequest) startLoads(loadedCount int) {
 	}
 }
 
-// isLarge reports whether the load of k uses the budget, or would if its omitted entries were needed.
+// isLarge reports whether the load of k uses the budget, or would if its omitted content were needed.
 func (k *keyState) isLarge() bool { return k.chargedBytes > 0 || k.isPostponed || k.base.IsPartial() }
 
 // isRetriedPrepare reports whether an earlier attempt of the request's commit has failed. The commit may be wide across

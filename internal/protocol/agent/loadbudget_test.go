@@ -8,14 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/memory"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
 )
 
 const (
 	largeItemBytes  = 100_000
 	budgetItemCount = 4
 )
+
+var largeItemKinds = []record.Operation_Kind{record.Operation_PUT, record.Operation_SET_FIELD}
 
 // newLargeItemHarness stores an item of largeItemBytes under each of keys, and returns a harness that has none in memory.
 func newLargeItemHarness(t *testing.T, keys []string, kind record.Operation_Kind) *harness {
@@ -36,6 +40,14 @@ func newMetadataRead(keys ...string) *message.Message {
 		read.Keys = append(read.Keys, &message.KeyRead{Key: key, Selection: message.KeyRead_METADATA})
 	}
 	return &message.Message{Body: &message.Message_Read{Read: read}}
+}
+
+func newWholeRead(knownTs hlc.Timestamp, keys ...string) *message.Message {
+	request := newMetadataRead(keys...)
+	for _, read := range request.GetRead().Keys {
+		read.Selection, read.KnownTs = message.KeyRead_ALL, knownTs
+	}
+	return request
 }
 
 // requireRequestsWithinBudget runs the agent until its requests have ended.
@@ -69,29 +81,53 @@ func newWidePrepare(keys []string) *message.Message {
 
 func TestWideRequestBeyondLoadBudgetIsRefused(t *testing.T) {
 	keys := listTestKeys(3 * budgetItemCount)
-	wholeRead := newMetadataRead(keys...)
-	for _, read := range wholeRead.GetRead().Keys {
-		read.Selection = message.KeyRead_ALL
-	}
-	for request, kind := range map[*message.Message]record.Operation_Kind{
-		newMetadataRead(keys...): record.Operation_PUT, newWidePrepare(keys): record.Operation_PUT, wholeRead: record.Operation_SET_FIELD,
-	} {
+	wholeRead := newWholeRead(0, keys...)
+	for _, kind := range largeItemKinds {
 		h := newLargeItemHarness(t, keys, kind)
-		h.queueMessage(t1, request)
+		h.queueMessage(t1, wholeRead)
 		h.requireLoadsWithinBudget(t)
 		t2.sendMessage(newMetadataRead(keys[:budgetItemCount]...)).run(h)
 		require.Equal(t, []string{"T1 OVERLOADED", "T2 answered"}, h.events)
 	}
 }
 
-func TestWideRequestOmitsUnusedChunks(t *testing.T) {
+func TestWideRequestOmitsUnusedContent(t *testing.T) {
 	keys := listTestKeys(3 * budgetItemCount)
-	for request, event := range map[*message.Message]string{newMetadataRead(keys...): "T1 answered", newWidePrepare(keys): "T1 prepared"} {
-		h := newLargeItemHarness(t, keys, record.Operation_SET_FIELD)
-		h.queueMessage(t1, request)
-		h.requireRequestsWithinBudget(t)
-		require.Equal(t, []string{event}, h.events)
+	for _, kind := range largeItemKinds {
+		for request, event := range map[*message.Message]string{newMetadataRead(keys...): "T1 answered", newWidePrepare(keys): "T1 prepared"} {
+			h := newLargeItemHarness(t, keys, kind)
+			h.queueMessage(t1, request)
+			h.requireRequestsWithinBudget(t)
+			require.Equal(t, []string{event}, h.events)
+		}
 	}
+}
+
+func TestRepeatedReadOfWholeItemsFitsLoadBudget(t *testing.T) {
+	keys := listTestKeys(3 * budgetItemCount)
+	for _, kind := range largeItemKinds {
+		h := newLargeItemHarness(t, keys, kind)
+		h.queueMessage(t1, newWholeRead(h.agent.clock.Read(), keys...))
+		h.requireRequestsWithinBudget(t)
+		require.Equal(t, []string{"T1 answered"}, h.events)
+		for _, state := range h.lastReply.GetReadReply().States {
+			require.True(t, state.IsDifference)
+		}
+	}
+}
+
+func TestWidePrepareRewritesFewRecordsAtATime(t *testing.T) {
+	keys := listTestKeys(10 * budgetItemCount)
+	h := newLargeItemHarness(t, keys, record.Operation_PUT)
+	h.queueMessage(t1, newWidePrepare(keys))
+	maxQueuedCount := 0
+	h.interceptBatch = func(kv.Batch, func([]kv.Result, error)) bool {
+		maxQueuedCount = max(maxQueuedCount, len(h.agent.queuedLargeWrites.operations))
+		return false
+	}
+	h.requireRequestsWithinBudget(t)
+	require.Equal(t, []string{"T1 prepared"}, h.events)
+	require.InDelta(t, targetBatchBytes/largeItemBytes, maxQueuedCount, 1)
 }
 
 func TestConcurrentReadsWaitForLoadBudget(t *testing.T) {

@@ -114,14 +114,14 @@ func (r *keyRequest) exceedsLoadBudget(getSizeBytes func(pinIndex int) int) bool
 
 func (r *keyRequest) getDecodedBytes(pinIndex int) int { return r.pins[pinIndex].key.decodedBytes }
 
-// getRequiredBytes returns the memory that a key needs for as long as the request lasts. It must follow omitUnusedEntries.
+// getRequiredBytes returns the memory that a key needs for as long as the request lasts. It must follow omitUnusedContent.
 func (r *keyRequest) getRequiredBytes(pinIndex int) int {
 	switch k := r.pins[pinIndex].key; {
 	case r.getSubset(pinIndex).IsWhole():
 		return k.decodedBytes
-	case k.isLoaded:
+	case k.base.IsPartial() || k.isLoaded && k.canOmitContent(r.agent.config.MaxInlineBytes):
 		return k.estimateItemBytes()
-	default:
-		return k.recordBytes
+	default: // It can omit its content once it has been loaded and stored.
+		return 0
 	}
 }

@@ -5,9 +5,10 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/kv"
 )
 
-// This file implements L4. A request whose items exceed the LoadBudget keeps only the entries that are in use.
+// This file implements L4. A request whose items exceed the LoadBudget keeps only the content that is in use.
 
 // entrySelector is a requestHandler that pins keys.
 type entrySelector interface {
@@ -19,15 +20,35 @@ type entrySelector interface {
 func (r *keyRequest) getPins() []keyPin { return r.pins }
 
 func (r *readRequest) selectEntries(pinIndex int, subset *item.Subset) {
-	switch read := r.body.Keys[pinIndex]; read.Selection {
+	read, pin := r.body.Keys[pinIndex], &r.pins[pinIndex]
+	base := &pin.key.base
+	// A difference (V2) has only written entries, which are always in memory.
+	expectsDifference := read.KnownTs != 0 && read.KnownTs >= base.GetFloorTs() && !pin.isDifferenceUnknown
+	switch read.Selection {
 	case message.KeyRead_METADATA:
 	case message.KeyRead_NAMES:
-		subset.AddNames(read.Names...)
+		for _, name := range read.Names {
+			// Small entries stay in memory for the next read.
+			if !expectsDifference || !base.IsPartial() && item.GetEntryBytes(base.GetItem().GetEntry(name)) <= r.agent.config.MaxInlineBytes {
+				subset.AddNames(name)
+			}
+		}
 	case message.KeyRead_RANGE:
 		subset.AddPage(read.StartAfter, int(read.Limit))
 	default:
-		subset.AddAll()
+		if !expectsDifference {
+			subset.AddAll()
+		}
 	}
+}
+
+// requireSelection notes that the reply for pins[pinIndex] can be no difference, and reports whether the key must be loaded for that.
+func (r *readRequest) requireSelection(pinIndex int) bool {
+	if r.pins[pinIndex].isDifferenceUnknown = true; r.hasEntries(pinIndex) {
+		return false
+	}
+	r.agent.countPath(pathDifferenceUnknown)
+	return true
 }
 
 func (r *prepareRequest) selectEntries(pinIndex int, subset *item.Subset) {
@@ -55,19 +76,28 @@ func (r *keyRequest) hasEntries(pinIndex int) bool {
 	return k.isLoaded && (!k.base.IsPartial() || k.base.HasEntries(r.getSubset(pinIndex)))
 }
 
-// isComplete reports whether k is loaded, and its folded item has all entries. Earlier states may lack some.
+// isComplete reports whether k is loaded, and its folded item is not partial. Earlier states may be.
 func (k *keyState) isComplete() bool { return k.isLoaded && !k.base.GetItem().IsPartial() }
 
-// canOmitEntries reports whether all states of k are complete, and chunks hold entries of it.
-func (k *keyState) canOmitEntries() bool {
-	return !k.base.IsPartial() && k.chunks != nil && len(k.chunks.runs) > 0
+// canOmitContent reports whether all states of k are complete, and the store has what omitContent would free.
+func (k *keyState) canOmitContent(maxValueBytes int) bool {
+	switch state := k.base.GetItem(); {
+	case state == nil || k.base.IsPartial() || k.chunks != nil && len(k.chunks.runs) == 0:
+		return false
+	case k.chunks != nil && state.GetValueBytes() <= maxValueBytes:
+		return true
+	default:
+		//mutation:L4.dirty true 1 of 2
+		//mutation:L4.writing true 2 of 2
+		return !k.isDirty && !k.isWriting()
+	}
 }
 
-// omitUnusedEntries makes the charged items of the request partial, unless another request uses all their entries.
-func (r *keyRequest) omitUnusedEntries() {
+// omitUnusedContent makes the charged items of the request partial, unless another request uses all of them.
+func (r *keyRequest) omitUnusedContent() {
 	a, subsets := r.agent, map[*keyState]*item.Subset{}
 	for _, pin := range r.pins {
-		if k := pin.key; k.canOmitEntries() && (k.chargedBytes > 0 || a.config.AlwaysOmitsEntries) {
+		if k := pin.key; (k.chargedBytes > 0 || a.config.AlwaysOmitsEntries) && k.canOmitContent(a.config.MaxInlineBytes) {
 			subsets[k] = &item.Subset{}
 		}
 	}
@@ -85,21 +115,23 @@ func (r *keyRequest) omitUnusedEntries() {
 		}
 	}
 	for _, pin := range r.pins {
-		if k := pin.key; subsets[k] != nil && !subsets[k].IsWhole() && k.canOmitEntries() {
-			a.omitEntries(k, subsets[k])
+		if k := pin.key; subsets[k] != nil && !subsets[k].IsWhole() && !k.base.IsPartial() {
+			a.omitContent(k, subsets[k])
 		}
 	}
 }
 
-// omitEntries keeps subset, and the entries of k that its chunks do not have, or that its versions write.
-func (c *keyCache) omitEntries(k *keyState, subset *item.Subset) {
-	//mutation:L4.overlay skip
-	subset.AddNames(k.chunks.overlay.entries.Keys()...)
+// omitContent keeps subset, a small value, and the entries of k that override its chunks, or that its versions write.
+func (c *keyCache) omitContent(k *keyState, subset *item.Subset) {
+	if k.chunks != nil {
+		//mutation:L4.overlay skip
+		subset.AddNames(k.chunks.overlay.entries.Keys()...)
+	}
 	for _, v := range slices.Concat(k.undecided, k.committed) {
 		//mutation:L4.versions skip
 		subset.AddNames(v.Footprint.ListNames()...)
 	}
-	k.base.OmitEntries(subset)
+	k.base.OmitContent(subset, k.base.GetItem().GetValueBytes() > c.config.MaxInlineBytes)
 	if k.base.IsPartial() {
 		c.countPath(pathEntriesOmitted)
 		c.reduceCharge(k, k.estimateItemBytes())
@@ -107,13 +139,41 @@ func (c *keyCache) omitEntries(k *keyState, subset *item.Subset) {
 	}
 }
 
-// startCompletion loads the entries that k has omitted. k is marked as changed when that ends, with or without success.
+// startCompletion loads the content that k has omitted. k is marked as changed when that ends, with or without success.
 func (l *keyLoad) startCompletion() {
 	k := l.key
-	l.runner, l.partialItem, l.data.ChunkRuns = l, k.base.GetItem(), k.chunks.runs
+	l.runner, l.partialItem = l, k.base.GetItem()
 	l.sizeBytes, k.isCompleting = k.estimateItemBytes(), true
 	k.pinCount++
-	l.readChunks()
+	if k.lacksRecordContent() {
+		l.agent.readRecord(k.storeKey, l.handleCompletionRecord)
+	} else {
+		l.readOmittedChunks()
+	}
+}
+
+func (l *keyLoad) handleCompletionRecord(result kv.Result) {
+	a, k := l.agent, l.key
+	if result.Version != 0 && !a.decodeRecord(k.storeKey, result.Value, &l.data) {
+		return
+	}
+	// Another owner's record may hold another item.
+	//mutation:L4.ownRecord false
+	if result.Version != k.storeVersion && l.data.Epoch != a.getEpoch() {
+		l.isAnyChunkMissing = true
+		l.finishCompletion()
+	} else if l.chargeRecord(result.Value, l.data.Entries) {
+		l.readOmittedChunks()
+	}
+}
+
+// readOmittedChunks reads the current runs, if the item lacks entries of them.
+func (l *keyLoad) readOmittedChunks() {
+	if k := l.key; k.base.GetItem() == l.partialItem && l.partialItem.LacksEntries() && k.chunks != nil {
+		l.data.ChunkRuns, l.data.Entries = k.chunks.runs, nil
+		l.readChunks()
+	}
+	l.makeProgress()
 }
 
 // finishCompletion follows the last chunk.
@@ -124,16 +184,16 @@ func (l *keyLoad) finishCompletion() {
 	case k.base.GetItem() != l.partialItem: // It was replaced or reloaded.
 	//mutation:L4.missingChunk false
 	case l.isAnyChunkMissing:
-		// Either a spill has replaced the runs, or another owner has replaced the record. Then the CAS fails (O4).
+		// Either a spill has replaced the runs, or another owner has replaced the record. Then the write fails (O4).
 		a.countPath(pathChunkMissing)
 		a.requestWrite(k)
 		a.scheduleAfter(a.config.RetryInterval, l.endCompletion)
 		return
 	default:
 		a.countPath(pathEntriesRestored)
-		stored := item.New(nil)
+		stored := item.New(l.data.Value)
 		restoreEntries(stored, &l.data, l.chunks)
-		k.base.RestoreEntries(stored)
+		k.base.RestoreContent(stored)
 		a.measureIdleKey(k)
 	}
 	l.endCompletion()

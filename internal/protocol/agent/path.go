@@ -69,6 +69,8 @@ const (
 	pathChunksCompacted
 	pathEntriesOmitted
 	pathEntriesRestored
+	pathRecordReread
+	pathDifferenceUnknown
 	pathItemSpilled
 	pathOverlaySpilled
 	pathSpillAbandoned
@@ -176,6 +178,8 @@ var pathNames = [pathCount]string{
 	pathChunksCompacted:           "L1 log rewritten by a scan",
 	pathEntriesOmitted:            "L4 entries omitted",
 	pathEntriesRestored:           "L4 entries restored",
+	pathRecordReread:              "L4 record read again",
+	pathDifferenceUnknown:         "L4 difference unknown",
 	pathItemSpilled:               "L1 item spilled",
 	pathOverlaySpilled:            "L1 overlay spilled",
 	pathSpillAbandoned:            "L1 spill abandoned",

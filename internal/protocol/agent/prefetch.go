@@ -116,7 +116,9 @@ func (c *keyCache) prefetchWrites(index int) {
 		}
 	}
 	for _, k := range keys {
-		prefetch.LoadBytes(k.base.GetItem().GetValue())
+		if state := k.base.GetItem(); !state.IsPartial() {
+			prefetch.LoadBytes(state.GetValue())
+		}
 		for _, v := range k.undecided[:min(len(k.undecided), maxPrefetchCount)] {
 			prefetch.LoadObject(v.stored.Attempt)
 			prefetchElement(v.Operations, 0)

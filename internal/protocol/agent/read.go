@@ -119,7 +119,11 @@ func (r *readRequest) makeProgress() {
 		if !r.waitForRefresh() || !r.checkHistory() {
 			return
 		}
-		r.reply, r.phase = r.buildReply(), readConfirming
+		if r.reply, r.phase = r.buildReply(), readConfirming; r.reply == nil {
+			r.phase = readLoading
+			r.agent.wakeTask(&r.task)
+			return
+		}
 		//mutation:O6.recreated skip
 		r.isCheckOutdated = r.isCheckOutdated || r.hasUnverifiedStatus()
 	}
@@ -281,6 +285,7 @@ func (r *readRequest) checkHistory() bool {
 	return false
 }
 
+// buildReply returns nil if the request must first load content that it had expected not to need (L4).
 func (r *readRequest) buildReply() *message.Message {
 	parts := &readReplyParts{}
 	r.parts = parts
@@ -302,6 +307,10 @@ func (r *readRequest) buildReply() *message.Message {
 		state := pin.key.getStateAt(r.refreshTs, footprint)
 		selected := &states[index]
 		if !pin.key.selectDifference(selected, state, r.body.Keys[index], footprint, r.refreshTs) {
+			//mutation:L4.unknownDifference false
+			if state.Item.IsPartial() && r.requireSelection(index) {
+				return nil
+			}
 			selectState(selected, state, r.body.Keys[index], footprint)
 		}
 		if read := r.body.Keys[index]; read.Selection == message.KeyRead_NAMES && !read.IgnoresVersion {

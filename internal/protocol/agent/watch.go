@@ -47,7 +47,7 @@ func (n *watchNotifier) observeCommit(v *version) {
 func (n *watchNotifier) invalidateKey(k *keyState, written *item.Footprint) {
 	folded := k.base.GetItem()
 	n.InvalidateKey(k.key, written, watch.ItemSize{
-		ValueBytes: len(folded.GetValue()), EntryBytes: folded.SumEntryBytes(), EntryCount: folded.CountEntries(),
+		ValueBytes: folded.GetValueBytes(), EntryBytes: folded.SumEntryBytes(), EntryCount: folded.CountEntries(),
 	})
 }
 

@@ -38,12 +38,24 @@ func GetEntryBytes(entry *record.Entry) int {
 	return size
 }
 
-// GetValue returns the opaque value of the item.
+// GetValue returns the opaque value of the item. It panics if i lacks that, since a record would then lose it.
 func (i *Item) GetValue() []byte {
 	if i == nil {
 		return nil
 	}
+	if i.LacksValue() {
+		panic("item: GetValue of an item that has omitted its value")
+	}
 	return i.value
+}
+
+// GetValueBytes returns the length of the value, whether or not that is in memory.
+func (i *Item) GetValueBytes() int {
+	if i.LacksValue() {
+		//mutation:L4.valueBytes replace i.omitted.valueBytes => 0
+		return i.omitted.valueBytes
+	}
+	return len(i.GetValue())
 }
 
 // GetEntry returns the entry with the given name, or nil.
@@ -82,9 +94,9 @@ func (i *Item) SumEntryBytes() int {
 	return i.entryBytes
 }
 
-// ListEntries returns all entries in name order. It panics if i is partial, since a record would then lose entries.
+// ListEntries returns all entries in name order. It panics if i lacks some, since a record would then lose them.
 func (i *Item) ListEntries() []*record.Entry {
-	if i.IsPartial() {
+	if i.LacksEntries() {
 		panic("item: ListEntries of a partial item")
 	}
 	if i.CountEntries() == 0 {

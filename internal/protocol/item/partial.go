@@ -22,7 +22,7 @@ type page struct {
 	limit      int
 }
 
-// AddAll selects every entry.
+// AddAll selects the value and every entry.
 func (s *Subset) AddAll() { s.isWhole = true }
 
 // IsWhole reports whether AddAll was called.
@@ -65,21 +65,27 @@ func (s *Subset) containsSubset(other *Subset) bool {
 	return !other.isWhole && !slices.ContainsFunc(other.ranges, lacksRange) && !slices.ContainsFunc(other.pages, lacksPage)
 }
 
-// omission sums up the entries that a partial Item does not have in memory.
-type omission struct{ entryCount, sizeBytes int }
+// omission sums up what a partial Item does not have in memory.
+type omission struct{ entryCount, entryBytes, valueBytes int }
 
-// IsPartial reports whether Base.OmitEntries has removed entries of i from memory. Its totals still include them.
+// IsPartial reports whether Base.OmitContent has removed a part of i from memory. Its totals still include that.
 func (i *Item) IsPartial() bool { return i != nil && i.omitted != nil }
 
-// MeasureResidentEntries returns the number and the size of the entries that are in memory.
-func (i *Item) MeasureResidentEntries() (entryCount, sizeBytes int) {
+// LacksValue reports whether i has a value that is not in memory.
+func (i *Item) LacksValue() bool { return i.IsPartial() && i.omitted.valueBytes > 0 }
+
+// LacksEntries reports whether i has an entry that is not in memory. Such an item never becomes empty.
+func (i *Item) LacksEntries() bool { return i.IsPartial() && i.omitted.entryCount > 0 }
+
+// MeasureResidentContent returns the number of entries in memory, and the size of those and of the value in memory.
+func (i *Item) MeasureResidentContent() (entryCount, sizeBytes int) {
 	if !i.IsPartial() {
-		return i.CountEntries(), i.SumEntryBytes()
+		return i.CountEntries(), i.SumEntryBytes() + i.GetValueBytes()
 	}
-	return i.entries.Len(), i.entryBytes - i.omitted.sizeBytes
+	return i.entries.Len(), i.entryBytes - i.omitted.entryBytes + len(i.value)
 }
 
-// IsPartial reports whether a state of b may lack entries.
+// IsPartial reports whether a state of b may lack its value or entries.
 func (b *Base) IsPartial() bool { return b.resident != nil }
 
 // HasEntries reports whether all states of b are exact in subset.
@@ -87,10 +93,10 @@ func (b *Base) HasEntries(subset *Subset) bool {
 	return b.resident == nil || b.resident.containsSubset(subset)
 }
 
-// OmitEntries frees the entries outside subset, of which it takes ownership. b must have an item and must not be
-// partial, and subset must not be whole. Until RestoreEntries, only the names of subset may be written. It has no effect
-// if subset has all entries, so a partial item never becomes empty.
-func (b *Base) OmitEntries(subset *Subset) {
+// OmitContent frees the entries outside subset, of which it takes ownership, and the value if omitsValue is set.
+// b must have an item and must not be partial, and subset must not be whole. Until RestoreContent, only the names
+// of subset may be written. It has no effect if there is nothing to free.
+func (b *Base) OmitContent(subset *Subset, omitsValue bool) {
 	for index := range b.undoLog.records {
 		//mutation:L4.history skip
 		subset.AddNames(b.undoLog.records[index].footprint.ListNames()...)
@@ -112,23 +118,38 @@ func (b *Base) OmitEntries(subset *Subset) {
 			part.SetEntry(entry)
 		}
 	}
-	omitted := &omission{whole.CountEntries() - part.CountEntries(), whole.entryBytes - part.entryBytes}
-	if omitted.entryCount > 0 {
+	omitted := &omission{entryCount: whole.CountEntries() - part.CountEntries(), entryBytes: whole.entryBytes - part.entryBytes}
+	if omitsValue {
+		omitted.valueBytes, whole.value = len(whole.value), nil
+	}
+	if omitted.entryCount > 0 || omitted.valueBytes > 0 {
 		whole.entries, whole.omitted, b.resident = part.entries, omitted, subset
 	}
 }
 
-// RestoreEntries ends the effect of OmitEntries on the item of b, which must be partial. It takes the omitted
-// entries from stored, which may be any state of that item since OmitEntries, and which it consumes.
-func (b *Base) RestoreEntries(stored *Item) {
+// OverrideEntries gives stored, which may be any state of the partial item of b since OmitContent, the current entries of that item.
+func (b *Base) OverrideEntries(stored *Item) {
 	for name := range b.resident.names { // The order has no effect.
 		//mutation:L4.residentFirst skip
 		stored.SetEntry(b.item.GetEntryOrDeletion(name))
 	}
-	b.item.entries, b.item.omitted, b.resident = stored.entries, nil, nil
 }
 
-// DiscardPartialHistory ends the effect of OmitEntries after a put or delete has replaced the partial item.
+// RestoreContent ends the effect of OmitContent on the item of b, which must be partial. It takes what that lacks
+// from stored, which is as for OverrideEntries, and which it consumes.
+func (b *Base) RestoreContent(stored *Item) {
+	if b.item.LacksEntries() {
+		b.OverrideEntries(stored)
+		b.item.entries = stored.entries
+	}
+	//mutation:L4.restoredValue false
+	if b.item.LacksValue() {
+		b.item.value = stored.value
+	}
+	b.item.omitted, b.resident = nil, nil
+}
+
+// DiscardPartialHistory ends the effect of OmitContent after a put or delete has replaced the partial item.
 func (b *Base) DiscardPartialHistory() {
 	//mutation:L4.replacedHistory skip
 	b.DiscardHistory(0)

@@ -19,7 +19,7 @@ func newItemWithFields(names ...string) *Item {
 // newPartialBase returns the fields a to e at timestamp 1, of which only those in subset are in memory.
 func newPartialBase(subset *Subset) *Base {
 	base := NewBase(newItemWithFields("a", "b", "c", "d", "e"), 1, 0)
-	base.OmitEntries(subset)
+	base.OmitContent(subset, false)
 	return &base
 }
 
@@ -43,7 +43,7 @@ func TestPartialItemKeepsItsTotalsAndWrites(t *testing.T) {
 	require.Equal(t, []int{5, 6}, []int{base.GetItem().CountEntries(), base.GetItem().SumEntryBytes()})
 	require.Panics(t, func() { base.GetItem().ListEntries() })
 
-	base.RestoreEntries(newItemWithFields("a", "b", "c", "d", "e"))
+	base.RestoreContent(newItemWithFields("a", "b", "c", "d", "e"))
 	require.Equal(t, newItemWithFields("b", "c", "d", "e", "xy").ListEntries(), base.GetItem().ListEntries())
 	require.Equal(t, []int{5, 6}, []int{base.GetItem().CountEntries(), base.GetItem().SumEntryBytes()})
 }
@@ -73,7 +73,7 @@ func TestRangeConditionKeepsItsEntries(t *testing.T) {
 func TestHistoryBeforeOmissionKeepsTheTotals(t *testing.T) {
 	base, whole := NewBase(newItemWithFields("a", "b"), 1, 0), NewWholeFootprint()
 	foldOperation(&base, record.Operation_SET_FIELD, "a")
-	base.OmitEntries(&Subset{})
+	base.OmitContent(&Subset{}, false)
 	require.Equal(t, 2, base.GetStateAt(1, nil, &whole).Item.CountEntries())
 }
 
@@ -84,4 +84,13 @@ func TestReplacedPartialItemLeavesNoHistory(t *testing.T) {
 	base.DiscardPartialHistory()
 	require.True(t, base.HasEntries(newNameSubset("a")))
 	require.EqualValues(t, 2, base.GetFloorTs())
+}
+
+func TestOmittedValueCountsTowardTheItemLimit(t *testing.T) {
+	base := NewBase(New(make([]byte, record.MaxItemBytes)), 1, 0)
+	base.OmitContent(newNameSubset("a"), true)
+	require.Panics(t, func() { base.GetItem().GetValue() })
+	write := NewWrite([]*record.Operation{{Kind: record.Operation_SET_FIELD, Name: "a"}})
+	require.False(t, IsFarFromLimits(base.GetItem(), Totals{}, &write))
+	require.ErrorContains(t, CheckLimits(base.GetItem(), nil, nil, &write), record.ItemBytesExceededSuffix)
 }

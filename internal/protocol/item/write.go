@@ -76,7 +76,7 @@ func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
 		value := base.GetEntry(operation.Name).GetCounter()
 		return value > math.MaxInt64/2 || value < math.MinInt64/2
 	}
-	return len(base.GetValue())+base.SumEntryBytes()+pending.growthBytes-pending.credit.sizeBytes <= record.MaxItemBytes &&
+	return base.GetValueBytes()+base.SumEntryBytes()+pending.growthBytes-pending.credit.sizeBytes <= record.MaxItemBytes &&
 		base.CountEntries()+pending.operationCount-pending.credit.entryCount <= record.MaxItemEntries &&
 		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
 }
@@ -116,7 +116,7 @@ func checkIncrements(start *Item, applied, writes []*Write, added *Write) error 
 	if err := checkCounters(start, writes, added); err != nil {
 		return err
 	}
-	startBytes := len(start.GetValue()) + start.SumEntryBytes()
+	startBytes := start.GetValueBytes() + start.SumEntryBytes()
 	sizeBytes, entryCount := startBytes, start.CountEntries()
 	for _, write := range writes {
 		sizeBytes += write.growthBytes

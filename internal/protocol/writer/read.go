@@ -32,8 +32,6 @@ type Read struct {
 	replyBytes, restartCount int
 	// deferredKeys holds, for each part of a split request, the keys of the later parts.
 	deferredKeys map[*request][]*message.KeyRead
-	// wasSplit means that a node has refused a request for the size of its items.
-	wasSplit bool
 	// isValidating means that the current round is a validation (V2).
 	isValidating bool
 	// syncRound is set if the current round is synchronized (V5), and lastSyncRound is the number of the latest such round.
@@ -187,7 +185,7 @@ func (r *Read) wakeUp() { r.startRound() }
 // ReadAt for those whose state is not valid at the snapshot's timestamp. If there are none, the snapshot is consistent.
 // After MaxOrdinaryRounds, a synchronized round replaces the validation or ReadAt.
 func (r *Read) startRound() {
-	s, hasOmittedLookups := r.snapshot, r.syncRound != nil && r.syncRound.omitsStableLookups
+	s := r.snapshot
 	r.retireRequests()
 	if len(r.indexReads) > 0 {
 		if err := r.addReferencedLookups(); err != nil {
@@ -202,10 +200,6 @@ func (r *Read) startRound() {
 	switch {
 	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
-	//mutation:V5.stableReads false
-	//mutation:V5.stableKeys false
-	case hasOmittedLookups && r.selectLookups(func(candidate *lookup) bool { return !candidate.isVolatile }):
-		r.sendStableReads()
 	//mutation:V5.round false
 	case r.Result.RoundCount-r.lastSyncRound >= r.getMaxOrdinaryRounds() && (s.needsValidation() || r.selectLookups(isOutdated)):
 		r.sendSyncRound(false)
@@ -372,9 +366,6 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	}
 	for offset, state := range result.States {
 		target := &s.lookups[r.roundLookups[request.index+offset]]
-		if target.state != nil && (state.Version != target.state.Version || !state.Exists) {
-			target.isVolatile = true
-		}
 		//mutation:N5.tokenCheck true
 		if !r.isCheckingToken {
 			target.tickets = sequencer.DecodeBounds(result.TicketBounds)
@@ -416,7 +407,7 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	if err := cmp.Or(checkLimit("reply size in bytes", replyBytes, record.MaxReplyBytes), r.setReplyBytes(replyBytes)); err != nil {
 		r.finishOversized(err)
 	} else {
-		r.sendNextPart(request)
+		r.sendNextPart(request, result)
 		r.continueRound()
 	}
 }

@@ -7,6 +7,9 @@ import (
 // This file replaces a request whose items exceed its node's budget for loading keys by a sequence of smaller ones (R4).
 // Each part is an ordinary request of the same round. It takes no lock and joins no synchronized round, since both keep keys in memory.
 
+// maxGrowingReplyBytes of the smallest entries take about 3 MB of an agent's memory.
+const maxGrowingReplyBytes = 128 << 10
+
 // isLoadRefusal reports whether the items of a request exceed its node's budget for loading keys.
 func isLoadRefusal(failure *message.Failure) bool {
 	return failure.Reason == message.Failure_OVERLOADED && failure.Key != ""
@@ -15,18 +18,22 @@ func isLoadRefusal(failure *message.Failure) bool {
 // splitRequest replaces refused, which has several keys, by parts of half its length.
 func (r *Read) splitRequest(refused *request) {
 	r.writer.countPath("R4 request split")
-	//mutation:V5.volatileKeys skip
-	r.wasSplit = true
 	refused.retireRequest()
 	keys := refused.message.GetRead().Keys
 	r.sendPart(refused, refused.index, append(keys[:len(keys):len(keys)], r.deferredKeys[refused]...), len(keys)/2)
 }
 
 // sendNextPart follows the reply to answered. The parts of a request run one at a time, because the size of an item is unknown until it is in memory.
-func (r *Read) sendNextPart(answered *request) {
+// After a small reply, the next part has twice as many keys.
+func (r *Read) sendNextPart(answered *request, reply *message.ReadReply) {
 	if keys, partLength := r.deferredKeys[answered], len(answered.message.GetRead().Keys); len(keys) > 0 {
-		//mutation:R4.nextPart replace answered.index+partLength => answered.index
-		r.sendPart(answered, answered.index+partLength, keys, partLength)
+		offset := answered.index
+		//mutation:R4.nextPart skip
+		offset += partLength
+		if reply.SizeVT() <= maxGrowingReplyBytes {
+			partLength *= 2
+		}
+		r.sendPart(answered, offset, keys, partLength)
 	}
 }
 

@@ -16,7 +16,7 @@ func TestRefusedReadContinuesInParts(t *testing.T) {
 	h := newHarness(t)
 	read := h.startRead(0, 0, 0, 0, 0)
 	h.replyFailure(h.expectMessages("Read 0")[0], newLoadRefusal())
-	for index, keyCount := range []int{2, 2, 1, 1, 1} {
+	for index, keyCount := range []int{2, 3, 1, 2} {
 		part := h.expectMessages("Read 0")[0]
 		if require.Len(t, part.GetRead().Keys, keyCount); index == 1 {
 			h.replyFailure(part, newLoadRefusal())
@@ -25,7 +25,7 @@ func TestRefusedReadContinuesInParts(t *testing.T) {
 		}
 	}
 	require.NoError(t, read.Err)
-	for index, expectedVersion := range []uint64{1, 1, 3, 4, 5} {
+	for index, expectedVersion := range []uint64{1, 1, 3, 4, 4} {
 		require.Equal(t, expectedVersion, read.Result.States[index].Version)
 	}
 	h.requireIdle()
@@ -62,29 +62,4 @@ func TestPartsOfReadTakeNoLock(t *testing.T) {
 
 	h.replyFailure(part, newLoadRefusal()) // One key cannot be split.
 	require.ErrorIs(t, read.Err, ErrOverloaded)
-}
-
-func TestSplitReadValidatesStableKeysAfterItsSynchronizedRound(t *testing.T) {
-	h := newHarness(t)
-	read := h.startRead(0, 0)
-	h.replyFailure(h.expectMessages("Read 0")[0], newLoadRefusal())
-	h.replyRead(h.expectMessages("Read 0")[0], 5, 10)
-	h.replyRead(h.expectMessages("Read 0")[0], 20, 20)
-	h.expectMessages("ReadAt 0")
-	read.snapshot.lookups[0].isVolatile = true
-	read.retireRequests()
-	read.sendSyncRound(false)
-
-	member := h.expectMessages("Read 0")[0]
-	require.NotNil(t, member.GetRead().SyncMember)
-	require.Len(t, member.GetRead().Keys, 1)
-	h.replyRead(member, 15, 20)
-	validation := h.expectMessages("Read 0")[0]
-	require.Nil(t, validation.GetRead().SyncMember)
-	h.replyRead(validation, 30, 30)
-	h.replyRead(h.expectMessages("ReadAt 0")[0], 15, 30)
-	require.NoError(t, read.Err)
-	require.EqualValues(t, 15, read.Result.States[0].Version)
-	require.EqualValues(t, 30, read.Result.States[1].Version)
-	h.requireIdle()
 }

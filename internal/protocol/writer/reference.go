@@ -64,10 +64,6 @@ func (r *Read) addReferencedLookups() error {
 	if s.hasUnreadLookup() || r.checkConditions() != nil {
 		return nil
 	}
-	//mutation:R8.stableReads false
-	if r.syncRound != nil && r.syncRound.omitsStableLookups { // sendStableReads must come first (V5).
-		return nil
-	}
 	previousCount := len(s.lookups)
 	for index := range r.indexReads {
 		if err := r.followIndex(&r.indexReads[index]); err != nil {
@@ -145,7 +141,7 @@ func (r *Read) isWide(lookupCount int) bool {
 
 // followsBusyIndex reports whether roundLookups are many referenced keys, and an index has just been written.
 func (r *Read) followsBusyIndex() bool {
-	return r.isWide(len(r.roundLookups)) && !r.wasSplit && slices.ContainsFunc(r.indexReads, func(read indexRead) bool {
+	return r.isWide(len(r.roundLookups)) && slices.ContainsFunc(r.indexReads, func(read indexRead) bool {
 		source := &r.snapshot.lookups[r.keyLookups[read.keyIndex]]
 		return source.state != nil && source.state.Version+hlc.ConvertDuration(busyIndexAge) > source.validUntilTs
 	})

@@ -46,19 +46,3 @@ func TestDeniedReadDoesNotFollowReferences(t *testing.T) {
 	require.ErrorIs(t, read.Err, ErrConditionFailed)
 	h.requireIdle()
 }
-
-func TestNewReferenceWaitsForTheStableKeysOfASynchronizedRound(t *testing.T) {
-	h := newHarness(t)
-	h.writer.config.MaxOrdinaryRounds = 2
-	read := h.startIndexRead()
-	read.wasSplit, read.snapshot.lookups[0].isVolatile = true, true
-	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
-	h.replyRead(h.expectMessages("Read 1")[0], 30, 40)
-	member := h.expectMessages("Read 0")[0]
-	require.NotNil(t, member.GetRead().SyncMember)
-	h.replyIndex(member, 20, 50, 2)
-	h.replyRead(h.expectMessages("Read 1")[0], 30, 50)
-	h.replyRead(h.expectMessages("Read 2")[0], 20, 50)
-	require.Equal(t, []string{findKey(2)}, read.Result.References[0].Keys)
-	h.requireIdle()
-}

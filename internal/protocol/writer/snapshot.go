@@ -58,8 +58,6 @@ type lookup struct {
 	isExposed bool
 	// isVersionUnknown means that the version of state may omit a write of another name. A ReadAt does not clear it, since that write may be above the snapshot.
 	isVersionUnknown bool
-	// isVolatile means that a repeated read has found another version, or no item. It is never cleared (V5).
-	isVolatile bool
 	// isBoundedCounter means that selection is a counter whose bounds failed in an earlier run (C10).
 	isBoundedCounter bool
 	// isPagedItem means that selection is a whole item, from which the run's pages of it are derived (R5).

@@ -15,11 +15,9 @@ const keylessIndex = -1
 type syncRound struct {
 	// includesAllShards means that the shards without lookups take part, unless they are suspected (V3).
 	includesAllShards bool
-	// omitsStableLookups means that only the volatile lookups take part. sendStableReads must follow.
-	omitsStableLookups bool
 }
 
-// sendSyncRound reads all lookups in a synchronized round, or only the volatile ones if a node has refused to load all at once.
+// sendSyncRound reads all lookups in a synchronized round.
 func (r *Read) sendSyncRound(includesAllShards bool) {
 	s := r.snapshot
 	r.writer.countPath("V5 round synchronized")
@@ -27,23 +25,13 @@ func (r *Read) sendSyncRound(includesAllShards bool) {
 	for index := range s.views {
 		s.views[index].isRetained = false
 	}
-	//mutation:V5.stableKeys true 1 of 3
-	omitsStableLookups := r.wasSplit && !includesAllShards && slices.ContainsFunc(s.lookups, func(candidate lookup) bool { return candidate.isVolatile })
-	r.selectLookups(func(candidate *lookup) bool { return candidate.isVolatile || !omitsStableLookups })
-	omitsStableLookups = len(r.roundLookups) < len(s.lookups)
-	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards, omitsStableLookups: omitsStableLookups}, !includesAllShards
+	r.selectLookups(func(*lookup) bool { return true })
+	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards}, !includesAllShards
 	r.sendReads()
 	s.clockSamples, r.lastSyncRound = slices.Clone(s.clockSamples), r.Result.RoundCount
 	if includesAllShards {
 		s.isShardSynchronized = make([]bool, r.writer.config.ShardCount)
 	}
-}
-
-// sendStableReads completes the validation that a round with omitsStableLookups has begun. All members have
-// answered, so these Reads follow every watermark that recordSyncReply has adopted (V2).
-func (r *Read) sendStableReads() {
-	r.isValidating = true
-	r.sendRound(0)
 }
 
 // addSyncMembers makes calls, which are ordered by shard, the members of a new group, and returns all its calls.

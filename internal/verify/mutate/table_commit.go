@@ -25,7 +25,6 @@ var commitMutations = []mutation{
 	{name: "C2.lateQuery", detector: "TestBlockedWriteStoresNoVersion"},
 	{name: "C3.guardUntilMax", detector: "all"},
 	{name: "C3.expiredWatermark", detector: "TestRaceWriteAfterExpiredGuardFollowsItsCommit"},
-	{name: "V5.stableReads", detector: "split-reads"},
 	{name: "C3.evaluate", detector: "conditions"},
 	{name: "C4.durable", detector: "all"},
 	{name: "C4.strictMin", redundancy: "the status agent picks a commitTs strictly above minCommitTs"},

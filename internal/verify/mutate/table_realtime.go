@@ -25,8 +25,6 @@ var realTimeMutations = []mutation{
 	{name: "V4.validation", detector: "TestRealTimeOrderOfConditions"},
 	{name: "V4.originTs", detector: "TestRealTimeOrderThroughThirdTransaction"},
 	{name: "V5.round", detector: "TestConcurrentDistantReadsEndInFourRounds"},
-	{name: "V5.volatileKeys", detector: "TestSplitReadEndsBesideWritesOfSmallItems"},
-	{name: "V5.stableKeys", detector: "real-time"},
 	{name: "V5.pause", detector: "TestConcurrentDistantReadsEndInFourRounds"},
 	{name: "V5.laterPauses", detector: "TestConcurrentDistantReadsEndInFourRounds"},
 	{name: "V5.interval", detector: "TestSynchronizedReadsKeepMostOfSerialWriteRate"},

@@ -79,5 +79,7 @@ func TestRestartedClosureEndsAlthoughItsPrefetchExceedsLoadBudget(t *testing.T) 
 	l := &closureLoad{t: t, timeout: time.Second, latencyModel: newLatencyModel(1, 1, func(config *agent.Config) {
 		config.CacheBytes, config.LoadBudget = 0, agent.NewLoadBudget(memory.NewQuota(record.MaxItemBytes))
 	})}
-	require.Equal(t, 1, l.countPrefetchRestarts(l.createLargeLists(3), 1))
+	keys := l.createLargeLists(3)
+	require.Zero(t, l.countPrefetchRestarts(keys, 1), "single pages")
+	require.Equal(t, 1, l.countPrefetchRestarts(keys, 2), "whole items")
 }

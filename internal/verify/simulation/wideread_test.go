@@ -16,7 +16,7 @@ import (
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
-// itemLayout says where the bytes of a large item are. An agent can omit chunks (L4), but keeps a data record whole.
+// itemLayout says where the bytes of a large item are.
 type itemLayout string
 
 const (
@@ -50,6 +50,10 @@ func (l *closureLoad) readOwners(keys []string) *writer.Read {
 	for _, key := range keys {
 		selections = append(selections, &message.KeyRead{Key: key, Selection: message.KeyRead_NAMES, Names: []string{"owner"}})
 	}
+	return l.readSelections(selections)
+}
+
+func (l *closureLoad) readSelections(selections []*message.KeyRead) *writer.Read {
 	read, err := writer.NewRead(len(l.agents), &writer.Session{}, selections, nil)
 	require.NoError(l.t, err)
 	l.writers[0].waitForOperation(read, l.now+l.timeout)
@@ -106,17 +110,21 @@ func TestSplitReadEndsBesideWritesOfLargeItems(t *testing.T) {
 	require.NoError(t, read.Err)
 }
 
-func TestSplitReadEndsBesideWritesOfManySmallItems(t *testing.T) {
-	t.Parallel()
-	l, keys := createItemsBeyondLoadBudget(t, 2, layoutChunks)
-	var smallKeys []string
+func (l *closureLoad) createSmallItems(itemCount int) (keys []string) {
 	var creation writer.CommitRequest
-	for index := range 500 {
-		smallKeys = append(smallKeys, fmt.Sprint("card", index))
-		creation.Writes = append(creation.Writes, setField(smallKeys[index], "owner"))
+	for index := range itemCount {
+		keys = append(keys, fmt.Sprint("card", index))
+		creation.Writes = append(creation.Writes, setField(keys[index], "owner"))
 	}
 	l.startCommit(creation)
 	l.runUntil(l.now + time.Second)
+	return keys
+}
+
+func TestSplitReadEndsBesideWritesOfManySmallItems(t *testing.T) {
+	t.Parallel()
+	l, keys := createItemsBeyondLoadBudget(t, 2, layoutChunks)
+	smallKeys := l.createSmallItems(500)
 	keys = append(keys, smallKeys...)
 	require.NoError(t, l.readOwners(keys).Err, "read without concurrent writes")
 
@@ -127,31 +135,67 @@ func TestSplitReadEndsBesideWritesOfManySmallItems(t *testing.T) {
 	require.NoError(t, read.Err)
 }
 
-// commitOwners sets the field "owner" of all items in one commit.
-func commitOwners(t *testing.T, layout itemLayout) error {
+// commitToAllItems applies write to all items in one commit.
+func commitToAllItems(t *testing.T, layout itemLayout, write writer.Write) error {
 	l, keys := createItemsBeyondLoadBudget(t, 1, layout)
 	var request writer.CommitRequest
-	for _, key := range keys {
-		request.Writes = append(request.Writes, setField(key, "owner"))
+	for _, write.Key = range keys {
+		request.Writes = append(request.Writes, write)
 	}
-	commit, err := writer.NewCommit(1, &writer.Session{}, request)
-	require.NoError(t, err)
+	return l.commitAndWait(request)
+}
+
+func (l *closureLoad) commitAndWait(request writer.CommitRequest) error {
+	commit, err := writer.NewCommit(len(l.agents), &writer.Session{}, request)
+	require.NoError(l.t, err)
 	l.writers[0].waitForOperation(commit, l.now+l.timeout)
 	return commit.Err
 }
 
 func TestSmallCommitToItemsBeyondLoadBudgetSucceeds(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, commitOwners(t, layoutChunks))
+	require.NoError(t, commitToAllItems(t, layoutChunks, setField("", "owner")))
 }
 
 func TestSmallCommitToDataRecordsBeyondLoadBudgetSucceeds(t *testing.T) {
 	t.Parallel()
-	err := commitOwners(t, layoutInline)
-	knownbug.ExpectFailure(t, "whole-items-exceed-load-budget", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, commitToAllItems(t, layoutInline, setField("", "owner")))
+	require.NoError(t, commitToAllItems(t, layoutInline, writer.Write{Kind: record.Operation_DELETE}))
+}
+
+func TestDeletionOfFieldsBeyondLoadBudgetSucceeds(t *testing.T) {
+	t.Parallel()
+	l, keys := createItemsBeyondLoadBudget(t, 1, layoutChunks)
+	var request writer.CommitRequest
+	for _, key := range keys {
+		for index := range largeListFieldCount {
+			request.Writes = append(request.Writes, writer.Write{Key: key, Kind: record.Operation_DELETE_FIELD, Name: getMemberName(index)})
+		}
+	}
+	err := l.commitAndWait(request)
+	knownbug.ExpectFailure(t, "large-fields-exceed-load-budget", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestReadOfWholeItemsBeyondLoadBudgetEndsBesideWrites(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []itemLayout{layoutChunks, layoutInline} {
+		l, keys := createItemsBeyondLoadBudget(t, 2, layout)
+		smallKeys := l.createSmallItems(500)
+		l.startWrites(smallKeys, 5*time.Millisecond)
+		l.startWrites(keys, 100*time.Millisecond)
+		var selections []*message.KeyRead
+		for _, key := range append(keys, smallKeys...) {
+			selections = append(selections, &message.KeyRead{Key: key, Selection: message.KeyRead_ALL})
+		}
+		read := l.readSelections(selections)
+		require.Empty(t, l.otherErrors)
+		require.NoError(t, read.Err)
+		require.Len(t, read.Result.States[0].Entries, largeListFieldCount+1)
+	}
 }
 
 func TestQuickSeedsWithPartialItems(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
-	runQuickProfile(t, "partial-items", "agent: L4 entries omitted", "agent: L4 entries restored")
+	runQuickProfile(t, "partial-items", "agent: L4 entries omitted", "agent: L4 entries restored",
+		"agent: L4 record read again", "agent: L4 difference unknown")
 }
