@@ -94,3 +94,37 @@ func TestSilentLeaderIsReplacedAfterOneElectionTimeout(t *testing.T) {
 		})
 	}
 }
+
+// The followers learn of the loss in either order or together, and have equal logs or not.
+func TestLostLeaderIsReplacedWithoutATickOrASplitVote(t *testing.T) {
+	const maxMessageDelay = 2 * time.Millisecond
+	for seed := range uint64(18) {
+		runSimulation(t, seed, func(s *simulation) {
+			s.waitUntilConverged()
+			s.runForDuration(10 * time.Second)
+			leader, followers, expectedWinner := s.nodes[0], s.nodes[1:3], s.nodes[1]
+			if laggingIndex := seed / 3 % 3; laggingIndex < 2 {
+				s.blockLinks(s.nodes[:1], followers[laggingIndex:][:1])
+				s.waitForWrite(progressTimeout)
+				expectedWinner = followers[1-laggingIndex]
+			}
+			s.register.isClientPaused = true
+			s.runForDuration(2 * simulatedTick)
+			term := leader.getStatus().Term
+			require.True(s.t, leader.getStatus().IsReadyLeader)
+			leader.crashProcess()
+			s.runForDuration(maxMessageDelay)
+			for index, follower := range followers {
+				var delay time.Duration
+				if uint64(index) == seed%3 {
+					delay = 2 * maxMessageDelay
+				}
+				follower.scheduleStep(delay, func() { follower.incarnation.node.HandlePeerLoss(leader.id) })
+			}
+			s.runUntil("a follower requests votes", 5*maxMessageDelay, func() bool { return expectedWinner.getStatus().Term > term })
+			s.runUntil("that follower leads", progressTimeout, func() bool { return expectedWinner.getStatus().IsReadyLeader })
+			require.Equal(s.t, term+1, expectedWinner.getStatus().Term)
+			s.register.isClientPaused = false
+		})
+	}
+}

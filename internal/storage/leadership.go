@@ -221,7 +221,7 @@ func (r *replica) balanceLeadership() {
 		}
 	case r.leader == 0:
 		r.campaignIfPreferred()
-		r.campaignAfterLoss()
+		r.failover.campaignIfDue(r)
 	case r.isPreferred && r.leadership == nil && r.canCampaign() && tick%heartbeatTicks == 0 && r.getRole() == RoleFollower &&
 		isStableFollower(r):
 		r.raft.TransferLeader(r.incarnation.config.NodeID)
@@ -261,40 +261,5 @@ func (r *replica) campaignIfPreferred() {
 	if status := r.raft.BasicStatus(); status.Lead == 0 && status.RaftState != raft.StateCandidate {
 		_ = r.raft.Campaign()
 		r.markDirty()
-	}
-}
-
-// detectSilentLeader replaces Raft's random timeout, of up to twice electionTicks, by the fixed order of handlePeerLoss.
-func (r *replica) detectSilentLeader() {
-	if leader := r.findPeer(r.leader); leader != nil && r.incarnation.tickCount == leader.receiveTick+electionTicks {
-		r.handlePeerLoss(r.leader)
-	}
-}
-
-// handlePeerLoss lets this replica grant pre-votes if peer is its leader. The two followers campaign on
-// different ticks, to avoid a split vote.
-func (r *replica) handlePeerLoss(peer NodeID) {
-	if r.raft == nil || r.leader != peer {
-		return
-	}
-	inc := r.incarnation
-	nodes := r.getAssignedNodes()
-	if len(subtractNodes(r.description.Voters, nodes)) > 0 {
-		nodes = r.description.Voters
-	}
-	r.campaignTick, r.lostTerm = inc.tickCount+r.preference.getCampaignRank(nodes, peer, inc.config.NodeID), r.log.term
-	_ = r.raft.ForgetLeader()
-	r.markDirty()
-}
-
-// campaignAfterLoss repeats the campaign, because the other follower may learn of the loss later, or
-// have the longer log. It stops once an election has raised the term or the leader is heard again.
-func (r *replica) campaignAfterLoss() {
-	const retryTicks = 2
-	if r.incarnation.tickCount == r.campaignTick && r.log.term == r.lostTerm && r.canCampaign() {
-		if r.campaignTick < r.stableSinceTick+electionTicks {
-			r.campaignTick += retryTicks
-		}
-		_ = r.raft.Campaign()
 	}
 }

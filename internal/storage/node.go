@@ -341,7 +341,7 @@ func (n *Node) HandlePeerLoss(peer NodeID) {
 				current.scheduleTicks(1)
 			}
 			for _, r := range current.replicas {
-				r.handlePeerLoss(peer)
+				r.failover.handlePeerLoss(r, peer)
 			}
 		})
 	}

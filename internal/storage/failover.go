@@ -1,0 +1,77 @@
+package storage
+
+import "go.etcd.io/raft/v3"
+
+const (
+	campaignRetryTicks = 2
+	// In a group of pairwiseVoterCount, a candidate needs the pre-vote of the one other follower, so the two can agree on their order.
+	pairwiseVoterCount = 3
+)
+
+// failover replaces a lost leader sooner than Raft's random timeout, and without a split vote. It only starts and drops
+// pre-votes, so only progress depends on it. journal/immediate-elections.md has the measurements.
+//
+// The followers campaign on different ticks, in the order of their ranks. The two of a group of three also campaign at once. The
+// one with the longer log, or else the lower rank, answers the other's request with its own, whichever noticed the loss first.
+type failover struct {
+	// campaignTick is the next tick at which to replace the leader of lostTerm.
+	campaignTick, lostTerm uint64
+	isFirstInOrder         bool
+	// mayRepeatCampaign permits one such answer, because followers with different tables may both be first.
+	mayRepeatCampaign bool
+}
+
+// detectSilentLeader replaces Raft's random timeout, of up to twice electionTicks.
+func (f *failover) detectSilentLeader(r *replica) {
+	if leader := r.findPeer(r.leader); leader != nil && r.incarnation.tickCount == leader.receiveTick+electionTicks {
+		f.handlePeerLoss(r, r.leader)
+	}
+}
+
+// handlePeerLoss lets r grant pre-votes if peer is its leader.
+func (f *failover) handlePeerLoss(r *replica, peer NodeID) {
+	if r.raft == nil || r.leader != peer {
+		return
+	}
+	inc := r.incarnation
+	nodes := r.getAssignedNodes()
+	if len(subtractNodes(r.description.Voters, nodes)) > 0 {
+		nodes = r.description.Voters
+	}
+	rank := r.preference.getCampaignRank(nodes, peer, inc.config.NodeID)
+	*f = failover{campaignTick: inc.tickCount + rank, lostTerm: r.log.term, isFirstInOrder: rank == 1}
+	_ = r.raft.ForgetLeader()
+	//mutation:failover.immediateCampaign false
+	if r.description.IsStable && len(r.description.Voters) == pairwiseVoterCount && r.canCampaign() {
+		f.mayRepeatCampaign = true
+		_ = r.raft.Campaign()
+	}
+	r.markDirty()
+}
+
+// precedesCandidate reports whether r answers the pre-vote request of a log that ends at candidateLast with repeatCampaign.
+func (f *failover) precedesCandidate(r *replica, candidateLast position) bool {
+	status := r.raft.BasicStatus()
+	isCampaigning := status.RaftState == raft.StatePreCandidate && status.GetTerm() == f.lostTerm
+	//mutation:failover.longerLog replace candidateLast.IsBefore(r.log.last) => false
+	isPreferable := candidateLast.IsBefore(r.log.last) || candidateLast == r.log.last && f.isFirstInOrder
+	//mutation:failover.order replace isPreferable => isPreferable && candidateLast != r.log.last
+	return f.mayRepeatCampaign && isCampaigning && isPreferable && !r.knownCommits.lacksKnownCommit()
+}
+
+func (f *failover) repeatCampaign(r *replica) {
+	f.mayRepeatCampaign = false
+	_ = r.raft.Campaign()
+	r.markDirty()
+}
+
+// campaignIfDue runs on each tick without a leader. It repeats the campaign, because a message may be lost, and another
+// follower may learn of the loss later, or have the longer log. It stops once an election has raised the term.
+func (f *failover) campaignIfDue(r *replica) {
+	if r.incarnation.tickCount == f.campaignTick && r.log.term == f.lostTerm && r.canCampaign() {
+		if f.campaignTick < r.stableSinceTick+electionTicks {
+			f.campaignTick += campaignRetryTicks
+		}
+		_ = r.raft.Campaign()
+	}
+}
