@@ -62,3 +62,5 @@ A run of 60 s with `--faults kill,kill-all,pause,wipe,old-disk,partition` checke
 `TestGivenUpDirectoriesExportEverySavedTransactionWhole` began to fail with this change. It killed `up` with its children, waited for `up` alone, and started new nodes, which found their ports and directories in use. The kernel destroys a process's asynchronous I/O contexts before it closes its files. From SIGKILL to the reset of a connection took 87, 61 and 68 ms, against 5, 7 and 7 ms for 0.4.0, in alternating runs on a busy host.
 
 That order is also the safe one: the directory stays locked until the last submitted write has ended. The cost is that peers notice a crashed process about 60 ms later. A supervisor that waits for the process is not affected. The tests now wait for the nodes too (`killCluster`), and their assertions are unchanged.
+
+The log now [uses io_uring](immediate-elections.md#io_uring-for-the-log) where the kernel permits it, which removes that delay.

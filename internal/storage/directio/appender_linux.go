@@ -1,53 +1,64 @@
 package directio
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// MaxAppendBytes bounds the pages that one append touches.
-const MaxAppendBytes = 512 << 10
-
-// ErrNotAppended means that the kernel has refused all or part of an append. The caller repeats it in the ordinary way.
-var ErrNotAppended = errors.New("asynchronous append was refused")
+// asyncWriter is an interface of the kernel that has at most one write in progress.
+type asyncWriter interface {
+	// getDescriptor returns a descriptor that has an edge-triggered input event at the end of each write.
+	getDescriptor() int
+	// startWrite reports whether it has started. data must not change until the write has ended.
+	startWrite(descriptor uintptr, data []byte, offset int64) bool
+	// takeResult returns the number of bytes written, or a negated errno.
+	takeResult(shouldWait bool) (result int64, hasEnded bool, err error)
+	closeWriter()
+}
 
 // Appender writes and syncs with one system call, which does not wait for the device. It has at most one append in
 // progress, and is not safe for concurrent use.
 type Appender struct {
-	context uintptr
-	// completions is an eventfd.
-	completions int
+	writer asyncWriter
+	// directory is locked while a write may be in progress.
+	directory *os.File
 	// buffer starts with the bytes between the last page boundary and offset.
 	buffer []byte
-	block  controlBlock
 	// file is nil if content cannot be written past the page cache.
 	file         *os.File
 	content      vfs.File
 	offset, size int64
-	pendingBytes int64
+	// pendingBytes is the length of the data in progress, and pendingPageBytes that of its pages, or 0.
+	pendingBytes, pendingPageBytes int64
 }
 
-// NewAppender returns nil if the kernel refuses asynchronous I/O.
-func NewAppender() *Appender {
-	completions, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+// NewAppender returns an Appender for the files in directoryPath, or nil if the kernel refuses asynchronous I/O. It first
+// waits until the earlier ones are closed, or their processes and writes have ended.
+func NewAppender(directoryPath string) *Appender {
+	directory, err := os.Open(directoryPath)
 	if err != nil {
 		return nil
 	}
-	context := createContext(1)
-	if context == 0 {
-		unix.Close(completions)
+	var writer asyncWriter
+	//mutation:appender.lock replace unix.LOCK_EX => unix.LOCK_SH
+	if err = unix.Flock(int(directory.Fd()), unix.LOCK_EX); err == nil {
+		writer, err = newRingWriter(int32(directory.Fd()))
+	}
+	if err != nil {
+		writer, err = newContextWriter()
+	}
+	if err != nil {
+		_ = directory.Close()
 		return nil
 	}
-	return &Appender{context: context, completions: completions, buffer: allocateAligned(MaxAppendBytes)}
+	return &Appender{writer: writer, directory: directory, buffer: allocateAligned(MaxAppendBytes)}
 }
 
 // GetDescriptor returns a descriptor that has an edge-triggered input event at the end of each append.
-func (a *Appender) GetDescriptor() int { return a.completions }
+func (a *Appender) GetDescriptor() int { return a.writer.getDescriptor() }
 
 // SetFile opens file a second time, for the appends that follow SetPosition.
 func (a *Appender) SetFile(file vfs.File) {
@@ -75,39 +86,26 @@ func (a *Appender) StartAppend(data []byte) bool {
 	}
 	rest := a.buffer[a.offset-start : end-start]
 	clear(rest[copy(rest, data):])
-	a.block = controlBlock{
-		opcode: opcodeWrite, descriptor: uint32(a.file.Fd()), offset: uint64(start), length: uint64(end - start),
-		buffer: uint64(uintptr(unsafe.Pointer(&a.buffer[0]))), flags: flagNotify, notified: uint32(a.completions),
-	}
-	block := &a.block
-	// The call is not raw, because it may wait for the file system's journal, and a raw call would stop the collector.
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&block))); errno != 0 {
+	if !a.writer.startWrite(a.file.Fd(), a.buffer[:end-start], start) {
 		return false
 	}
-	a.pendingBytes = int64(len(data))
+	a.pendingBytes, a.pendingPageBytes = int64(len(data)), end-start
 	return true
 }
 
 // FinishAppend reports whether the append in progress has ended. If so, and err is nil, its data is durable.
 func (a *Appender) FinishAppend(shouldWait bool) (hasEnded bool, err error) {
-	var done completion
-	minCount := uintptr(0)
-	if shouldWait {
-		minCount = 1
+	result, hasEnded, err := a.writer.takeResult(shouldWait)
+	if !hasEnded || err != nil {
+		return hasEnded, err
 	}
-	count, errno := uintptr(0), unix.EINTR
-	for errno == unix.EINTR {
-		count, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, a.context, minCount, 1, uintptr(unsafe.Pointer(&done)), 0, 0)
-	}
-	switch {
-	case errno != 0:
-		return true, os.NewSyscallError("io_getevents", errno)
-	case count == 0:
-		return false, nil
-	case done.result < 0 && unix.Errno(-done.result) != unix.EINVAL:
-		return true, os.NewSyscallError("write", unix.Errno(-done.result))
+	pageBytes := a.pendingPageBytes
+	a.pendingPageBytes = 0
+	switch errno := unix.Errno(-result); {
+	case result < 0 && errno != unix.EINVAL && errno != unix.ECANCELED && errno != unix.EAGAIN:
+		return true, os.NewSyscallError("write", errno)
 	//mutation:appender.length false
-	case done.result != int64(a.block.length): // The device needs another alignment, or is full.
+	case result != pageBytes: // The device needs another alignment or is full, or the kernel has no thread for the write.
 		a.closeFile()
 		return true, ErrNotAppended
 	}
@@ -125,7 +123,11 @@ func (a *Appender) closeFile() {
 
 // Close waits for the append in progress.
 func (a *Appender) Close() {
-	destroyContext(a.context)
+	if a.pendingPageBytes > 0 {
+		_, _ = a.FinishAppend(true) // Nothing has been acknowledged that depends on it.
+	}
+	a.writer.closeWriter()
 	a.closeFile()
-	unix.Close(a.completions)
+	_ = unix.Flock(int(a.directory.Fd()), unix.LOCK_UN) // A closed ring would keep the lock for tens of milliseconds.
+	_ = a.directory.Close()
 }

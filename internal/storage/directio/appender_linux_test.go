@@ -21,7 +21,7 @@ func newTestAppender(t *testing.T, prefix []byte) (appender *Appender, path stri
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, file.Close()) })
 	require.NoError(t, file.Sync())
-	appender = NewAppender()
+	appender = NewAppender(filepath.Dir(path))
 	if appender == nil {
 		t.Skip("the kernel refuses asynchronous I/O")
 	}
@@ -35,8 +35,23 @@ func newTestAppender(t *testing.T, prefix []byte) (appender *Appender, path stri
 }
 
 func TestAppendsKeepEarlierBytesAndFileSize(t *testing.T) {
+	t.Run("default", func(t *testing.T) { checkAppends(t, func(*Appender) {}) })
+	t.Run("io_submit", func(t *testing.T) {
+		checkAppends(t, func(appender *Appender) {
+			writer, err := newContextWriter()
+			if err != nil {
+				t.Skip("the kernel refuses io_setup")
+			}
+			appender.writer.closeWriter()
+			appender.writer = writer
+		})
+	})
+}
+
+func checkAppends(t *testing.T, adjustAppender func(*Appender)) {
 	expected := bytes.Repeat([]byte("p"), alignmentBytes+5)
 	appender, path := newTestAppender(t, expected)
+	adjustAppender(appender)
 	for index, length := range []int{1, alignmentBytes - 6, alignmentBytes, 2*alignmentBytes + 7, 3*alignmentBytes - 7} {
 		data := bytes.Repeat([]byte{byte(index + 1)}, length)
 		require.True(t, appender.StartAppend(data))
@@ -54,7 +69,7 @@ func TestAppendsKeepEarlierBytesAndFileSize(t *testing.T) {
 func TestAppendsAreSynchronized(t *testing.T) {
 	appender, _ := newTestAppender(t, nil)
 	require.True(t, appender.StartAppend([]byte{1}))
-	flags, err := unix.FcntlInt(uintptr(appender.block.descriptor), unix.F_GETFL, 0)
+	flags, err := unix.FcntlInt(appender.file.Fd(), unix.F_GETFL, 0)
 	require.NoError(t, err)
 	require.Equal(t, unix.O_DSYNC, flags&unix.O_DSYNC)
 }
@@ -62,8 +77,28 @@ func TestAppendsAreSynchronized(t *testing.T) {
 func TestShortAppendIsNotDurable(t *testing.T) {
 	appender, _ := newTestAppender(t, nil)
 	require.True(t, appender.StartAppend([]byte{1}))
-	appender.block.length += alignmentBytes // The kernel has already copied the block.
+	appender.pendingPageBytes += alignmentBytes
 	_, err := appender.FinishAppend(true)
 	require.ErrorIs(t, err, ErrNotAppended)
 	require.False(t, appender.StartAppend([]byte{1}))
+}
+
+// The end of a process closes its descriptor of the directory, while the ring may still have a write in progress.
+func TestDirectoryStaysLockedUntilTheRingIsDestroyed(t *testing.T) {
+	path := t.TempDir()
+	appender := NewAppender(path)
+	if appender == nil {
+		t.Skip("the kernel refuses asynchronous I/O")
+	}
+	if _, isRing := appender.writer.(*ringWriter); !isRing {
+		appender.Close()
+		t.Skip("the kernel refuses io_uring")
+	}
+	require.NoError(t, appender.directory.Close())
+	directory, err := os.Open(path)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.ErrorIs(t, unix.Flock(int(directory.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+	appender.writer.closeWriter()
+	NewAppender(path).Close()
 }

@@ -86,9 +86,6 @@ func Open(options Options) (*Log, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.MaxSpareSegments = cmp.Or(options.MaxSpareSegments, defaultMaxSpareSegments)
 	l := &Log{options: options, groups: groupTable{}, spareRequests: make(chan struct{}, 1)}
-	if options.MayBypassFS {
-		l.appender = directio.NewAppender()
-	}
 	if err := l.recoverState(); err != nil {
 		return nil, fmt.Errorf("open raft log %q: %w", options.Directory, errors.Join(err, l.Close()))
 	}
@@ -98,6 +95,9 @@ func Open(options Options) (*Log, error) {
 func (l *Log) recoverState() (err error) {
 	if l.directory, err = openDirectory(l.options); err != nil {
 		return err
+	}
+	if l.options.MayBypassFS { // This waits for the last write of a killed process, so it precedes the replay.
+		l.appender = directio.NewAppender(l.options.Directory)
 	}
 	if err := l.replaySegments(); err != nil {
 		return err

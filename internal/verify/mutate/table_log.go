@@ -9,6 +9,8 @@ const (
 var logMutations = []mutation{
 	{name: "appender.sync", detector: "TestAppendsAreSynchronized", testPackage: directIOPackage},
 	{name: "appender.partialPage", detector: "TestAppendsKeepEarlierBytesAndFileSize", testPackage: directIOPackage},
+	{name: "appender.lock", detector: "TestDirectoryStaysLockedUntilTheRingIsDestroyed", testPackage: directIOPackage},
+	{name: "ring.lock", detector: "TestDirectoryStaysLockedUntilTheRingIsDestroyed", testPackage: directIOPackage},
 	{name: "appender.length", detector: "TestShortAppendIsNotDurable", testPackage: directIOPackage},
 	{name: "asyncWrite.order", detector: "TestStartedWritesMixWithAllOtherOperations", testPackage: raftLogPackage},
 	{name: "asyncWrite.position", detector: "TestWriteDoesNotStartAfterUnsyncedWrite", testPackage: raftLogPackage},
