@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,4 +119,22 @@ func TestOneSnapshotHasAllKeysOfAFullIndex(t *testing.T) {
 		return err
 	})
 	require.ErrorContains(t, err, "count of different reads 1001 exceeds the limit 1000")
+}
+
+func TestClosureSeesItsSessionsWriteOfAReferencedKey(t *testing.T) {
+	session := startCluster(t).Client.NewSession()
+	commitWrites(t, session, jubilee.SetField("cards", "a", nil))
+	var items []jubilee.Item
+	var writeCard sync.Once
+	_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) (err error) {
+		read := jubilee.KeyRead{Key: "cards", ReferencedKeyPrefix: "card/"}
+		if _, err := snapshot.GetItems(ctx, read); err != nil {
+			return err
+		}
+		writeCard.Do(func() { commitWrites(t, session, jubilee.PutValue("card/a", []byte("1"))) })
+		items, err = snapshot.GetItems(ctx, read)
+		return err
+	})
+	require.NoError(t, err)
+	require.Equal(t, []string{"card/a=1 exists=true"}, formatReferences(items[0]))
 }

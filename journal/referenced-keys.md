@@ -21,6 +21,10 @@ A synchronized round reads all lookups, whether they have a state or not, so V5 
 
 One trap: a split read completes its synchronized round with a second part (V5), and a round for new keys must not replace that. That second part has since been [removed](bug-whole-items-exceed-load-budget.md).
 
+**A bug of the first version.** A closure that followed an index twice missed its session's write of a referenced key in between, because only requested keys were checked against the token (R5).
+I found it while reading 6 reports in 40,000 seeds of the profile `references`. The four that I traced were the oracle's mistake: a closure read a key that an earlier state of its index had referred to, and got it from its snapshot,
+as it may for any prefetched key. The oracle now treats the two cases alike.
+
 ## Options
 
 `go run ./internal/verify/boardload`: 5,000 cards of 600 B, 15 shards, three nodes and both clients on four cores of a busy host. Each of 150 commits/s writes the index, and a third of them replace a card. Medians of 3 s, in ms.
@@ -34,6 +38,9 @@ One trap: a split read completes its synchronized round with a second part (V5),
 
 An ordinary validation of 5,000 keys takes about 5 ms, and nearly always meets a new write. The last variant meets the target only by making idle reads slower, and it would pause writers for every open.
 So the kept design takes it only if the index was written in the last 100 ms, and otherwise the third. Both apply above 1,000 keys, which no earlier read had.
+
+On an idle machine of 32 cores, six runs of the kept design took 11.9 to 14.0 ms idle and 18.6 to 21.6 ms busy: 1.39 to 1.82 times as long, with no failure. The busy p90 was 25 to 35 ms, and the commits took 3.3 to 3.8 ms.
+The closure took 18 to 22 ms idle, and 50 to 65 ms busy.
 
 Two smaller changes: a repeated read now asks for a difference also if the item has only a value, and the searches for an equal selection and for a shard's view use tables above 64 lookups. They were quadratic.
 

@@ -167,7 +167,8 @@ func (r *Read) startOperation() {
 // and reports whether there is one. If one has changed, the snapshot rises to the token (R5).
 func (r *Read) sendTokenCheck() bool {
 	token, outdated := r.session.GetToken(), map[*lookup]bool{}
-	for _, index := range r.keyLookups {
+	//mutation:R8.token replace r.appendReferableLookups(r.keyLookups) => r.keyLookups
+	for _, index := range r.appendReferableLookups(r.keyLookups) {
 		if requested := &r.snapshot.lookups[index]; requested.state != nil && requested.validUntilTs < token && r.transaction.mustFollowToken(requested) {
 			outdated[requested] = true
 		}

@@ -3,6 +3,7 @@ package writer
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -132,6 +133,19 @@ func (r *Read) addReferencedLookup(key string) int {
 		return r.snapshot.findOrAddLookup(&message.KeyRead{Key: key}, r.writer.config.ShardCount)
 	}
 	return r.snapshot.addLookup(&message.KeyRead{Key: key}, r.writer.config.ShardCount)
+}
+
+// appendReferableLookups adds the indexes of the lookups that an index may refer to. It does not modify lookupIndexes.
+func (r *Read) appendReferableLookups(lookupIndexes []int) []int {
+	lookupIndexes = slices.Clip(lookupIndexes)
+	for _, read := range r.indexReads {
+		for index := range r.snapshot.lookups {
+			if strings.HasPrefix(r.snapshot.lookups[index].selection.Key, read.Prefix) {
+				lookupIndexes = append(lookupIndexes, index)
+			}
+		}
+	}
+	return lookupIndexes
 }
 
 // isWide reports whether a round of lookupCount lookups is too expensive to repeat in the hope that no key changes.

@@ -29,6 +29,8 @@ type closureRun struct {
 	closure
 	transaction  *writer.Transaction
 	restartCount int
+	// hasFollowedIndex means that the snapshot may have keys that only an earlier state of an index referred to (R8).
+	hasFollowedIndex bool
 	// snapshotFloorTs is that of the first read of the current run, or of the latest read if no message clock is lost.
 	snapshotFloorTs uint64
 	// snapshotTs is that of the latest read.
@@ -103,6 +105,7 @@ func (r *closureRun) runStep(index int) {
 	r.host.runOperation(read, r.timeout, func() {
 		observations := append(r.collectObservations(call, step.keys, read), r.collectReferences(call, indexes, read)...)
 		r.recordStep(step, observations, read.Result.SnapshotTs)
+		r.hasFollowedIndex = r.hasFollowedIndex || len(indexes) > 0
 		switch {
 		case errors.Is(read.Err, writer.ErrRestart):
 			r.countPath("client: closure restarted by a read")
@@ -127,7 +130,7 @@ func (r *closureRun) recordStep(step closureStep, observations []observation, sn
 		read.ignoresExistence = !step.needsExistence && read.read.Selection == message.KeyRead_NAMES
 		read.isUpdatedPage = !r.options.IsReadOnly && read.read.Selection == message.KeyRead_RANGE
 		for _, earlier := range r.observations {
-			if earlier.key == read.key || r.restartCount > 0 {
+			if earlier.key == read.key || r.restartCount > 0 || r.hasFollowedIndex {
 				// The snapshot answers a repeated read, and the first read after a restart fetches all known keys.
 				read.callContext = earlier.callContext
 				break
