@@ -56,6 +56,13 @@ The read selects all items whole and 800 small ones, while a writer changes one 
 
 No call failed afterwards. The leader's peak resident memory was 364 to 427 MiB before, and 394 to 428 MiB after.
 
+**The first version livelocked on a wider commit.** One field in each of 600 values on 15 shards, or of 250, did not commit in 90 s, and a node reached 769 MiB. There were two causes:
+
+- The CASes took longer than the Prepare's timeout of 2 s, and each retry wrote all records again. A node with enough memory for all values had the same problem. L5 now extends the timeouts by the bytes to rewrite.
+- A Prepare that fit the budget by itself kept its values. Their charge ended after 2 s, but the retries kept them dirty, so they could never be omitted. A Prepare of several large items now omits once it has waited for the budget.
+
+That commit then took 5.1 to 5.3 s, three times, and the deletion of all 7.7 s. The nodes peaked at 453 to 458 MiB. A guard or a small Prepare on another shard gets no extension, so such a commit needs several attempts.
+
 [Large fields that a commit overwrites](bug-large-fields-exceed-load-budget.md) still stay in memory.
 
 **Tests.** `TestSmallCommitToDataRecordsBeyondLoadBudgetSucceeds`, `TestReadOfWholeItemsBeyondLoadBudgetEndsBesideWrites`, `TestRepeatedReadOfWholeItemsFitsLoadBudget` and `TestWidePrepareRewritesFewRecordsAtATime`.

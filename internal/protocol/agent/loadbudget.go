@@ -154,7 +154,7 @@ func (r *keyRequest) startLoads(loadedCount int) {
 	a, count := r.agent, len(r.pins)
 	if budget := a.config.LoadBudget; budget != nil {
 		r.requestReserve()
-		if r.isWide = r.isWide || r.needsReserve && r.isRetriedPrepare() || r.exceedsLoadBudget(r.getDecodedBytes); r.isWide {
+		if r.isWide = r.isWide || r.needsReserve && r.mayBeWideCommit() || r.exceedsBytes(budget.limitBytes, r.getDecodedBytes); r.isWide {
 			r.omitUnusedContent()
 		}
 		if r.refuseLoads() {
@@ -177,9 +177,9 @@ func (r *keyRequest) startLoads(loadedCount int) {
 // isLarge reports whether the load of k uses the budget, or would if its omitted content were needed.
 func (k *keyState) isLarge() bool { return k.chargedBytes > 0 || k.isPostponed || k.base.IsPartial() }
 
-// isRetriedPrepare reports whether an earlier attempt of the request's commit has failed. The commit may be wide across
-// the shards of the process, each of whose Prepares would keep its items until all others have loaded theirs.
-func (r *keyRequest) isRetriedPrepare() bool {
+// mayBeWideCommit reports whether the request is a Prepare of several large keys, or of a retried commit. That may be wide
+// across the shards of the process, each of whose Prepares would keep its items until all others have loaded theirs.
+func (r *keyRequest) mayBeWideCommit() bool {
 	prepare, isPrepare := r.handler.(*prepareRequest)
-	return isPrepare && prepare.attempt.Number > 1
+	return isPrepare && (prepare.attempt.Number > 1 || r.exceedsBytes(0, r.getDecodedBytes))
 }

@@ -70,8 +70,8 @@ func (h *harness) requireLoadsWithinBudget(t *testing.T) {
 	require.Zero(t, h.agent.config.LoadBudget.quota.GetUsedBytes())
 }
 
-func newWidePrepare(keys []string) *message.Message {
-	return t1.newPrepare(func(r *message.PrepareRequest) {
+func (sender transaction) newWidePrepare(keys []string) *message.Message {
+	return sender.newPrepare(func(r *message.PrepareRequest) {
 		r.Keys = nil
 		for _, key := range keys {
 			r.Keys = append(r.Keys, &message.KeyPrepare{Key: key, Operations: []*record.Operation{setField("b")}})
@@ -94,7 +94,7 @@ func TestWideRequestBeyondLoadBudgetIsRefused(t *testing.T) {
 func TestWideRequestOmitsUnusedContent(t *testing.T) {
 	keys := listTestKeys(3 * budgetItemCount)
 	for _, kind := range largeItemKinds {
-		for request, event := range map[*message.Message]string{newMetadataRead(keys...): "T1 answered", newWidePrepare(keys): "T1 prepared"} {
+		for request, event := range map[*message.Message]string{newMetadataRead(keys...): "T1 answered", t1.newWidePrepare(keys): "T1 prepared"} {
 			h := newLargeItemHarness(t, keys, kind)
 			h.queueMessage(t1, request)
 			h.requireRequestsWithinBudget(t)
@@ -119,7 +119,7 @@ func TestRepeatedReadOfWholeItemsFitsLoadBudget(t *testing.T) {
 func TestWidePrepareRewritesFewRecordsAtATime(t *testing.T) {
 	keys := listTestKeys(10 * budgetItemCount)
 	h := newLargeItemHarness(t, keys, record.Operation_PUT)
-	h.queueMessage(t1, newWidePrepare(keys))
+	h.queueMessage(t1, t1.newWidePrepare(keys))
 	maxQueuedCount := 0
 	h.interceptBatch = func(kv.Batch, func([]kv.Result, error)) bool {
 		maxQueuedCount = max(maxQueuedCount, len(h.agent.queuedLargeWrites.operations))
@@ -211,4 +211,33 @@ func TestRetriedPrepareThatWaitedForLoadBudgetOmitsUnusedEntries(t *testing.T) {
 		require.False(t, h.agent.findKey(keys[0]).base.IsPartial())
 		require.Equal(t, isExpectedPartial, h.agent.findKey(keys[budgetItemCount]).base.IsPartial())
 	}
+}
+
+func TestPrepareOfSeveralLargeItemsThatWaitedForLoadBudgetOmitsTheirValues(t *testing.T) {
+	keys := listTestKeys(budgetItemCount + 2)
+	h := newLargeItemHarness(t, keys, record.Operation_PUT)
+	transaction(len(keys)+1).sendMessage(transaction(len(keys)+1).newWidePrepare(keys[:budgetItemCount-1])).run(h)
+	h.queueMessage(t2, transaction(len(keys)+2).newWidePrepare(keys[budgetItemCount-1:]))
+	h.advanceTime(h.agent.config.RetryInterval)
+	require.Len(t, h.listReceivers("prepared"), 2)
+	require.False(t, h.agent.findKey(keys[0]).base.IsPartial())
+	require.True(t, h.agent.findKey(keys[budgetItemCount]).base.IsPartial())
+}
+
+func TestPrepareOutlastsRequestTimeoutWhileItRewritesLargeRecords(t *testing.T) {
+	keys := listTestKeys(2 * record.MaxItemBytes / largeItemBytes)
+	h := newLargeItemHarness(t, keys, record.Operation_PUT)
+	h.interceptBatch = func(batch kv.Batch, done func([]kv.Result, error)) bool {
+		isLarge := len(batch.Operations[0].Value) > largeItemBytes
+		if isLarge {
+			h.agent.scheduleAfter(200*time.Millisecond, func() { h.store.Submit(0, batch, deferCompletion(h, done)) })
+		}
+		return isLarge
+	}
+	startedAt := h.now
+	h.queueMessage(t1, transaction(len(keys)+1).newWidePrepare(keys))
+	h.requireRequestsWithinBudget(t)
+	require.Equal(t, []string{"T1 prepared"}, h.events)
+	require.Greater(t, h.now-startedAt, h.agent.config.RequestTimeout)
+	require.Greater(t, h.lastReply.GetPrepareReply().MaxCommitTs, h.agent.clock.Read())
 }

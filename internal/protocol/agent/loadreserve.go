@@ -89,7 +89,7 @@ func (a *Agent) releaseLoadBudget() {
 func (r *keyRequest) refuseLoads() bool {
 	switch a := r.agent; {
 	case !r.needsReserve:
-	case r.exceedsLoadBudget(r.getRequiredBytes):
+	case r.exceedsBytes(a.config.LoadBudget.limitBytes, r.getRequiredBytes):
 		a.countPath(pathOverloaded)
 		detail := fmt.Sprintf("the items of the request exceed the node's %d bytes for loading keys", a.config.LoadBudget.limitBytes)
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_OVERLOADED, Key: r.blockingKey, Detail: detail})
@@ -100,8 +100,8 @@ func (r *keyRequest) refuseLoads() bool {
 	return r.isEnded
 }
 
-// exceedsLoadBudget reports whether several keys of the request are large, and the sum of their sizes exceeds the limit.
-func (r *keyRequest) exceedsLoadBudget(getSizeBytes func(pinIndex int) int) bool {
+// exceedsBytes reports whether several keys of the request are large, and the sum of their sizes exceeds limitBytes.
+func (r *keyRequest) exceedsBytes(limitBytes int, getSizeBytes func(pinIndex int) int) bool {
 	sizes, sumBytes := map[*keyState]int{}, 0
 	for index, pin := range r.pins {
 		if k := pin.key; k.isLarge() {
@@ -109,7 +109,7 @@ func (r *keyRequest) exceedsLoadBudget(getSizeBytes func(pinIndex int) int) bool
 			sizes[k], sumBytes = sizes[k]+addedBytes, sumBytes+addedBytes
 		}
 	}
-	return len(sizes) > 1 && sumBytes > r.agent.config.LoadBudget.limitBytes
+	return len(sizes) > 1 && sumBytes > limitBytes
 }
 
 func (r *keyRequest) getDecodedBytes(pinIndex int) int { return r.pins[pinIndex].key.decodedBytes }

@@ -215,6 +215,7 @@ func (r *prepareRequest) executeKeys() {
 	r.phase, r.unverifiedStatusCount = prepareWriting, a.unverifiedStatusCount
 	r.executedTs = a.clock.Read()
 	r.chooseSequencer()
+	r.extendTimeouts()
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
 	for index := range r.keys {

@@ -40,6 +40,8 @@ type request struct {
 	isLockWait, waitsForOlder, blocksOlder bool
 	// lockDeadline is the deadline of a reserver's call. Until then a lock wait does not time out.
 	lockDeadline time.Duration
+	// rewriteDeadline, unless it is 0, extends the timeout of a Prepare that rewrites large records.
+	rewriteDeadline time.Duration
 	// callDeadline follows from the request's TimeoutMs. It is 0 without one.
 	callDeadline time.Duration
 	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
@@ -148,7 +150,7 @@ func (a *Agent) expireRequests() time.Duration {
 		if dueAt := oldest.arrivedAt + a.config.RequestTimeout + a.getTimeoutExtension(); dueAt > a.now {
 			return dueAt
 		}
-		if oldest.isLockWait && a.now < oldest.lockDeadline {
+		if oldest.isLockWait && a.now < oldest.lockDeadline || a.now < oldest.rewriteDeadline {
 			oldest.arrivedAt = a.now
 			a.requestsByAge.removeValue(oldest.position)
 			a.requestsByAge.pushBack(&oldest.position, oldest)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -46,19 +47,19 @@ func (r *recordRereader) startReads() {
 	r.lastKey = nil
 	for sizeBytes := 0; r.readingCount < len(r.queuedKeys) && sizeBytes < targetBatchBytes; r.readingCount++ {
 		k := r.queuedKeys[r.readingCount]
-		sizeBytes += k.getRecordBytes()
+		sizeBytes += k.getBaseBytes() + k.versionBytes
 		r.store.readRecord(k.storeKey, func(result kv.Result) { r.handleRecord(k, result) })
 	}
 	r.queuedKeys = slices.Delete(r.queuedKeys, 0, r.readingCount)
 }
 
-// getRecordBytes estimates the size of the data record of k.
-func (k *keyState) getRecordBytes() int {
+// getBaseBytes estimates the size of the data record of k without its versions.
+func (k *keyState) getBaseBytes() int {
 	state := k.base.GetItem()
 	if k.chunks != nil {
-		return state.GetValueBytes() + k.versionBytes
+		return state.GetValueBytes()
 	}
-	return state.GetValueBytes() + k.versionBytes + sumEncodedBytes(state)
+	return state.GetValueBytes() + sumEncodedBytes(state)
 }
 
 func (r *recordRereader) handleRecord(k *keyState, result kv.Result) {
@@ -71,5 +72,22 @@ func (r *recordRereader) handleRecord(k *keyState, result kv.Result) {
 		r.store.countPath(pathRecordReread)
 		r.writer.writeKey(k, &stored)
 		r.lastKey, r.lastWrite = k, k.startedWrites
+	}
+}
+
+// extendTimeouts gives the request and its attempt the time to rewrite many large records. A retry would rewrite all of them again (L5).
+func (r *prepareRequest) extendTimeouts() {
+	// minExtendedBytes is more than one record has, and rewriteTimePerByte corresponds to 4 MB/s.
+	const minExtendedBytes, rewriteTimePerByte, maxExtension = record.MaxItemBytes, 250 * time.Nanosecond, 30 * time.Second
+	sizeBytes := 0
+	for index := 0; index < len(r.keys) && len(r.keys) > 1; index++ {
+		if key := &r.keys[index]; len(key.write.Operations) > 0 {
+			sizeBytes += key.key.getBaseBytes()
+		}
+	}
+	//mutation:L5.rewriteTime false
+	if sizeBytes > minExtendedBytes {
+		extension := min(time.Duration(sizeBytes)*rewriteTimePerByte, maxExtension)
+		r.rewriteDeadline, r.attempt.timeoutExtension = r.agent.now+extension, max(r.attempt.timeoutExtension, extension)
 	}
 }

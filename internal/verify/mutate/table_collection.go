@@ -102,6 +102,7 @@ var chunkMutations = []mutation{
 	{name: "L4.dirty", detector: "partial-items"},
 	{name: "L4.writing", detector: "partial-items"},
 	{name: "L4.ownRecord", detector: "TestOmittedValueIsNotTakenFromTheRecordOfAnotherOwner", testPackage: agentPackage},
+	{name: "L5.rewriteTime", detector: "TestPrepareOutlastsRequestTimeoutWhileItRewritesLargeRecords", testPackage: agentPackage},
 	{name: "L4.preImage", detector: "partial-items"},
 	{name: "G9.bound", detector: "all"},
 	{name: "G9.reply", detector: "all"},
