@@ -216,7 +216,7 @@ func TestRetriedPrepareThatWaitedForLoadBudgetOmitsUnusedEntries(t *testing.T) {
 func TestPrepareOfSeveralLargeItemsThatWaitedForLoadBudgetOmitsTheirValues(t *testing.T) {
 	keys := listTestKeys(budgetItemCount + 2)
 	h := newLargeItemHarness(t, keys, record.Operation_PUT)
-	transaction(len(keys)+1).sendMessage(transaction(len(keys)+1).newWidePrepare(keys[:budgetItemCount-1])).run(h)
+	transaction(len(keys) + 1).sendMessage(transaction(len(keys) + 1).newWidePrepare(keys[:budgetItemCount-1])).run(h)
 	h.queueMessage(t2, transaction(len(keys)+2).newWidePrepare(keys[budgetItemCount-1:]))
 	h.advanceTime(h.agent.config.RetryInterval)
 	require.Len(t, h.listReceivers("prepared"), 2)
