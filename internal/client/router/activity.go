@@ -22,6 +22,8 @@ const (
 	gapSmoothing = 8
 	// A zone is silent once minSilentNodeCount of its nodes have timed out since the last reply of any.
 	minSilentNodeCount = 2
+	// For timeoutLifetime after a timeout, a node or zone is tried only if no other replica is left.
+	timeoutLifetime = 10 * time.Second
 )
 
 // zoneActivity is shared by the nodes of one zone.
@@ -63,7 +65,10 @@ func (a *activity) recordReply(now time.Duration) {
 }
 
 func (a *activity) recordTimeout(now time.Duration) {
-	if a.timedOutAt.Swap(int64(now)) == 0 && a.zone.silentNodeCount.Add(1) >= minSilentNodeCount {
+	if a.timedOutAt.Swap(int64(now)) == 0 {
+		a.zone.silentNodeCount.Add(1)
+	}
+	if a.zone.silentNodeCount.Load() >= minSilentNodeCount {
 		a.zone.timedOutAt.Store(int64(now))
 	}
 }

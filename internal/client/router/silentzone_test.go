@@ -90,3 +90,23 @@ func (f *tableFixture) findOwnShard(node topology.NodeID) int {
 	isOther := func(shard int) bool { return f.GetPlacement().GetPreferredLeader(shard) != node }
 	return slices.DeleteFunc(f.GetRoutedShards(node), isOther)[0]
 }
+
+func TestReplicaWithoutALeaderPassesOverASilentZoneForAWhile(t *testing.T) {
+	f := newZonedFixture(t)
+	f.timeOutNodes(1, 4)
+	shard := f.findOwnShard(7)
+	visitReplicas := func() (targets []topology.NodeID) {
+		for range 6 {
+			target := f.shards[shard].route.Load().target
+			targets = append(targets, target)
+			failure := &message.Failure{Reason: message.Failure_NOT_OWNER}
+			f.Observe(target, []*message.Message{{Shard: uint32(shard), Body: &message.Message_Failure{Failure: failure}}})
+		}
+		return targets
+	}
+	f.elapsed += time.Second
+	f.observeSuccess(f.GetPlacement().GetReplicas(shard)[1], uint32(shard))
+	require.NotContains(t, visitReplicas(), topology.NodeID(7))
+	f.elapsed += timeoutLifetime
+	require.Contains(t, visitReplicas(), topology.NodeID(7))
+}

@@ -103,15 +103,16 @@ func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Durat
 	current, needsProbe := t.shards[shard].route.Load(), false
 	switch {
 	case t.network.GetFailure(current.target) != nil:
+		t.view.Load().getActivity(current.target).recordTimeout(t.getElapsed())
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.suspect)
 	case isRetry && t.isSilent(current):
 		t.network.CheckPath(current.target)
 		t.view.Load().getActivity(current.target).recordTimeout(t.getElapsed())
 		// A target that answers anything would say NOT_OWNER if it were not the leader.
 		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.target)
-	case t.hasTimedOut(current.target, current) && message.ExpectsReply(request):
+	case t.hasTimedOut(current.target, current.changedAt) && message.ExpectsReply(request):
 		// A process that seldom uses each shard would otherwise wait for one timeout per shard, long after the failover.
-		if next := t.findNextReplica(shard, current); !t.hasTimedOut(next, current) {
+		if next := t.findNextReplica(shard, current); !t.hasTimedOut(next, current.changedAt) {
 			current, needsProbe = t.replaceRoute(shard, current, next, current.target), true
 		}
 	}
@@ -139,9 +140,9 @@ func (t *Table) isSilent(current *route) bool {
 	return unansweredAt != 0 && t.getElapsed()-max(current.changedAt, unansweredAt) >= target.getReplyTimeout()
 }
 
-// hasTimedOut reports whether node or its zone has become silent since the route was chosen, as any shard may have shown.
-func (t *Table) hasTimedOut(node topology.NodeID, current *route) bool {
-	return t.view.Load().getActivity(node).hasTimedOutAfter(current.changedAt)
+// hasTimedOut reports whether node or its zone has become silent after start, as any shard may have shown.
+func (t *Table) hasTimedOut(node topology.NodeID, start time.Duration) bool {
+	return t.view.Load().getActivity(node).hasTimedOutAfter(start)
 }
 
 // findNextReplica returns the first reachable replica after the target, preferring one that is not
@@ -152,7 +153,7 @@ func (t *Table) findNextReplica(shard int, current *route) topology.NodeID {
 	for offset := 1; offset < len(replicas); offset++ {
 		switch candidate := replicas[(targetIndex+offset)%len(replicas)]; {
 		case t.network.GetFailure(candidate) != nil:
-		case candidate != current.suspect && !t.hasTimedOut(candidate, current):
+		case candidate != current.suspect && !t.hasTimedOut(candidate, min(current.changedAt, t.getElapsed()-timeoutLifetime)):
 			return candidate
 		case next == current.target || next == current.suspect:
 			next = candidate

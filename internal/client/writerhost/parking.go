@@ -19,8 +19,8 @@ const (
 	maxYieldInterval = 500 * time.Millisecond
 	// After reportDelay, the reports show a queue of up to that length that an operation has joined. A slow disk only delays its end.
 	reportDelay = sparseTarget
-	// longOutage exceeds a failover.
-	longOutage = 2 * time.Second
+	// longOutage exceeds a failover, together with the backoff of the commits that it has blocked.
+	longOutage = 3 * time.Second
 	// A client has new calls for newCallLifetime after an operation has ended whose call was never parked.
 	newCallLifetime = 2 * time.Second
 )
@@ -50,7 +50,7 @@ func getParkObserver(ctx context.Context) ParkObserver {
 // that have only just resumed, so Host.resumeGate limits their number. release, which may be repeated, must follow when the operation ends or is parked.
 func (h *Host) admitResumedCall(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) (release func()) {
 	h.recordOutage(parkedAt, h.getElapsed())
-	for end := getYieldEnd(parkedAt, deadline, h.getElapsed()); ; {
+	for end := drawFailoverYieldEnd(parkedAt, deadline, h.getElapsed()); ; {
 		cost := h.getResumeCost(parkedAt)
 		h.yieldToNewCalls(ctx, w, parkedAt, end)
 		if h.resumeGate.usedCost.Load() == 0 && h.resumeGate.queueLength.Load() == 0 { // An unused limit says nothing about the present load.
@@ -95,6 +95,12 @@ func (h *Host) scheduleResumeRelease(shards []int, cost int64) (release func()) 
 
 func getYieldEnd(parkedAt, deadline, now time.Duration) time.Duration {
 	return now + min(yieldFactor*(now-parkedAt), deadline-now)
+}
+
+// drawFailoverYieldEnd spreads the backlog of a failover evenly over at most half of its remaining time. Busy nodes never
+// report spare capacity, so each call would otherwise wait for all of getYieldEnd, and the oldest until their deadlines.
+func drawFailoverYieldEnd(parkedAt, deadline, now time.Duration) time.Duration {
+	return now + rand.N(max(min(2*yieldFactor*(now-parkedAt), (deadline-now)/2), 1))
 }
 
 // yieldToNewCalls delays an operation that was parked at parkedAt until its nodes have spare capacity. An old one may

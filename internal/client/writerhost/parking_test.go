@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +33,26 @@ func TestResumedCallYieldsOnlyWhileItsNodeIsBusy(t *testing.T) {
 
 		time.AfterFunc(time.Second, func() { c.node.removeCost(windowCost) })
 		require.InDelta(t, time.Second+maxYieldInterval/2, measureYield(time.Minute, time.Minute), float64(maxYieldInterval/2))
+	})
+}
+
+func TestBacklogOfAFailoverResumesEvenlyAndInTimeOnBusyNodes(t *testing.T) {
+	runModel(t, 1000, time.Millisecond, func(t *testing.T, c *modelCluster) {
+		const parkedDuration, remainingTime = 1200 * time.Millisecond, 3800 * time.Millisecond
+		time.Sleep(parkedDuration)
+		windowCost := c.node.limit.Load()
+		c.node.usedCost.Add(windowCost)
+		defer c.node.removeCost(windowCost)
+		var yields []time.Duration
+		for range 100 {
+			now := c.host.getElapsed()
+			c.host.recordNewCall(now + remainingTime)
+			c.host.admitResumedCall(t.Context(), &waiter{shards: []int{0}}, now-parkedDuration, now+remainingTime)()
+			yields = append(yields, c.host.getElapsed()-now)
+		}
+		require.LessOrEqual(t, slices.Max(yields), remainingTime/2)
+		require.Greater(t, slices.Max(yields), remainingTime/3)
+		require.Less(t, slices.Min(yields), remainingTime/6)
 	})
 }
 
