@@ -50,10 +50,23 @@ A wrong suspicion thus costs a copy and a redirect, and ends with the first repl
 | Before | 867, 1,027, 605, 496, 530, 282, 9 |
 | After | 892, 1,241, 32, 13, 27, 9, 17 |
 
+## The tail on separate machines
+
+With that change, two power losses [on 30 machines](catch-up-rate.md#method) still failed 1,111 and 215 calls, and the p99 stayed above 1.5 s for 7 s. The shards had leaders after 0.8 s.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A resumed call yielded while any of its nodes reported 20 ms of queueing. The median node reported 24 to 39 ms, so each call waited three times its parked time, and the oldest until their deadlines. | The throughput fell below the offered rate while the backlog waited. A trace on one machine showed waits of exactly that length. | The wait ends at a random time within half of the remaining time. An outage is long from 3 s, since a blocked commit adds its backoff. |
+| The backlog doubled the measured rates of the new leaders. 3 s after the failover, the balancer moved 6 to 8 busy shards between the equally busy survivors. | Blocked keys appeared again just after those moves, in two of three losses. | No move by load for 11 s after a failover. |
+| A replica that knew no leader sent the route to the next one, which could be in the lost zone. | None; found by reading. | A node or zone that has timed out is tried last for 10 s. |
+
+**A surviving node that is very slow stops its group.** In one cut of zone b, a VM of zone c lost 1.4 to 1.6 of its two cores to its host, and answered after 200 ms or not within the election timeout. Every quorum of its 15 shards needed it,
+and half of all calls failed until zone b returned. Three replicas have no other quorum, and five would have.
+
 ## The return
 
 The 205 snapshots on the 42 machines were the [changed keys](restart-time.md) of each shard, and a node had all 15 within 0.6 to 2 s. The refusals fell into those seconds.
-A lower rate was not built: it conflicts with the target for the time until a restarted node votes, and one machine cannot show the cost of their network.
+The rate [now follows the latency](catch-up-rate.md).
 
 The later seconds with timeouts coincided with moves of leaders from and to nodes whose hosts took 0.8 to 1.0 of their two cores. The double wait probably turned those short interruptions into timeouts.
 

@@ -1,11 +1,14 @@
 package storage
 
+import "time"
+
 // A follower that receives its backlog at full speed takes the processor and the disk from the requests in
 // progress. So a busy leader sends it catchUpFactor times what it appends, which guarantees that the backlog
-// shrinks, plus a share of the node's catchUpBytesPerSecond. journal/failover-under-load.md has the measurements.
+// shrinks, plus a share of the node's catch-up rate. journal/failover-under-load.md has the measurements.
 const (
-	catchUpFactor         = 2
-	catchUpBytesPerSecond = 32 << 20
+	catchUpFactor = 2
+	// minLatencyRoundCount is the number of commits in loadSampleTicks from which the catch-up rate follows their latency.
+	minLatencyRoundCount = 16
 	// Each tick discards 1/creditDecayTicks of the unused credit. A fixed bound would be too low for large entries.
 	creditDecayTicks = 4
 	// A follower that lacks more than 1/farBacklogDivisor of LogRetentionBytes is offered the changed keys instead. It then
@@ -51,7 +54,11 @@ func (l *catchUpLimiter) handleTick(shareBytes int) {
 // refillCatchUpLimiters runs on each tick. A shard has no limit unless another follower is current, because
 // its commits then wait for the one that lags.
 func (inc *incarnation) refillCatchUpLimiters() {
-	isBusy, activeCount := inc.meter.operationRate >= float64(inc.config.Tuning.CatchUpLimitRate), 0
+	pacer, activeCount, shareBytes := inc.node.catchUpPacer, 0, 0
+	if inc.tickCount%loadSampleTicks == 0 {
+		pacer.AddSample(takeCommitLatency(inc.activeReplicas))
+	}
+	isBusy := inc.meter.operationRate >= float64(inc.config.Tuning.CatchUpLimitRate) || pacer.IsLimiting()
 	for _, r := range inc.activeReplicas {
 		limiter := &r.log.catchUp
 		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.findSuccessor() != 0); limiter.activeTicks > 0 {
@@ -59,10 +66,28 @@ func (inc *incarnation) refillCatchUpLimiters() {
 		}
 		limiter.isSuspended = limiter.isEnabled && limiter.activeTicks > 0 && r.offerChangedKeys()
 	}
-	shareBytes := int(catchUpBytesPerSecond*inc.config.TickInterval.Seconds()) / max(activeCount, 1)
+	if activeCount > 0 {
+		shareBytes = int(float64(pacer.TakeLogRate())*inc.config.TickInterval.Seconds()) / activeCount
+	}
 	for _, r := range inc.activeReplicas {
 		r.log.catchUp.handleTick(shareBytes)
 	}
+}
+
+// takeCommitLatency returns the mean latency of the proposals of replicas since its last call, or zero if they are few.
+func takeCommitLatency(replicas []*replica) time.Duration {
+	var totalDuration time.Duration
+	var totalCount int
+	for _, r := range replicas {
+		if r.leadership != nil {
+			duration, count := r.leadership.proposalTimer.TakeRounds()
+			totalDuration, totalCount = totalDuration+duration, totalCount+count
+		}
+	}
+	if totalCount < minLatencyRoundCount {
+		return 0
+	}
+	return totalDuration / time.Duration(totalCount)
 }
 
 // offerChangedKeys starts one optional transfer to each follower that is far behind, and reports whether any is waiting or in progress.

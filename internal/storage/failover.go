@@ -75,3 +75,6 @@ func (f *failover) campaignIfDue(r *replica) {
 		_ = r.raft.Campaign()
 	}
 }
+
+// isTermAfterLoss reports whether the election of term has replaced a lost leader.
+func (f *failover) isTermAfterLoss(term uint64) bool { return f.lostTerm != 0 && term == f.lostTerm+1 }

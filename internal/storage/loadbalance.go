@@ -16,6 +16,10 @@ const (
 	// A shard's request rate is averaged over rateWindowSamples. The shard can move after minRateSamples.
 	rateWindowSamples = 16
 	minRateSamples    = 8
+	// For returnDurationTicks after a peer has caught up, it gets leaders in spaced steps.
+	returnDurationTicks = 6 * returnIntervalSamples * loadSampleTicks
+	// For failoverSamples after a failover, that average includes the backlog of the outage.
+	failoverSamples = 2 * rateWindowSamples
 )
 
 var unstableLinkFeature = version.Feature{Name: "the report of an unstable link in frames", Version: 5}
@@ -31,7 +35,7 @@ type loadBalancer struct {
 	isSlow atomic.Bool
 }
 
-// IsSlow reports whether the node has recently answered much more slowly than its peers, under load or over unstable links.
+// IsSlow reports whether the node has recently answered much more slowly than its peers, or is unfit to lead, as while it catches up.
 func (n *Node) IsSlow() bool {
 	current := n.current.Load()
 	return current != nil && current.balancer.isSlow.Load()
@@ -62,6 +66,8 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 	if !frame.IsEligible {
 		s.refusalTick = s.incarnation.tickCount
 	}
+	// A refusal within contactTicks is from a node that has started together with this one.
+	s.peerLoad.hasJustReturned = s.refusalTick > contactTicks && s.incarnation.tickCount < s.refusalTick+returnDurationTicks
 	header := linkquality.Header{SendTimeUs: frame.SendTimeUs, EchoTimeUs: frame.EchoTimeUs, IsUnstable: frame.IsLinkUnstable}
 	s.link.ObserveHeader(header, s.incarnation.balancer.getTimestamp())
 }
@@ -97,7 +103,7 @@ func (b *loadBalancer) handleTick() {
 	}
 	delay, peers := b.sampleDelay()
 	b.addSample(loadPoint{b.sampleRequestRate(time.Now()), delay}, peers)
-	b.isSlow.Store(b.slowPoint.delay != 0 || b.isDegraded)
+	b.isSlow.Store(b.slowPoint.delay != 0 || !b.isEligible)
 	//mutation:leaders.evacuation skip
 	b.evacuateAvoidedLeaders()
 	for b.requestRate > 0 && b.moveLeader() { //nolint:revive // The condition does the work.
@@ -144,7 +150,9 @@ func (b *loadBalancer) sampleRequestRate(now time.Time) (requestRate float64) {
 			// The first sample of a leader covers only a part of elapsed, so the second replaces it.
 			weight := 1 / float64(min(max(l.rateSampleCount, 1), rateWindowSamples))
 			l.requestRate += weight * (float64(inc.config.TakeRequestCount(int(r.shard)))/elapsed.Seconds() - l.requestRate)
-			l.rateSampleCount++
+			if l.rateSampleCount++; r.failover.isTermAfterLoss(l.term) && l.rateSampleCount < failoverSamples {
+				b.rateSpikeSample = b.sampleCount
+			}
 			requestRate += l.requestRate
 		}
 	}

@@ -131,3 +131,43 @@ func TestReturningPeerReceivesNoMovedLeaderUntilItHasMeasuredItsOwn(t *testing.T
 		require.Equal(t, elapsedTicks == moveIntervalSamples*loadSampleTicks, s.acceptsMovedLeaders())
 	}
 }
+
+func TestLeadersReturnInSpacedStepsToAPeerThatHasJustCaughtUp(t *testing.T) {
+	inc, policy := &incarnation{tickCount: 1000}, loadPolicy{minRate: 4000, jitter: 7}
+	s := &peerSession{incarnation: inc}
+	inc.links.AddLink(&s.link)
+	s.observeLoad(&storagepb.Frame{})
+	countSteps := func() (returnCount, moveCount int) {
+		for range 5 * returnIntervalSamples {
+			inc.tickCount += loadSampleTicks
+			s.observeLoad(&storagepb.Frame{IsEligible: true})
+			policy.addSample(loadPoint{requestRate: 10_000}, nil)
+			move := leaderMove{shardRate: 1000, recipient: &s.peerLoad}
+			if policy.reducesPeakLoad(move) {
+				moveCount++
+			}
+			if policy.takeReturn(move) {
+				returnCount++
+				policy.requestRate += move.shardRate
+			}
+		}
+		return returnCount, moveCount
+	}
+	returnCount, moveCount := countSteps()
+	require.Equal(t, []int{5, 5}, []int{returnCount, moveCount})
+	returnCount, moveCount = countSteps()
+	require.Greater(t, min(returnCount, moveCount), returnIntervalSamples/2)
+}
+
+func TestBacklogOfAFailoverMovesNoLeader(t *testing.T) {
+	for lostTerm, expectedSample := range map[uint64]uint64{4: failoverSamples - 1, 3: 1} {
+		config := &Config{TickInterval: time.Second, TakeRequestCount: func(int) uint64 { return 1000 }}
+		r := &replica{leadership: &leadership{term: 5}, failover: failover{lostTerm: lostTerm}}
+		b := loadBalancer{incarnation: &incarnation{config: config, replicas: map[uint32]*replica{0: r}}}
+		b.sampleCount, b.rateSpikeSample = 1, 1
+		for ; b.sampleCount < 2*failoverSamples; b.sampleCount++ {
+			b.sampleRequestRate(time.Now())
+		}
+		require.Equal(t, expectedSample, b.rateSpikeSample, "lostTerm %d", lostTerm)
+	}
+}

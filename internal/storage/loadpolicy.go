@@ -26,6 +26,8 @@ const (
 	// These intervals let a recipient measure its new shards and report their effect before the next move.
 	evacuationIntervalSamples = 4
 	moveIntervalSamples       = 12
+	// returnIntervalSamples spreads the handovers of a zone that has returned, so that few calls meet one.
+	returnIntervalSamples = 40
 	// A node with a slow point takes at most maxStepBurst steps in succession, and then one per stepRefillSamples.
 	// If its peers have no capacity either, further moves only add interruptions.
 	maxStepBurst      = 5
@@ -65,6 +67,8 @@ type nodeLoad struct {
 	isEligible bool
 	// acceptsLeaders is isEligible, unless the node has a slowPoint or a much higher rate than its peers.
 	acceptsLeaders bool
+	// hasJustReturned means that the holder of this report has recently seen the node ineligible.
+	hasJustReturned bool
 	// addedRate is the rate of the shards that the holder of this report has since handed to the node.
 	addedRate float64
 }
@@ -176,7 +180,12 @@ func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
 
 func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
 	return p.requestRate >= p.minRate && p.sampleCount >= p.rateSpikeSample+moveIntervalSamples && move.shardRate >= minMovedShare*p.requestRate &&
-		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move)
+		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move) && p.isStepDue(move)
+}
+
+// isStepDue limits the moves to a node that has just returned to one sample of each returnIntervalSamples, which differs between senders.
+func (p *loadPolicy) isStepDue(move leaderMove) bool {
+	return !move.recipient.hasJustReturned || (p.sampleCount+p.jitter)%returnIntervalSamples == 0
 }
 
 // takeMove returns the index of the move to start, or -1. After each sample the caller repeats it, without the
@@ -216,7 +225,7 @@ func (p *loadPolicy) takeReturn(move leaderMove) bool {
 		p.movedRate = 0
 	}
 	isWithinStep := p.movedRate == 0 || p.movedRate+move.shardRate <= maxReturnShare*p.requestRate
-	if !move.recipient.isEligible || !isWithinStep || !p.isRecipientFast(move) ||
+	if !p.isStepDue(move) || !move.recipient.isEligible || !isWithinStep || !p.isRecipientFast(move) ||
 		move.getRecipientRate() > max(maxReturnRatio*p.requestRate, maxRecipientShare*p.minRate) {
 		return false
 	}

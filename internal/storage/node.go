@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/memory"
+	"jubilee.example/jubilee/internal/storage/catchup"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/recovery"
@@ -45,8 +46,8 @@ type Node struct {
 	shards []*hostedShard
 	// placement is nil until the node has been given a table.
 	placement atomic.Pointer[placementTable]
-	// These limit the snapshots that the node sends and receives.
-	sendLimiter, receiveLimiter byteLimiter
+	// catchUpPacer limits the snapshots that the node sends and receives, and the log that it sends to lagging followers.
+	catchUpPacer *catchup.Pacer
 
 	// current is nil while the disk is closed. diskMutex is held shared by readers of its disk that
 	// are not among its goroutines.
@@ -96,7 +97,7 @@ func newNode(config Config) (*Node, error) {
 	}
 	n := &Node{config: config, shards: make([]*hostedShard, len(config.Replicas)), closing: make(chan struct{}), closed: make(chan struct{})}
 	n.trackedFS = &stallfs.FS{FS: config.FS, MaxReadBytes: config.LargeValueBytes}
-	n.config.FS = n.trackedFS
+	n.config.FS, n.catchUpPacer = n.trackedFS, catchup.NewPacer(config.RebuildBytesPerSecond)
 	if config.Network != nil {
 		n.config.Network = gatedNetwork{node: n, network: config.Network}
 	}

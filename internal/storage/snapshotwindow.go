@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/storage/catchup"
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
@@ -50,7 +51,7 @@ func (w *chunkWindow) deliverChunk(ctx context.Context, chunk *storagepb.Snapsho
 	outgoing := &outgoingChunk{chunk: chunk, sizeBytes: chunk.SizeVT()}
 	var delay time.Duration
 	if !chunk.IsUrgent {
-		senderDelay, _ := inc.node.sendLimiter.reserveBytes(getLimitedBytes(outgoing.sizeBytes, roundNumber), inc.config.RebuildBytesPerSecond)
+		senderDelay, _ := inc.node.catchUpPacer.ReserveBytes(catchup.Outgoing, getLimitedBytes(outgoing.sizeBytes, roundNumber))
 		delay = max(senderDelay, time.Until(w.resumeTime))
 	}
 	if wait.ForDuration(ctx, delay) != nil {

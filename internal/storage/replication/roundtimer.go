@@ -19,6 +19,15 @@ type RoundTimer struct {
 	hedgeCount int
 	// medianDuration moves by a fixed ratio toward the duration of each round, so lost messages have little effect on it.
 	medianDuration time.Duration
+	// totalDuration and roundCount cover the rounds since the last TakeRounds.
+	totalDuration time.Duration
+	roundCount    int
+}
+
+// TakeRounds returns the total duration and the number of the rounds that have ended since its last call.
+func (t *RoundTimer) TakeRounds() (totalDuration time.Duration, roundCount int) {
+	totalDuration, roundCount, t.totalDuration, t.roundCount = t.totalDuration, t.roundCount, 0, 0
+	return totalDuration, roundCount
 }
 
 // SetOldestRound treats a change of startTime as the end of the previous round.
@@ -30,6 +39,7 @@ func (t *RoundTimer) SetOldestRound(startTime, now time.Time) {
 		duration := now.Sub(t.startTime)
 		median := cmp.Or(t.medianDuration, duration)
 		t.medianDuration = min(max(duration, median-median/8), median+median/8+1)
+		t.totalDuration, t.roundCount = t.totalDuration+duration, t.roundCount+1
 	}
 	t.startTime, t.hedgeCount = startTime, 0
 	t.scheduleHedge(startTime)
