@@ -23,8 +23,9 @@ func init() {
 
 type backupCommand struct {
 	snapshotFlags
-	Directory  string `arg:"" help:"New or empty directory to write."`
-	ShardRange string `placeholder:"FIRST-LAST" help:"Copy only these shards. Other processes copy the rest with --resume."`
+	Directory  string `arg:"" help:"New or empty directory to write, or s3://BUCKET/PREFIX."`
+	ShardRange string `placeholder:"FIRST-LAST" help:"Copy only these shards. Other processes copy the rest, with --resume or --continuous."`
+	continuousFlags
 }
 
 func parseShardRange(text string, shardCount int) (backup.ShardRange, error) {
@@ -54,6 +55,9 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
+	if c.Continuous {
+		return c.runContinuously(ctx, env, cluster, config, shards, options)
+	}
 	result, err := cluster.WriteBackup(ctx, c.Directory, shards, options)
 	if err != nil {
 		return classifyTransferError(err)
@@ -67,14 +71,15 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 
 type restoreCommand struct {
 	transferFlags
-	Directory  string `arg:"" help:"Directory of the backup."`
+	asOfFlag
+	Directory  string `arg:"" help:"Directory of the backup, or s3://BUCKET/PREFIX."`
 	ShardRange string `env:"-" placeholder:"FIRST-LAST" help:"Restore only these shards of the backup. The cluster opens when other processes have restored the rest."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
-	source, err := backup.OpenDirectory(c.Directory)
+	source, err := c.openBackup(ctx, env, c.Directory)
 	if err != nil {
-		return classifyTransferError(err)
+		return err
 	}
 	shards, err := parseShardRange(c.ShardRange, source.ShardCount)
 	if err != nil {
@@ -100,35 +105,45 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return classifyTransferError(err)
 	}
-	text := formatTransfer("restored", result.Result)
+	text := formatTransfer("restored", result.Result) + formatAsOf(source)
 	if result.MissingShardCount > 0 {
 		text += fmt.Sprintf("; the cluster stays closed until %d more shards of the backup are restored", result.MissingShardCount)
 	}
-	return env.printResult(result, text)
+	return env.printResult(struct {
+		backup.RestoreResult
+		pointResult
+	}{result, describePoint(source)}, text)
 }
 
 type verifyBackupCommand struct {
-	Directory    string   `arg:"" help:"Directory of the backup."`
+	asOfFlag
+	Directory    string   `arg:"" help:"Directory of the backup, or s3://BUCKET/PREFIX."`
 	HistoryFiles []string `name:"history-file" sep:"none" placeholder:"FILE" help:"Also require the backup to be one snapshot of this history from bench. Repeatable."`
 }
 
 func (c *verifyBackupCommand) Run(ctx context.Context, env *environment) error {
-	source, err := backup.OpenDirectory(c.Directory)
+	source, err := c.openBackup(ctx, env, c.Directory)
 	if err != nil {
-		return classifyTransferError(err)
+		return err
 	}
 	result, err := source.Verify(ctx, runtime.GOMAXPROCS(0), env.Logger)
 	if err != nil {
 		return classifyTransferError(err)
 	}
-	text := formatTransfer("verified", result)
+	text := formatTransfer("verified", result) + formatAsOf(source)
 	if len(c.HistoryFiles) > 0 {
 		if err := c.checkHistory(ctx, source); err != nil {
 			return err
 		}
 		text += "; they are one snapshot of the history"
 	}
-	return env.printResult(result, text)
+	if !source.OldestAsOf.Equal(source.LatestAsOf) {
+		text += fmt.Sprintf("; the restore points are from %s to %s", backup.FormatTime(source.OldestAsOf), backup.FormatTime(source.LatestAsOf))
+	}
+	return env.printResult(struct {
+		backup.Result
+		pointResult
+	}{result, describePoint(source)}, text)
 }
 
 func (c *verifyBackupCommand) checkHistory(ctx context.Context, source *backup.Directory) error {

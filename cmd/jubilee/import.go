@@ -9,6 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/tools/backup"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 func init() {
@@ -18,7 +19,7 @@ func init() {
 
 type importCommand struct {
 	transferFlags
-	File       string                `arg:"" help:"File with one item per line, plain or compressed with gzip, or - for standard input."`
+	File       string                `arg:"" help:"File or s3:// URL with one item per line, plain or compressed with gzip, or - for standard input."`
 	Source     backup.Source         `env:"-" default:"" enum:",other,old-export" placeholder:"other|old-export" help:"Origin of a file without id_horizon: other for your own file or another store's dump, old-export for lines from 'jubilee export'."`
 	OnConflict backup.ConflictPolicy `default:"fail" enum:"fail,skip,overwrite" help:"What to do with an item whose key exists with different content: fail, skip or overwrite."`
 }
@@ -56,7 +57,7 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 
 type exportCommand struct {
 	snapshotFlags
-	File string `arg:"" help:"New file to write, or - for standard output."`
+	File string `arg:"" help:"New file or s3:// URL to write, or - for standard output."`
 	offlineExportFlags
 }
 
@@ -66,6 +67,8 @@ func (c *exportCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, errors.New("--from-data-dir and --from-backup exclude each other"))
 	case (hasDirectories || hasBackup) && c.Resume:
 		return withExitCode(exitUsage, errors.New("an export with --from-data-dir or --from-backup cannot be resumed: repeat it without --resume"))
+	case c.AsOf != nil && !hasBackup:
+		return withExitCode(exitUsage, errors.New("--as-of needs --from-backup"))
 	case slices.Contains(c.Prefix, ""):
 		return withExitCode(exitUsage, errors.New("--prefix is empty: omit it to export every key"))
 	case hasDirectories:
@@ -76,8 +79,8 @@ func (c *exportCommand) Run(ctx context.Context, env *environment) error {
 		return c.exportBackup(ctx, env)
 	case len(c.Prefix) > 0:
 		return withExitCode(exitUsage, errors.New("--prefix needs --from-backup or --from-data-dir"))
-	case c.File == "-" && c.Resume:
-		return withExitCode(exitUsage, errors.New("--resume needs a file instead of standard output"))
+	case (c.File == "-" || objectstore.IsURL(c.File)) && c.Resume:
+		return withExitCode(exitUsage, errors.New("--resume needs a file instead of standard output or a URL"))
 	}
 	cluster, config, err := c.connectAsAdmin()
 	if err != nil {

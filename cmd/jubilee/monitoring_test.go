@@ -110,11 +110,14 @@ func TestMetricsFollowTheClusterAndCoverRulesDashboardAndDocs(t *testing.T) {
 	require.Positive(t, sumMetric(t, `jubilee_agent_events_total\{.*event="C5 commit CAS"`, up.StorageNodes...))
 	require.Positive(t, sumMetric(t, `jubilee_agent_largest_item_usage_ratio`, up.StorageNodes...))
 
+	backup, stopBackup := startContinuousBackup(t, up.Config, t.TempDir())
+	require.Less(t, sumMetric(t, "jubilee_backup_restore_point_age_seconds", backup), processTimeout.Seconds())
 	var pages string
-	for _, node := range []upNode{up.StorageNodes[0], up.StorageNodes[1], up.StorageNodes[2], up.Coordinators[0]} {
+	for _, node := range []upNode{up.StorageNodes[0], up.StorageNodes[1], up.StorageNodes[2], up.Coordinators[0], backup} {
 		_, page := fetchMonitoringPage(t, node, "/metrics")
 		pages += page
 	}
+	stopBackup()
 	require.NotContains(t, pages, "private-")
 	require.NotContains(t, pages, up.APIToken)
 	require.NotContains(t, pages, "shard_id")

@@ -21,6 +21,7 @@ import (
 
 // offlineExportFlags ignore JUBILEE_SHARDS, which is the shard count of `init`.
 type offlineExportFlags struct {
+	asOfFlag
 	FromBackup      *string  `env:"-" placeholder:"DIRECTORY" help:"Read this backup instead of the cluster. --config is not needed."`
 	Prefix          []string `env:"-" sep:"none" placeholder:"PREFIX" help:"With --from-backup or --from-data-dir: export only the keys that begin with this text. Repeatable."`
 	FromDataDir     []string `env:"-" sep:"none" placeholder:"DIR" help:"Read this data directory of a stopped node, or retained-N, instead of the cluster. It is not modified, and --config is not needed."`
@@ -43,12 +44,12 @@ func (*exportCommand) BeforeApply(parsed *kong.Context) error { //nolint:unparam
 }
 
 // writeItems writes c.File. If that is standard output, it redirects the command's result to standard error.
-func (c *exportCommand) writeItems(env *environment, export backup.ItemExport) (result backup.Result, err error) {
+func (c *exportCommand) writeItems(ctx context.Context, env *environment, export backup.ItemExport) (result backup.Result, err error) {
 	if c.File == "-" {
 		result, err = export.WriteStream(env.Stdout)
 		env.Stdout = env.Stderr
 	} else {
-		result, err = export.WriteFile(c.File)
+		result, err = export.WriteFile(ctx, c.File)
 	}
 	if err == nil && result.ItemCount == 0 && len(c.Prefix) > 0 {
 		env.Logger.Warn("no key begins with a prefix, so the export is empty", "prefixes", c.Prefix)
@@ -58,20 +59,21 @@ func (c *exportCommand) writeItems(env *environment, export backup.ItemExport) (
 
 type backupExportResult struct {
 	backup.Result
+	pointResult
 	Snapshot backup.Snapshot `json:"snapshot"`
 }
 
 func (c *exportCommand) exportBackup(ctx context.Context, env *environment) error {
-	source, err := backup.OpenDirectory(*c.FromBackup)
-	if err != nil {
-		return classifyTransferError(err)
-	}
-	result, err := c.writeItems(env, source.NewExport(ctx, c.Prefix, runtime.GOMAXPROCS(0), env.Logger))
+	source, err := c.openBackup(ctx, env, *c.FromBackup)
 	if err != nil {
 		return err
 	}
-	text := formatTransfer("exported", result) + ", as of " + source.Time.Format(time.RFC3339)
-	return env.printResult(backupExportResult{result, source.Snapshot}, text)
+	result, err := c.writeItems(ctx, env, source.NewExport(ctx, c.Prefix, runtime.GOMAXPROCS(0), env.Logger))
+	if err != nil {
+		return err
+	}
+	text := formatTransfer("exported", result) + formatAsOf(source)
+	return env.printResult(backupExportResult{result, describePoint(source), source.Snapshot}, text)
 }
 
 type offlineExportResult struct {
@@ -103,7 +105,7 @@ func (c *exportCommand) exportDirectories(ctx context.Context, env *environment)
 	if export.IDHorizon, err = source.FindIDHorizon(ctx); err != nil {
 		return err
 	}
-	if result.Result, err = c.writeItems(env, export); err != nil {
+	if result.Result, err = c.writeItems(ctx, env, export); err != nil {
 		return err
 	}
 	result.HasIDHorizon, result.ElapsedSeconds = !export.IDHorizon.IsZero(), time.Since(startTime).Seconds()

@@ -41,7 +41,7 @@ func (*versionCommand) Run(_ context.Context, env *environment) error {
 		Release: version.Release, MinClusterVersion: version.Previous, MaxClusterVersion: version.Current,
 		Commit: "unknown", GoVersion: build.GoVersion,
 		WireFormat: transport.WireVersion, StorageFormat: storage.FormatVersion, RecordFormat: record.FormatVersion, ConfigFormat: topology.FormatVersion,
-		BackupFormat: backup.FormatVersion,
+		BackupFormat: max(backup.FormatVersion, backup.ContinuousFormatVersion),
 	}
 	for _, setting := range build.Settings {
 		if setting.Key == "vcs.revision" {

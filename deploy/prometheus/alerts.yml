@@ -89,6 +89,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Coordinators refuse {{ $value | humanize }} calls/s for lack of capacity."
+      - alert: JubileeRestorePointOld
+        # A backup that stops answering scrapes is expected for a day.
+        expr: |
+          min by (cluster_id) (jubilee_backup_restore_point_age_seconds) > 60
+          or max by (cluster_id) (max_over_time(jubilee_backup_restore_point_age_seconds[1d]))
+            unless on (cluster_id) jubilee_backup_restore_point_age_seconds
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The latest restore point is more than a minute old, or the backup's process is down."
+          runbook: docs/runbook.md#an-old-restore-point
       - alert: JubileeClockOffset
         expr: abs(jubilee_node_clock_offset_seconds) > 2
         for: 10m

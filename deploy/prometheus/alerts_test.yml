@@ -67,3 +67,13 @@ tests:
       - {series: jubilee_storage_degraded_shards, values: 0 5x4 0x10}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="JubileeShardsDegraded", alertstate="firing"})', eval_time: 5m, exp_samples: [{value: 1}]}
+  - name: a late or stopped continuous backup raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'jubilee_backup_restore_point_age_seconds{cluster_id="healthy"}', values: 25x100}
+      - {series: 'jubilee_backup_restore_point_age_seconds{cluster_id="late"}', values: 25+60x100}
+      - {series: 'jubilee_backup_restore_point_age_seconds{cluster_id="stopped"}', values: 25x5}
+    promql_expr_test:
+      - expr: 'count by (cluster_id) (ALERTS{alertname="JubileeRestorePointOld", alertstate="firing"})'
+        eval_time: 90m
+        exp_samples: [{labels: '{cluster_id="late"}', value: 1}, {labels: '{cluster_id="stopped"}', value: 1}]

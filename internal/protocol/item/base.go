@@ -50,9 +50,7 @@ func (b *Base) Fold(write *Write, now time.Duration) {
 	for _, name := range write.Footprint.ListNames() {
 		undo.entries = append(undo.entries, b.item.GetEntryOrDeletion(name))
 	}
-	for _, operation := range write.Operations {
-		b.item = applyOperation(b.item, operation, write.CommitTs)
-	}
+	b.item = ApplyOperations(b.item, write.Operations, write.CommitTs)
 	//mutation:G4.largestTs drop 1 of 2
 	b.ts = max(b.ts, write.CommitTs)
 	b.undoLog.insertRecord(&undo)

@@ -178,6 +178,14 @@ func createIfWritten(item *Item, operation *record.Operation, commitTs hlc.Times
 	return item
 }
 
+// ApplyOperations returns the state after the operations of the commit at commitTs. It may modify item.
+func ApplyOperations(item *Item, operations []*record.Operation, commitTs hlc.Timestamp) *Item {
+	for _, operation := range operations {
+		item = applyOperation(item, operation, commitTs)
+	}
+	return item
+}
+
 // applyOperation returns the state after operation. It may modify item.
 func applyOperation(item *Item, operation *record.Operation, commitTs hlc.Timestamp) *Item {
 	switch operation.Kind {

@@ -23,6 +23,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -200,7 +201,7 @@ func TestOverlappingRangesCopyEachShardOnce(t *testing.T) {
 		_, err := source.WriteBackup(t.Context(), path, source.getAllShards(), options)
 		result <- err
 	}()
-	require.Eventually(t, func() bool { return mayExist(getShardPath(path, 1) + partialSuffix) }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return mayExist(getShardPath(path, 1) + objectstore.PartialSuffix) }, testTimeout, time.Millisecond)
 	_, err = source.WriteBackup(t.Context(), path, ShardRange{2, 2}, newResumeOptions())
 	require.NoError(t, errors.Join(err, <-result))
 	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
@@ -237,7 +238,7 @@ func TestLostSnapshotIsReplaced(t *testing.T) {
 	require.Eventually(t, func() bool { return readJSONFile(filepath.Join(path, incompleteManifestName), &first) == nil }, testTimeout, time.Millisecond)
 	_, err := source.callShard(t.Context(), testTimeout, 1, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: first.Timestamp})
 	require.NoError(t, errors.Join(err, <-result))
-	second, err := OpenDirectory(path)
+	second, err := OpenDirectory(t.Context(), path, nil)
 	require.NoError(t, err)
 	require.Greater(t, second.Timestamp, first.Timestamp)
 	require.NoError(t, target.restoreBackup(t.Context(), path, newOptions()))
@@ -323,12 +324,12 @@ func TestDamagedBackupIsRefusedBeforeAnyWrite(t *testing.T) {
 
 func FuzzReadBlocks(f *testing.F) {
 	var file bytes.Buffer
-	var chain checksum
-	require.NoError(f, writeBlock(&file, &chain, &record.ItemBlock{Items: []*record.Item{{Key: "key"}}}))
-	require.NoError(f, writeBlock(&file, &chain, nil))
+	var chain blockChain
+	require.NoError(f, chain.writeMessage(&file, &record.ItemBlock{Items: []*record.Item{{Key: "key"}}}))
+	require.NoError(f, chain.writeBlock(&file, nil))
 	f.Add(file.Bytes())
 	f.Fuzz(func(t *testing.T, content []byte) {
-		err := readBlocks(bytes.NewReader(content), "file", checksum{}, func(*record.ItemBlock) error { return nil })
+		err := new(blockChain).readItemBlocks(bytes.NewReader(content), "file", 0, func(*record.ItemBlock, int64) error { return nil })
 		require.Equal(t, bytes.Equal(content, file.Bytes()), err == nil)
 	})
 }
@@ -362,7 +363,7 @@ func (c *testCluster) startPartialCommit(isDropped func(*message.Message) bool, 
 // -write-fixture, and never change an existing one.
 func TestFixturesRestore(t *testing.T) {
 	t.Parallel()
-	if *fixtureFlag {
+	if *fixtureFlag && !mayExist(fmt.Sprintf("testdata/backup-v%d", FormatVersion)) {
 		writeFixture(t, fmt.Sprintf("testdata/backup-v%d", FormatVersion))
 	}
 	for version := 1; version <= FormatVersion; version++ {
@@ -372,7 +373,7 @@ func TestFixturesRestore(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, string(expected), c.exportLines())
 		if version > 1 {
-			source, err := OpenDirectory(path)
+			source, err := OpenDirectory(t.Context(), path, nil)
 			require.NoError(t, err)
 			require.NotEmpty(t, source.listDecidedIDs(t))
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,13 @@ const (
 // ErrSnapshotLost means that a shard no longer has the states of the snapshot. Only a new one helps.
 var ErrSnapshotLost = errors.New("the snapshot is no longer available")
 
-var errRequestRefused = errors.New("refused the request")
+var (
+	errRequestRefused = errors.New("refused the request")
+	errHistoryChanged = fmt.Errorf("%w, because an operator has accepted a loss of writes", ErrSnapshotLost)
+	errFeedTrimmed    = errors.New("the feed no longer has the changes")
+	errFeedDeleted    = fmt.Errorf("%w: the feed of this backup was deleted or lost, or the cluster was created again; "+
+		"the existing restore points stay valid, and a further backup needs a new directory", ErrInvalidInput)
+)
 
 // Cluster sends snapshot requests to the agents of one cluster. It is safe for concurrent use.
 type Cluster struct {
@@ -31,12 +38,14 @@ type Cluster struct {
 	shardCount int
 	router     router.Router
 	// pendingReplies maps the ID of each request in progress to its chan *message.Message.
-	pendingReplies sync.Map
+	pendingReplies *sync.Map
+	// historyIDs, unless it is nil, has the history ID that a reply of each shard must have.
+	historyIDs []uint64
 }
 
 // Connect returns the Cluster of the Router that connect creates, which needs the admin role except for Import.
 func Connect(clusterID string, shardCount int, connect Connector) (*Cluster, error) {
-	c := &Cluster{id: clusterID, shardCount: shardCount}
+	c := &Cluster{id: clusterID, shardCount: shardCount, pendingReplies: &sync.Map{}}
 	var err error
 	c.router, err = connect(c)
 	return c, err
@@ -63,7 +72,20 @@ func (c *Cluster) HandleConnectionLoss([]int) {}
 // callShard retransmits body until the agent of shard gives a result, for at most timeout. The
 // agent's clock moves up to clockTs.
 func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard int, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
-	request := &message.Message{Shard: uint32(shard), RequestId: rand.Uint64(), Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}}
+	reply, err := c.sendRequest(ctx, timeout, shard, &message.Message{Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}})
+	return reply.GetSnapshotReply(), err
+}
+
+// requireHistories returns a view of c whose calls fail on a shard that no longer has its element of historyIDs (B3).
+func (c *Cluster) requireHistories(historyIDs []uint64) *Cluster {
+	view := *c
+	view.historyIDs = historyIDs
+	return &view
+}
+
+// sendRequest is callShard for a request about a snapshot or a feed.
+func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard int, request *message.Message) (*message.Message, error) {
+	request.Shard, request.RequestId = uint32(shard), rand.Uint64()
 	replies := make(chan *message.Message, 2)
 	c.pendingReplies.Store(request.RequestId, replies)
 	defer c.pendingReplies.Delete(request.RequestId)
@@ -80,8 +102,11 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 			isRetry = true
 			continue
 		case reply := <-replies:
-			if result := reply.GetSnapshotReply(); result != nil {
-				return result, nil
+			if reply.GetSnapshotReply() != nil || reply.GetFeedReply() != nil {
+				if c.historyIDs != nil && reply.HistoryId != c.historyIDs[shard] {
+					return nil, fmt.Errorf("%w on shard %d", errHistoryChanged, shard)
+				}
+				return reply, nil
 			}
 			failure, isRetry = reply.GetFailure(), false
 		}
@@ -91,9 +116,13 @@ func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard in
 		case message.Failure_RESTORING:
 			return nil, fmt.Errorf("%w: shard %d is closed until `jubilee restore` completes", ErrInvalidInput, shard)
 		case message.Failure_BLOCKED:
-			if body.Limit > 0 && failure.Key == "" {
+			if request.GetSnapshot().GetLimit() > 0 && failure.Key == "" {
 				return nil, errScanTimeout
 			}
+		case message.Failure_FEED_TRIMMED:
+			return nil, fmt.Errorf("%w on shard %d: %s", errFeedTrimmed, shard, failure.Detail)
+		case message.Failure_FEED_NOT_FOUND:
+			return nil, fmt.Errorf("shard %d: %w", shard, errFeedDeleted)
 		case message.Failure_INVALID:
 			return nil, fmt.Errorf("shard %d %w: %s", shard, errRequestRefused, failure.Detail)
 		}
@@ -119,7 +148,8 @@ func (c *Cluster) explainTimeout(shard int, timeout time.Duration, lastFailure *
 	return err
 }
 
-// callAllShards sends body to every shard, and returns the highest clock, cluster time and restore time of the replies, and all their pins.
+// callAllShards sends body to every shard, and returns the highest clock, cluster time and restore time of the replies, all their pins,
+// and the first catalog of feeds.
 func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
 	replies := make([]*message.SnapshotReply, c.shardCount)
 	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) (err error) {
@@ -129,6 +159,7 @@ func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, cloc
 	highest := &message.SnapshotReply{}
 	for _, reply := range replies {
 		highest.ClockTs, highest.ClusterTimeMs = max(highest.ClockTs, reply.GetClockTs()), max(highest.ClusterTimeMs, reply.GetClusterTimeMs())
+		highest.FeedCatalog = cmp.Or(highest.FeedCatalog, reply.GetFeedCatalog())
 		highest.RestoreTimeMs, highest.Pins = max(highest.RestoreTimeMs, reply.GetRestoreTimeMs()), append(highest.Pins, reply.GetPins()...)
 	}
 	return highest, err

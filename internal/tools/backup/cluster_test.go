@@ -125,6 +125,10 @@ func (c *testCluster) commitWrites(writes ...jubilee.Write) jubilee.CommitResult
 	return result
 }
 
+func getShardPath(directory string, shard int) string {
+	return filepath.Join(directory, shardFiles{}.getName(shard))
+}
+
 func (c *testCluster) getAllShards() ShardRange { return ShardRange{Last: c.shardCount - 1} }
 
 func (c *testCluster) writeBackup() string {
@@ -136,7 +140,11 @@ func (c *testCluster) writeBackup() string {
 }
 
 func (c *testCluster) restoreBackup(ctx context.Context, path string, options SnapshotOptions) error {
-	source, err := OpenDirectory(path)
+	return c.restorePoint(ctx, path, nil, options)
+}
+
+func (c *testCluster) restorePoint(ctx context.Context, path string, asOf *time.Time, options SnapshotOptions) error {
+	source, err := OpenDirectory(ctx, path, asOf)
 	if err == nil {
 		cluster, client := c.connectTraffic(&Traffic{IsRestore: true})
 		_, err = cluster.Restore(ctx, client, source, ShardRange{Last: source.ShardCount - 1}, options.Options)

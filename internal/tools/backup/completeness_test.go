@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -83,7 +84,7 @@ func TestLineLimitAdmitsLargestItem(t *testing.T) {
 func TestExportWithoutFirstCheckpointReleasesSnapshot(t *testing.T) {
 	t.Parallel()
 	c, path := startCluster(t, 1), filepath.Join(t.TempDir(), "export")
-	require.NoError(t, os.Mkdir(path+checkpointSuffix+partialSuffix, 0o700))
+	require.NoError(t, os.Mkdir(path+checkpointSuffix+objectstore.PartialSuffix, 0o700))
 	_, err := c.ExportToFile(t.Context(), path, newOptions())
 	require.ErrorContains(t, err, checkpointSuffix)
 	reply, err := c.callShard(t.Context(), testTimeout, 0, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})

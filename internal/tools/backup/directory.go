@@ -4,82 +4,103 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
-// The manifest has the second name until every shard file is complete.
+// The manifest of a full backup has the second name until every shard file is complete.
 const (
 	manifestName           = "backup.json"
 	incompleteManifestName = "incomplete.json"
 )
 
-// Directory is a complete backup on disk.
+// Directory is one state that a backup has: that of a full backup, or a restore point of a continuous one.
 type Directory struct {
 	Snapshot
-	path string
+	// AsOf is the time that selects this state. OldestAsOf and LatestAsOf are those of the backup's first and last state.
+	AsOf, OldestAsOf, LatestAsOf time.Time
+	base                         shardFiles
+	// changes is nil for a full backup.
+	changes *changeSet
 }
 
-// OpenDirectory reads the manifest of the backup at path. It verifies no shard file.
-func OpenDirectory(path string) (*Directory, error) {
-	d, manifestPath := &Directory{path: path}, filepath.Join(path, manifestName)
-	if _, err := os.Stat(filepath.Join(path, incompleteManifestName)); err == nil && !mayExist(manifestPath) {
-		return nil, fmt.Errorf("%w: the backup in %s is incomplete", ErrInvalidInput, path)
-	}
-	if err := readJSONFile(manifestPath, &d.Snapshot); err != nil {
+// OpenDirectory selects the last state at or before asOf, or the latest if that is nil, of the backup at location.
+// It verifies no shard file.
+func OpenDirectory(ctx context.Context, location string, asOf *time.Time) (*Directory, error) {
+	store, err := openStore(ctx, location)
+	if err != nil {
 		return nil, err
 	}
-	if err := d.validateFields(); err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrInvalidInput, manifestPath, err)
+	names, err := store.ListDirectory(ctx, "")
+	switch {
+	case err != nil:
+		return nil, markInvalidInput(err)
+	case slices.Contains(names, continuousManifestName):
+		return openRestorePoint(ctx, store, asOf)
+	case slices.Contains(names, incompleteManifestName) && !slices.Contains(names, manifestName):
+		return nil, fmt.Errorf("%w: the backup in %s is incomplete", ErrInvalidInput, location)
 	}
-	return d, nil
+	return openFullBackup(ctx, store, asOf)
 }
 
-func getShardPath(directory string, shard int) string {
-	return filepath.Join(directory, fmt.Sprintf("shard-%04d.items", shard))
+func openFullBackup(ctx context.Context, store objectstore.Store, asOf *time.Time) (*Directory, error) {
+	var s Snapshot
+	if err := readJSONObject(ctx, store, manifestName, &s); err != nil {
+		return nil, err
+	}
+	if err := s.validateFields(); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrInvalidInput, store.GetLocation(manifestName), err)
+	}
+	if asOf != nil && asOf.Before(s.Time) {
+		return nil, newTooEarlyError(*asOf, s.Time)
+	}
+	return &Directory{Snapshot: s, AsOf: s.Time, OldestAsOf: s.Time, LatestAsOf: s.Time, base: shardFiles{store: store, snapshot: s}}, nil
+}
+
+// IsContinuous reports whether d is a restore point of a continuous backup.
+func (d *Directory) IsContinuous() bool { return d.changes != nil }
+
+// FormatTime returns the RFC 3339 form of a restore point's time, which selects that point again.
+func FormatTime(pointTime time.Time) string {
+	return pointTime.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+func newTooEarlyError(asOf, oldestAsOf time.Time) error {
+	return fmt.Errorf("%w: the backup has no restore point at or before %s; its oldest is %s",
+		ErrInvalidInput, FormatTime(asOf), FormatTime(oldestAsOf))
 }
 
 // VisitShard passes the items of shard to visit, in key order.
 func (d *Directory) VisitShard(ctx context.Context, shard int, visit func(*record.Item) error) error {
-	return d.visitBlocks(ctx, shard, visit, func(*record.ItemBlock) error { return nil })
+	return d.visitBlocks(ctx, shard, visit, func(*record.ItemBlock, int64) error { return nil })
 }
 
-// visitBlocks is VisitShard, and also passes each block to finishBlock after its items.
-func (d *Directory) visitBlocks(ctx context.Context, shard int, visit func(*record.Item) error, finishBlock func(*record.ItemBlock) error) error {
-	file, err := os.Open(getShardPath(d.path, shard))
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
-	}
-	defer file.Close()
-	return readBlocks(file, file.Name(), d.getFirstChecksum(shard), func(block *record.ItemBlock) error {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		for _, item := range block.Items {
-			if err := visit(item); err != nil {
-				return err
+// visitBlocks is VisitShard, and also passes the blocks with the shard's IDs, and those of its file, to finishBlock.
+func (d *Directory) visitBlocks(ctx context.Context, shard int, visit func(*record.Item) error, finishBlock blockVisitor) error {
+	visitBase := func(visit func(*record.Item) error) error {
+		return d.base.visitBlocks(ctx, shard, func(block *record.ItemBlock, sizeBytes int64) error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
 			}
-		}
-		return finishBlock(block)
-	})
-}
-
-// checkShardEnds finds a missing, foreign or truncated file quickly.
-func (d *Directory) checkShardEnds(_ context.Context, shard int) error {
-	file, err := os.Open(getShardPath(d.path, shard))
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidInput, err)
+			for _, item := range block.Items {
+				if err := visit(item); err != nil {
+					return err
+				}
+			}
+			return finishBlock(block, sizeBytes)
+		})
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
+	if d.changes == nil {
+		return visitBase(visit)
+	}
+	if err := d.changes.applyChanges(ctx, shard, visitBase, visit); err != nil {
 		return err
 	}
-	return checkFileEnds(file, file.Name(), info.Size(), d.getFirstChecksum(shard))
+	//mutation:B4.restoreIDs replace d.changes.visitIDs(shard, finishBlock) => nil
+	return d.changes.visitIDs(shard, finishBlock)
 }
 
 // getUnlistedIDHorizonMs bounds the IDs of a backup of format 1, which lists none. It is 0 for later formats.
@@ -115,7 +136,7 @@ func (d *Directory) readShards(
 		return d.visitBlocks(ctx, shard, func(item *record.Item) error {
 			meter.countItems(1, item.SizeVT())
 			return visit(item)
-		}, func(block *record.ItemBlock) error {
+		}, func(block *record.ItemBlock, _ int64) error {
 			//mutation:export.listedIDs replace getHighestIDTimeMs(block) => block.IdHorizonMs
 			timesMs[shard] = max(timesMs[shard], getHighestIDTimeMs(block))
 			return nil

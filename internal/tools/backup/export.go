@@ -1,16 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 const (
@@ -35,7 +38,7 @@ type exporter struct {
 	// mutex guards the rest.
 	mutex          sync.Mutex
 	output         io.Writer
-	file           *partialFile // nil if the output is a stream.
+	file           *objectstore.PartialFile // nil if the output is a stream.
 	position       checkpoint
 	checkpointTime time.Time
 	// savedShardCount is the length of StartAfter in the last checkpoint.
@@ -59,7 +62,11 @@ func (c *Cluster) ExportToStream(ctx context.Context, output io.Writer, options 
 }
 
 // ExportToFile writes one snapshot as JSON Lines to a new file, which appears at path when it is complete.
+// The export to a URL cannot be resumed.
 func (c *Cluster) ExportToFile(ctx context.Context, path string, options SnapshotOptions) (Result, error) {
+	if objectstore.IsURL(path) {
+		return uploadExport(ctx, path, func(output io.Writer) (Result, error) { return c.ExportToStream(ctx, output, options) })
+	}
 	e := c.newExporter(options)
 	var err error
 	switch {
@@ -73,6 +80,22 @@ func (c *Cluster) ExportToFile(ctx context.Context, path string, options Snapsho
 		err = e.repeatAfterLoss(func() error { return e.writeFile(ctx, path, 0, e.startSnapshot) })
 	}
 	return e.meter.finishRun(), err
+}
+
+// uploadExport creates the object at url from the output of write.
+func uploadExport(ctx context.Context, url string, write func(io.Writer) (Result, error)) (result Result, err error) {
+	store, name, err := objectstore.OpenParent(ctx, url)
+	if err != nil {
+		return result, markInvalidInput(err)
+	}
+	if _, err := store.GetSize(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+		return result, cmp.Or(err, newExistsError(url))
+	}
+	err = store.CreateObject(ctx, name, func(output io.Writer) (err error) {
+		result, err = write(output)
+		return err
+	})
+	return result, classifyOutputError(err)
 }
 
 func newExistsError(path string) error {
@@ -116,7 +139,7 @@ func (e *exporter) writeFile(ctx context.Context, path string, offset int64, pre
 	if e.file, err = openPartialFile(path, offset); err != nil {
 		return err
 	}
-	defer e.file.closeFile()
+	defer e.file.Release()
 	e.output = e.file
 	if err := prepare(ctx); err != nil {
 		return errors.Join(err, os.Remove(e.file.Name()))
@@ -129,7 +152,7 @@ func (e *exporter) writeFile(ctx context.Context, path string, offset int64, pre
 	case mayExist(path):
 		return newExistsError(path)
 	}
-	if err := e.file.publishFile(); err != nil {
+	if err := e.file.Publish(); err != nil {
 		return err
 	}
 	return os.Remove(path + checkpointSuffix)
@@ -202,5 +225,5 @@ func (e *exporter) saveCheckpoint() error {
 		return err
 	}
 	e.checkpointTime, e.savedShardCount = time.Now(), len(e.position.StartAfter)
-	return writeJSONFile(e.file.path+checkpointSuffix, e.position)
+	return writeJSONFile(e.file.FinalPath+checkpointSuffix, e.position)
 }

@@ -1,77 +1,44 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
-	"github.com/gofrs/flock"
-
-	"jubilee.example/jubilee/internal/base/atomicfile"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
-// partialSuffix ends the name of a file that is not complete.
-const partialSuffix = ".partial"
+// maxJSONBytes bounds a manifest.
+const maxJSONBytes = 1 << 20
 
-// partialFile is an output that gets its name once it is complete and durable. One process has it at a time.
-type partialFile struct {
-	*os.File
-	path string
-	lock *flock.Flock
+func openStore(ctx context.Context, location string) (objectstore.Store, error) {
+	store, err := objectstore.Open(ctx, location)
+	return store, markInvalidInput(err)
 }
 
-// openPartialFile opens the partial file of path for appending, after its first offset bytes.
-func openPartialFile(path string, offset int64) (*partialFile, error) {
-	f := &partialFile{path: path, lock: flock.New(path + partialSuffix)}
-	isLocked, err := f.lock.TryLock()
-	if err == nil && !isLocked {
-		err = fmt.Errorf("%w: another process is writing %s", ErrInvalidInput, f.lock.Path())
-	}
-	if err == nil {
-		f.File, err = os.OpenFile(f.lock.Path(), os.O_WRONLY|os.O_APPEND, 0)
-	}
-	if err == nil {
-		err = f.truncateTo(offset)
-	}
-	if err != nil {
-		f.closeFile()
-		return nil, err
-	}
-	return f, nil
-}
-
-func (f *partialFile) truncateTo(offset int64) error {
-	info, err := f.Stat()
-	if err != nil {
+// markInvalidInput makes a non-nil err match ErrInvalidInput, unless a remote store has failed to answer.
+func markInvalidInput(err error) error {
+	if err == nil || errors.Is(err, objectstore.ErrRequestFailed) || errors.Is(err, ErrInvalidInput) {
 		return err
 	}
-	if info.Size() < offset {
-		return fmt.Errorf("%w: %s has %d bytes, but its checkpoint states %d", ErrInvalidInput, f.Name(), info.Size(), offset)
-	}
-	return f.Truncate(offset)
+	return fmt.Errorf("%w: %w", ErrInvalidInput, err)
 }
 
-// publishFile gives the file its final name.
-func (f *partialFile) publishFile() error {
-	if err := f.Sync(); err != nil {
-		return err
+// classifyOutputError marks the errors that are about the state of an output.
+func classifyOutputError(err error) error {
+	if errors.Is(err, objectstore.ErrLocked) || errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrInvalid) {
+		return markInvalidInput(err)
 	}
-	return atomicfile.Rename(f.Name(), f.path)
+	return err
 }
 
-func (f *partialFile) publishJSON(value any) error {
-	if err := json.NewEncoder(f).Encode(value); err != nil {
-		return err
-	}
-	return f.publishFile()
-}
-
-// closeFile loses nothing that matters: only synced bytes are relied on.
-func (f *partialFile) closeFile() {
-	_ = f.Close()
-	_ = f.lock.Close()
+func openPartialFile(path string, offset int64) (*objectstore.PartialFile, error) {
+	file, err := objectstore.OpenPartialFile(path, offset)
+	return file, classifyOutputError(err)
 }
 
 // writeJSONFile replaces the file at path atomically.
@@ -80,8 +47,11 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	defer file.closeFile()
-	return file.publishJSON(value)
+	defer file.Release()
+	if err := json.NewEncoder(file).Encode(value); err != nil {
+		return err
+	}
+	return file.Publish()
 }
 
 func readJSONFile(path string, value any) error {
@@ -93,6 +63,52 @@ func readJSONFile(path string, value any) error {
 		return fmt.Errorf("%w: read %s: %w", ErrInvalidInput, path, err)
 	}
 	return nil
+}
+
+func createJSONObject(ctx context.Context, store objectstore.Store, name string, value any) error {
+	return store.CreateObject(ctx, name, func(output io.Writer) error { return json.NewEncoder(output).Encode(value) })
+}
+
+func readJSONObject(ctx context.Context, store objectstore.Store, name string, value any) error {
+	content, err := readObjectRange(ctx, store, name, 0, maxJSONBytes)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("%w: read %s: %w", ErrInvalidInput, store.GetLocation(name), err)
+	}
+	return nil
+}
+
+// readObjectRange returns fewer than length bytes if the object ends first.
+func readObjectRange(ctx context.Context, store objectstore.Store, name string, offset, length int64) ([]byte, error) {
+	input, err := store.OpenRange(ctx, name, offset, length)
+	if err != nil {
+		return nil, markInvalidInput(err)
+	}
+	defer input.Close()
+	content, err := io.ReadAll(input)
+	return content, markInvalidInput(err)
+}
+
+// ignoreExisting returns nil if err only reports that another process has created the object.
+func ignoreExisting(err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// createUnlinkedFile returns a file in TMPDIR that ends with the process.
+func createUnlinkedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "jubilee-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // mayExist reports false only if path is certainly absent.

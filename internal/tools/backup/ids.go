@@ -61,16 +61,28 @@ func getHighestIDTimeMs(block *record.ItemBlock) int64 {
 	return timeMs
 }
 
-// findIDHorizon returns a time above that of every ID that is decided in the snapshot (S10).
-func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
-	timesMs := make([]int64, r.shardCount)
+// collectIDs returns the blocks of scanIDs of all shards, except the empty ones.
+func (r *snapshotReader) collectIDs(ctx context.Context) ([]*record.ItemBlock, error) {
+	blocks := make([][]*record.ItemBlock, r.shardCount)
 	err := visitShards(ctx, listShards(0, r.shardCount), r.options.Concurrency, func(ctx context.Context, shard int) error {
 		return r.scanIDs(ctx, shard, func(block *record.ItemBlock) error {
-			timesMs[shard] = max(timesMs[shard], getHighestIDTimeMs(block))
+			if block.SizeVT() > 0 {
+				blocks[shard] = append(blocks[shard], block)
+			}
 			return nil
 		})
 	})
-	return time.UnixMilli(slices.Max(timesMs) + 1).UTC(), err
+	return slices.Concat(blocks...), err
+}
+
+// findIDHorizon returns a time above that of every ID that is decided in the snapshot (S10).
+func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
+	blocks, err := r.collectIDs(ctx)
+	var timeMs int64
+	for _, block := range blocks {
+		timeMs = max(timeMs, getHighestIDTimeMs(block))
+	}
+	return time.UnixMilli(timeMs + 1).UTC(), err
 }
 
 // expireIDs raises the importHorizon of every shard above the IDs in a file from source, whose id_horizon is

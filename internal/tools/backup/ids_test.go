@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -63,11 +64,12 @@ func TestResumedRestoreOfAnEarlierReleaseExpiresTheIDsOfItsBackup(t *testing.T) 
 	source, target := startClusterWithClock(t, 1, func() int64 { return time.Now().Add(9 * time.Minute).UnixMilli() }), startCluster(t, 2)
 	increment := newIncrement(time.Now().Add(8*time.Minute), 0)
 	require.NoError(t, source.commitRequest(increment))
-	directory, err := OpenDirectory(source.writeBackup())
+	path := source.writeBackup()
+	directory, err := OpenDirectory(t.Context(), path, nil)
 	require.NoError(t, err)
 	digest := directory.getFirstChecksum(0)
 	target.commitWrites(newStartedWrite(formatProgressKey("restore", digest[:])))
-	require.NoError(t, target.restoreBackup(t.Context(), directory.path, newResumeOptions()))
+	require.NoError(t, target.restoreBackup(t.Context(), path, newResumeOptions()))
 	require.ErrorIs(t, target.commitRequest(increment), jubilee.ErrIDOutOfRange)
 	target.requireCounter(1)
 }
@@ -118,12 +120,15 @@ func TestSettleDecidesNothingDuringRestore(t *testing.T) {
 func TestBackupWithoutIDListExpiresEveryIDThatItMayHold(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
-	directory := &Directory{Snapshot: Snapshot{FormatVersion: 1, ShardCount: 1, Time: time.Now().Add(-time.Minute)}, path: t.TempDir()}
+	path, snapshot := t.TempDir(), Snapshot{FormatVersion: 1, ShardCount: 1, Time: time.Now().Add(-time.Minute)}
+	require.NoError(t, writeJSONFile(filepath.Join(path, manifestName), snapshot))
+	directory, err := OpenDirectory(t.Context(), path, nil)
+	require.NoError(t, err)
 	var content bytes.Buffer
-	require.NoError(t, writeBlock(&content, new(directory.getFirstChecksum(0)), nil))
-	require.NoError(t, os.WriteFile(getShardPath(directory.path, 0), content.Bytes(), 0o600))
+	require.NoError(t, new(directory.base.startChain(0)).writeBlock(&content, nil))
+	require.NoError(t, os.WriteFile(getShardPath(path, 0), content.Bytes(), 0o600))
 	cluster, client := c.connectTraffic(&Traffic{IsRestore: true})
-	_, err := cluster.Restore(t.Context(), client, directory, ShardRange{}, newOptions().Options)
+	_, err = cluster.Restore(t.Context(), client, directory, ShardRange{}, newOptions().Options)
 	require.NoError(t, err)
 	require.ErrorIs(t, c.commitRequest(newIncrement(directory.Time.Add(10*time.Minute), 1)), jubilee.ErrIDOutOfRange)
 	increment := newIncrement(time.Now().Add(30*time.Second), 0)
@@ -133,7 +138,7 @@ func TestBackupWithoutIDListExpiresEveryIDThatItMayHold(t *testing.T) {
 
 func (d *Directory) listDecidedIDs(t *testing.T) (decidedIDs []*record.DecidedId) {
 	for shard := range d.ShardCount {
-		require.NoError(t, d.visitBlocks(t.Context(), shard, func(*record.Item) error { return nil }, func(block *record.ItemBlock) error {
+		require.NoError(t, d.visitBlocks(t.Context(), shard, func(*record.Item) error { return nil }, func(block *record.ItemBlock, _ int64) error {
 			decidedIDs = append(decidedIDs, block.DecidedIds...)
 			return nil
 		}))
@@ -167,12 +172,12 @@ func TestRetryMatchesAfterRestoresToOtherShardCounts(t *testing.T) {
 func TestRetryMatchesAfterRestoresOfFormat2Fixture(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
-	source, err := OpenDirectory("testdata/backup-v2-transfers")
+	source, err := OpenDirectory(t.Context(), "testdata/backup-v2-transfers", nil)
 	require.NoError(t, err)
 	decidedIDs := source.listDecidedIDs(t)
 	require.Len(t, decidedIDs, 20)
 	for _, shardCounts := range [][]int{{3}, {5, 2}} {
-		path := source.path
+		path := "testdata/backup-v2-transfers"
 		for _, shardCount := range shardCounts {
 			c := startClusterWithClock(t, shardCount, source.Time.UnixMilli)
 			require.NoError(t, c.restoreBackup(t.Context(), path, newOptions()))

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 const (
@@ -37,6 +38,14 @@ type importFile struct {
 // Import validates the whole file at path, which may be compressed with gzip, and then commits its items through
 // client, which belongs to the same cluster. The client role suffices for c.
 func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path string, source Source, policy ConflictPolicy, options Options) (Result, error) {
+	if objectstore.IsURL(path) {
+		stream, err := openObject(ctx, path)
+		if err != nil {
+			return Result{}, markInvalidInput(err)
+		}
+		defer stream.Close()
+		return c.ImportFromStream(ctx, client, stream, source, policy, options)
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrInvalidInput, err)
@@ -45,15 +54,20 @@ func (c *Cluster) Import(ctx context.Context, client *jubilee.Client, path strin
 	return c.importOpenFile(ctx, client, file, source, policy, options)
 }
 
+func openObject(ctx context.Context, url string) (io.ReadCloser, error) {
+	store, name, err := objectstore.OpenParent(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	return store.OpenRange(ctx, name, 0, objectstore.ToEnd)
+}
+
 // ImportFromStream is Import for a stream. It reads the stream into an unlinked temporary file, so that
 // an invalid line writes nothing, and the same content can resume the import.
 func (c *Cluster) ImportFromStream(ctx context.Context, client *jubilee.Client, stream io.Reader, source Source, policy ConflictPolicy, options Options) (Result, error) {
-	file, err := os.CreateTemp("", "jubilee-import-")
+	file, err := createUnlinkedFile()
 	if err == nil {
 		defer file.Close()
-		err = os.Remove(file.Name())
-	}
-	if err == nil {
 		_, err = wait.ForCallback(ctx, func(done func(int64, error)) {
 			go func() { done(io.Copy(file, stream)) }() // ctx cannot interrupt a read.
 		})

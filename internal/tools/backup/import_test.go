@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -201,7 +202,7 @@ func TestResumedExportHasOneSnapshot(t *testing.T) {
 	c.importLines(lines)
 	interruptWhen(t, func() bool {
 		var position checkpoint
-		info, err := os.Stat(path + partialSuffix)
+		info, err := os.Stat(path + objectstore.PartialSuffix)
 		return readJSONFile(path+checkpointSuffix, &position) == nil && position.Offset > 0 && err == nil && info.Size() > position.Offset
 	}, func(ctx context.Context) error {
 		_, err := c.ExportToFile(ctx, path, newSlowOptions())
@@ -220,7 +221,7 @@ func TestResumedExportHasOneSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, lines, sortLines(string(content)))
 	require.NoFileExists(t, path+checkpointSuffix)
-	require.NoFileExists(t, path+partialSuffix)
+	require.NoFileExists(t, path+objectstore.PartialSuffix)
 }
 
 func TestLinesRoundTripAnyBytes(t *testing.T) {

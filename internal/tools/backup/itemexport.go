@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 // ItemExport is an export of items that come from no running cluster. It cannot be resumed.
@@ -87,7 +89,10 @@ func (w *lineWriter) writeLine(item *record.Item, idHorizon time.Time) error {
 }
 
 // WriteFile writes the items to a new file, which appears at path when it is complete.
-func (e ItemExport) WriteFile(path string) (Result, error) {
+func (e ItemExport) WriteFile(ctx context.Context, path string) (Result, error) {
+	if objectstore.IsURL(path) {
+		return uploadExport(ctx, path, e.WriteStream)
+	}
 	for _, usedPath := range []string{path, path + checkpointSuffix} {
 		if mayExist(usedPath) {
 			return Result{}, newExistsError(usedPath)
@@ -97,7 +102,7 @@ func (e ItemExport) WriteFile(path string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	defer file.closeFile()
+	defer file.Release()
 	result, err := e.WriteStream(file)
 	if err == nil && mayExist(path) {
 		err = newExistsError(path)
@@ -105,5 +110,5 @@ func (e ItemExport) WriteFile(path string) (Result, error) {
 	if err != nil {
 		return result, errors.Join(err, os.Remove(file.Name()))
 	}
-	return result, file.publishFile()
+	return result, file.Publish()
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func newBackupExport(t *testing.T, path string, prefixes ...string) ItemExport {
-	source, err := OpenDirectory(path)
+	source, err := OpenDirectory(t.Context(), path, nil)
 	require.NoError(t, err)
 	return source.NewExport(t.Context(), prefixes, 4, newOptions().Logger)
 }
@@ -70,7 +70,7 @@ func TestExportOfDamagedBackupLeavesNoFile(t *testing.T) {
 	info, err := os.Stat(getShardPath(path, 1))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(getShardPath(path, 1), info.Size()-1))
-	_, err = newBackupExport(t, path).WriteFile(filepath.Join(outputDirectory, "items.jsonl"))
+	_, err = newBackupExport(t, path).WriteFile(t.Context(), filepath.Join(outputDirectory, "items.jsonl"))
 	require.ErrorContains(t, err, "truncated")
 	entries, err := os.ReadDir(outputDirectory)
 	require.NoError(t, err)

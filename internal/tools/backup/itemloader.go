@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -36,11 +35,11 @@ func (l *itemLoader) loadShards(ctx context.Context, shards []int) error {
 		_, isFinished := l.startPositions[finishedFieldPrefix+strconv.Itoa(shard)]
 		return isFinished
 	})
-	for _, shard := range shards {
-		if info, err := os.Stat(getShardPath(l.directory.path, shard)); err == nil {
-			l.meter.totalSteps.Add(info.Size())
-		}
-	}
+	_ = visitShards(ctx, shards, l.options.Concurrency, func(ctx context.Context, shard int) error {
+		sizeBytes, err := l.directory.base.store.GetSize(ctx, l.directory.base.getName(shard))
+		l.meter.totalSteps.Add(sizeBytes) // An error only spoils the reported progress.
+		return err
+	})
 	// Keys map to shards by their hash modulo the count, so one file has items for this many shards.
 	targetCount := l.cluster.shardCount / findGreatestCommonDivisor(l.cluster.shardCount, l.source.ShardCount)
 	l.roundBatchCount = min(targetCount, maxRoundBatchCount)
@@ -62,14 +61,12 @@ func (l *itemLoader) loadShard(ctx context.Context, shard int) error {
 	var roundBytes int
 	var idHorizonMs int64
 	err := l.directory.visitBlocks(ctx, shard, func(item *record.Item) error {
-		sizeBytes := item.SizeVT()
-		l.meter.completedSteps.Add(int64(sizeBytes))
 		if position++; item.Key == l.lockKey {
 			return l.replaceLock(ctx, item)
 		} else if position <= startPosition {
 			return nil
 		}
-		round, roundBytes = append(round, item), roundBytes+sizeBytes
+		round, roundBytes = append(round, item), roundBytes+item.SizeVT()
 		if len(round) < l.roundBatchCount*l.meter.getBatchSize() && roundBytes < l.roundBatchCount*maxBatchBytes {
 			return nil
 		}
@@ -79,7 +76,8 @@ func (l *itemLoader) loadShard(ctx context.Context, shard int) error {
 		}
 		saveTime = time.Now()
 		return l.saveNumber(ctx, field, position)
-	}, func(block *record.ItemBlock) error {
+	}, func(block *record.ItemBlock, sizeBytes int64) error {
+		l.meter.completedSteps.Add(sizeBytes)
 		idHorizonMs = max(idHorizonMs, block.IdHorizonMs)
 		return l.cluster.restoreIDs(ctx, block.DecidedIds, l.source.ShardCount, l.options)
 	})

@@ -15,7 +15,7 @@ import (
 )
 
 func (c *testCluster) restoreShards(ctx context.Context, path string, shards ShardRange, options SnapshotOptions) (RestoreResult, error) {
-	source, err := OpenDirectory(path)
+	source, err := OpenDirectory(ctx, path, nil)
 	if err != nil {
 		return RestoreResult{}, err
 	}

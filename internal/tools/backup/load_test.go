@@ -25,7 +25,11 @@ import (
 	"jubilee.example/jubilee/internal/verify/workload"
 )
 
-func TestMain(m *testing.M) { testbinary.RunTests(m) }
+func TestMain(m *testing.M) {
+	// The first use creates channels, which must not belong to the bubble of one synctest.
+	_, _ = getDecompressor().DecodeAll(getCompressor().EncodeAll([]byte("content"), nil), nil)
+	testbinary.RunTests(m)
+}
 
 func startProcessCluster(t *testing.T) *localcluster.Cluster {
 	local, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: testbinary.GetPath(t), ShardCount: 6})
@@ -79,7 +83,7 @@ func TestBackupUnderLoadIsOneSnapshot(t *testing.T) {
 	files, err := history.ReadFiles(historyPath)
 	require.NoError(t, err)
 	checkBackup := func(path string) *history.Report {
-		directory, err := OpenDirectory(path)
+		directory, err := OpenDirectory(t.Context(), path, nil)
 		require.NoError(t, err)
 		report, err := backupcheck.CheckHistory(t.Context(), directory.VisitShard, directory.ShardCount, directory.Time, files...)
 		require.NoError(t, err)
@@ -122,22 +126,22 @@ func (c *testCluster) requireBackupAcrossKill(administrator *admin.Client, node 
 // shards below boundary, and the other shards of the one at otherPath.
 func mixBackups(t *testing.T, path, otherPath string, boundary int) string {
 	mixedPath := t.TempDir()
-	source, err := OpenDirectory(path)
+	source, err := OpenDirectory(t.Context(), path, nil)
 	require.NoError(t, err)
 	snapshot := source.Snapshot
 	require.NoError(t, writeJSONFile(filepath.Join(mixedPath, manifestName), snapshot))
 	for shard := range snapshot.ShardCount {
 		if shard == boundary {
-			source, err = OpenDirectory(otherPath)
+			source, err = OpenDirectory(t.Context(), otherPath, nil)
 			require.NoError(t, err)
 		}
 		file, err := os.Create(getShardPath(mixedPath, shard))
 		require.NoError(t, err)
-		chain := snapshot.getFirstChecksum(shard)
+		chain := shardFiles{snapshot: snapshot}.startChain(shard)
 		require.NoError(t, source.VisitShard(t.Context(), shard, func(item *record.Item) error {
-			return writeBlock(file, &chain, &record.ItemBlock{Items: []*record.Item{item}})
+			return chain.writeMessage(file, &record.ItemBlock{Items: []*record.Item{item}})
 		}))
-		require.NoError(t, writeBlock(file, &chain, nil))
+		require.NoError(t, chain.writeBlock(file, nil))
 		require.NoError(t, file.Close())
 	}
 	return mixedPath

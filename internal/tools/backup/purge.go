@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -17,6 +18,13 @@ func (c *Cluster) PurgeRecords(ctx context.Context, timeout time.Duration, logge
 	}
 	if len(highest.Pins) > 0 {
 		logger.Warn("waiting for a backup or export that keeps old values; `jubilee release-snapshot` ends an abandoned one", "snapshot", highest.Pins[0].SnapshotTs)
+	}
+	//mutation:F8.backupDelay false
+	if highest.FeedCatalog.FindFeed(FeedName) != nil {
+		logger.Info("waiting so that a continuous backup can copy the changes that the purge deletes", "delay", MaxPointAge)
+		if err := wait.ForDuration(ctx, MaxPointAge); err != nil {
+			return err
+		}
 	}
 	if _, err = c.callAllShards(ctx, timeout, highest.ClockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_PURGE, SnapshotTs: highest.ClockTs}); err != nil {
 		return fmt.Errorf("wait until the agents have removed the old records: %w", err)

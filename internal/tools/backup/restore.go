@@ -38,8 +38,8 @@ func (c *Cluster) Restore(
 	if err := shards.checkBounds(source.ShardCount); err != nil {
 		return result, err
 	}
-	selected := listShards(shards.First, shards.Last+1)
-	if err := visitShards(ctx, selected, options.Concurrency, source.checkShardEnds); err != nil {
+	selected := shards.listShards()
+	if err := visitShards(ctx, selected, options.Concurrency, source.base.checkShardEnds); err != nil {
 		return result, err
 	}
 	digest := source.getFirstChecksum(0)
@@ -123,7 +123,9 @@ func (c *Cluster) chooseRestoreTime(ctx context.Context, options Options) (resto
 
 // estimateClock returns a timestamp above those that the cluster of s can have issued until timeMs.
 func (s Snapshot) estimateClock(timeMs int64) hlc.Timestamp {
-	return s.Timestamp + hlc.ConvertDuration(min(max(time.UnixMilli(timeMs).Sub(s.Time), 0), maxBackupAge)+clockMargin)
+	age := min(max(time.UnixMilli(timeMs).Sub(s.Time), 0), maxBackupAge)
+	age += age / 2 // Each restore point of a continuous backup moves the clocks ahead by firstLookahead.
+	return s.Timestamp + hlc.ConvertDuration(min(age, maxBackupAge)+clockMargin)
 }
 
 // supersedeSource implements S7: no version of the source, and no transaction ID below restoreTimeMs, is valid afterwards.

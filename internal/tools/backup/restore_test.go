@@ -15,7 +15,7 @@ import (
 
 // restoreWithHook calls hook once, before the restore sends the first request that isSelected.
 func (c *testCluster) restoreWithHook(path string, isSelected func(*message.Message) bool, hook func()) error {
-	source, err := OpenDirectory(path)
+	source, err := OpenDirectory(c.t.Context(), path, nil)
 	require.NoError(c.t, err)
 	hook = sync.OnceFunc(hook)
 	cluster, client := c.connectThrough(&Traffic{IsRestore: true}, func(receiver router.Receiver) (router.Router, error) {

@@ -14,7 +14,7 @@ const targetPageLatency = time.Second
 
 var errScanTimeout = errors.New("the store did not read the page in time")
 
-// scanShard passes each page of shard above startAfter to consume, without the progress items of imports.
+// scanShard passes each page of shard above startAfter to consume. Only a base has the progress items of imports.
 func (r *snapshotReader) scanShard(ctx context.Context, shard int, startAfter string, consume func(*message.SnapshotReply) error) error {
 	return r.scanPages(ctx, message.SnapshotRequest_SCAN, shard, startAfter, consume)
 }
@@ -28,7 +28,10 @@ func (r *snapshotReader) scanPages(ctx context.Context, action message.SnapshotR
 		if err != nil {
 			return err
 		}
-		page.Items = removeProgressItems(page.Items)
+		//mutation:B7.baseProgress true
+		if !r.isBase {
+			page.Items = removeProgressItems(page.Items)
+		}
 		byteCount := page.SizeVT()
 		if err := consume(page); err != nil {
 			return err

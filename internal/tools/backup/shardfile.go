@@ -3,87 +3,140 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
-// FormatVersion is the version of the backup format.
+// FormatVersion is the version of the format of a full backup.
 //
-// A backup is a directory with a manifest, which is a Snapshot in JSON, and one file per shard. A shard
-// file is a sequence of blocks, the last of which is empty. A block is the big-endian length of its
-// payload in 4 bytes, the payload, which is a record.ItemBlock, and the SHA-256 of the previous
-// checksum and the payload. The chain starts from the manifest's fields and the shard number, so a
+// A backup is a directory with a manifest, which is a Snapshot in JSON, and one file per shard. A shard file is a
+// blockChain of record.ItemBlock. The chain starts from the manifest's fields and the shard number, so a
 // file that is in the wrong position or from another backup fails at its first block.
 // Version 2 adds blocks of decided transaction IDs (S9). In version 3 their digests may be in key order, or have a shard count.
 const FormatVersion = 3
-
-const maxBlockBytes = record.MaxReplyBytes
-
-type checksum [sha256.Size]byte
 
 func (s Snapshot) getFirstChecksum(shard int) checksum {
 	return sha256.Sum256(fmt.Appendf(nil, "jubilee backup %d %q %d %d %d %d", s.FormatVersion, s.ClusterID, s.ShardCount, s.Timestamp, s.Time.UnixMilli(), shard))
 }
 
-func (c *checksum) addPayload(payload []byte) {
-	hash := sha256.New()
-	hash.Write(c[:])
-	hash.Write(payload)
-	hash.Sum(c[:0])
+// shardFiles are the files of one snapshot.
+type shardFiles struct {
+	store objectstore.Store
+	// directory is empty, or ends with a slash.
+	directory string
+	snapshot  Snapshot
 }
 
-// writeBlock appends one block to a shard file whose last checksum is chain. An empty block ends the file.
-func writeBlock(output io.Writer, chain *checksum, block *record.ItemBlock) error {
-	payloadBytes := block.SizeVT()
-	if payloadBytes > maxBlockBytes {
-		return fmt.Errorf("block size %d bytes exceeds the limit %d", payloadBytes, maxBlockBytes)
-	}
-	encoded := make([]byte, 4+payloadBytes, 4+payloadBytes+len(chain))
-	binary.BigEndian.PutUint32(encoded, uint32(payloadBytes))
-	if _, err := block.MarshalToSizedBufferVT(encoded[4:]); err != nil {
-		return err
-	}
-	chain.addPayload(encoded[4:])
-	_, err := output.Write(append(encoded, chain[:]...))
-	return err
+func (f shardFiles) getName(shard int) string {
+	return fmt.Sprintf("%sshard-%04d.items", f.directory, shard)
 }
 
-// readBlocks passes the blocks of a shard file to visit, each only after it is verified.
-func readBlocks(file io.Reader, name string, chain checksum, visit func(*record.ItemBlock) error) error {
-	input := bufio.NewReader(file)
-	for offset := 0; ; {
-		payload, err := readBlock(input, &chain)
-		block := &record.ItemBlock{}
-		if err == nil {
-			err = block.UnmarshalVTUnsafe(payload)
+func (f shardFiles) startChain(shard int) blockChain {
+	return blockChain{f.snapshot.getFirstChecksum(shard), f.snapshot.FormatVersion == ContinuousFormatVersion}
+}
+
+// listMissingShards returns those of shards that have no file.
+func (f shardFiles) listMissingShards(ctx context.Context, shards []int) ([]int, error) {
+	names, err := f.store.ListDirectory(ctx, f.directory)
+	return slices.DeleteFunc(slices.Clone(shards), func(shard int) bool {
+		_, isListed := slices.BinarySearch(names, f.getName(shard)[len(f.directory):])
+		return isListed
+	}), err
+}
+
+func (f shardFiles) hasShardFile(ctx context.Context, shard int) bool {
+	_, err := f.store.GetSize(ctx, f.getName(shard))
+	return err == nil
+}
+
+// writeShardFile copies shard from the snapshot of reader, unless another process has done so.
+func (f shardFiles) writeShardFile(ctx context.Context, reader *snapshotReader, shard int) (isWritten bool, err error) {
+	if f.hasShardFile(ctx, shard) {
+		return false, nil
+	}
+	err = f.store.CreateObject(ctx, f.getName(shard), func(output io.Writer) error {
+		chain := f.startChain(shard)
+		appendBlock := func(block *record.ItemBlock) error {
+			if block.SizeVT() == 0 {
+				return nil
+			}
+			return chain.writeMessage(output, block)
+		}
+		err := reader.scanShard(ctx, shard, "", func(page *message.SnapshotReply) error {
+			return appendBlock(&record.ItemBlock{Items: page.Items})
+		})
+		if err == nil && !reader.isBase { // The later the scan, the fewer IDs it has to list.
+			err = reader.scanIDs(ctx, shard, appendBlock)
 		}
 		if err != nil {
-			return describeBlockError(name, int64(offset), err)
+			return err
 		}
-		if offset += 4 + len(payload) + len(chain); len(payload) == 0 {
-			if _, err := input.ReadByte(); !errors.Is(err, io.EOF) {
-				return fmt.Errorf("%w: %s does not end after its last block, at offset %d", ErrInvalidInput, name, offset)
-			}
-			return nil
+		return chain.writeBlock(output, nil)
+	})
+	if errors.Is(err, ErrSnapshotLost) && f.hasShardFile(ctx, shard) { // That process has released the shard.
+		return false, nil
+	}
+	return err == nil, ignoreExisting(err)
+}
+
+// blockVisitor gets a verified block, and its size in the file.
+type blockVisitor func(block *record.ItemBlock, sizeBytes int64) error
+
+func (f shardFiles) visitBlocks(ctx context.Context, shard int, visit blockVisitor) error {
+	input, err := f.store.OpenRange(ctx, f.getName(shard), 0, objectstore.ToEnd)
+	if err != nil {
+		return markInvalidInput(err)
+	}
+	defer input.Close()
+	chain := f.startChain(shard)
+	return chain.readItemBlocks(bufio.NewReader(input), f.store.GetLocation(f.getName(shard)), 0, visit)
+}
+
+// readItemBlocks passes the rest of a file, which begins at offset, to visit.
+func (c *blockChain) readItemBlocks(input io.Reader, name string, offset int64, visit blockVisitor) error {
+	for {
+		content, sizeBytes, err := c.readBlock(input)
+		block := &record.ItemBlock{}
+		if err == nil {
+			err = block.UnmarshalVTUnsafe(content)
 		}
-		if err := visit(block); err != nil {
+		if err != nil {
+			return describeBlockError(name, offset, err)
+		}
+		if offset += sizeBytes; len(content) == 0 {
+			return checkEndOfFile(input, name, offset)
+		}
+		if err := visit(block, sizeBytes); err != nil {
 			return err
 		}
 	}
 }
 
-// checkFileEnds verifies the first blocks of a shard file of sizeBytes, and that its last block is an empty one that follows
-// the preceding checksum. That finds a foreign or truncated file without reading the rest.
-func checkFileEnds(file io.ReaderAt, name string, sizeBytes int64, chain checksum) error {
-	const checkedHeadBytes, emptyBlockBytes = 64 << 10, 4 + sha256.Size
-	errHeadChecked, headBytes := errors.New("the head is checked"), 0
-	err := readBlocks(io.NewSectionReader(file, 0, sizeBytes), name, chain, func(block *record.ItemBlock) error {
-		if headBytes += block.SizeVT(); headBytes >= checkedHeadBytes {
+func checkEndOfFile(input io.Reader, name string, offset int64) error {
+	switch _, err := io.ReadFull(input, make([]byte, 1)); {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err != nil:
+		return describeBlockError(name, offset, err)
+	}
+	return fmt.Errorf("%w: %s does not end after its last block, at offset %d", ErrInvalidInput, name, offset)
+}
+
+// checkShardEnds verifies the first blocks of a shard file, and that its last block is an empty one that follows
+// the preceding checksum. That finds a missing, foreign or truncated file without reading the rest.
+func (f shardFiles) checkShardEnds(ctx context.Context, shard int) error {
+	const checkedHeadBytes, tailBytes = 64 << 10, sha256.Size + emptyBlockBytes
+	errHeadChecked, headBytes, name := errors.New("the head is checked"), int64(0), f.getName(shard)
+	err := f.visitBlocks(ctx, shard, func(_ *record.ItemBlock, sizeBytes int64) error {
+		if headBytes += sizeBytes; headBytes >= checkedHeadBytes {
 			return errHeadChecked
 		}
 		return nil
@@ -91,38 +144,17 @@ func checkFileEnds(file io.ReaderAt, name string, sizeBytes int64, chain checksu
 	if !errors.Is(err, errHeadChecked) {
 		return err
 	}
-	offset := sizeBytes - emptyBlockBytes
-	tail := io.NewSectionReader(file, offset-sha256.Size, sha256.Size+emptyBlockBytes)
-	if _, err := io.ReadFull(tail, chain[:]); err != nil {
-		return describeBlockError(name, offset, err)
+	sizeBytes, err := f.store.GetSize(ctx, name)
+	if err != nil {
+		return markInvalidInput(err)
 	}
-	if _, err := readBlock(tail, &chain); err != nil {
-		return describeBlockError(name, offset, errors.New("the file is truncated, or its end is damaged"))
+	tail, err := readObjectRange(ctx, f.store, name, sizeBytes-tailBytes, tailBytes)
+	if err != nil {
+		return err
+	}
+	var chain blockChain
+	if _, _, err := chain.readBlock(bytes.NewReader(tail[copy(chain.checksum[:], tail):])); err != nil {
+		return describeBlockError(f.store.GetLocation(name), sizeBytes-emptyBlockBytes, errDamagedEnd)
 	}
 	return nil
-}
-
-func describeBlockError(name string, offset int64, err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errors.New("the file is truncated")
-	}
-	return fmt.Errorf("%w: %s: block at offset %d: %w", ErrInvalidInput, name, offset, err)
-}
-
-func readBlock(input io.Reader, chain *checksum) ([]byte, error) {
-	var payloadBytes uint32
-	if err := binary.Read(input, binary.BigEndian, &payloadBytes); err != nil {
-		return nil, err
-	}
-	if payloadBytes > maxBlockBytes {
-		return nil, fmt.Errorf("size %d bytes exceeds the limit %d", payloadBytes, maxBlockBytes)
-	}
-	block := make([]byte, int(payloadBytes)+len(chain))
-	if _, err := io.ReadFull(input, block); err != nil {
-		return nil, err
-	}
-	if chain.addPayload(block[:payloadBytes]); !bytes.Equal(chain[:], block[payloadBytes:]) {
-		return nil, errors.New("wrong checksum: the file or the manifest is damaged, or they are of different backups")
-	}
-	return block[:payloadBytes], nil
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,10 @@ type snapshotReader struct {
 	snapshot Snapshot
 	// isCopied is set if other processes may share the snapshot. It reports whether one has copied shard.
 	isCopied func(shard int) bool
+	// isBase and isMark are set for the snapshots of a continuous backup. Only a base has its items read.
+	isBase, isMark bool
+	// advanceTime is a time by which every clock had reached the snapshot, so that it has no commit that was submitted later.
+	advanceTime time.Time
 	// pageWindow counts each page as maxBatchBytes.
 	pageWindow *byteWindow
 	// estimator is nil outside copyShards.
@@ -71,13 +76,10 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 			return fmt.Errorf("start a snapshot: %w", err)
 		}
 		// The random part keeps two runs from sharing a pin.
-		offset, probeTime := hlc.ConvertDuration(lookahead)+rand.Uint64N(hlc.ConvertDuration(lookahead/16)), time.Now()
+		offset := hlc.ConvertDuration(lookahead) + rand.Uint64N(hlc.ConvertDuration(lookahead/16))
 		r.snapshot = Snapshot{
 			FormatVersion: FormatVersion, ClusterID: r.id, ShardCount: r.shardCount,
-			Timestamp: highest.ClockTs + offset, Time: time.UnixMilli(highest.ClusterTimeMs).UTC(),
-		}
-		if highest.ClusterTimeMs == 0 {
-			r.snapshot.Time = probeTime.UTC()
+			Timestamp: highest.ClockTs + offset, Time: getClusterTime(highest),
 		}
 		if err = r.pinShards(ctx, lookahead); err == nil {
 			return nil
@@ -91,16 +93,25 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 	}
 }
 
+// getClusterTime returns the local time while the cluster has agreed on none.
+func getClusterTime(reply *message.SnapshotReply) time.Time {
+	return time.UnixMilli(cmp.Or(reply.ClusterTimeMs, time.Now().UnixMilli())).UTC()
+}
+
 // pinShards pins the snapshot behind a barrier, which it ends once every clock has reached the snapshot (V6).
-// It then waits until no outage of a status shard can end the pin (S6), and verifies that none has.
+// If its items will be read, it then waits until no outage of a status shard can end the pin (S6), and verifies that none has.
 func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration) error {
 	for _, action := range []message.SnapshotRequest_Action{
 		message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER, message.SnapshotRequest_AWAIT_OUTCOMES, message.SnapshotRequest_RENEW,
 	} {
 		request := r.newLeaseRequest(action, lookahead)
 		request.BarrierTimeoutMs = uint32(min(lookahead, maxBarrierTimeout).Milliseconds())
-		if _, err := r.callAllShards(ctx, r.options.Timeout, 0, request); err != nil {
+		highest, err := r.callAllShards(ctx, r.options.Timeout, 0, request)
+		if err != nil || action == message.SnapshotRequest_END_BARRIER && r.isMark && !r.isBase {
 			return err
+		}
+		if action == message.SnapshotRequest_ADVANCE {
+			r.advanceTime = getClusterTime(highest).Add(time.Millisecond)
 		}
 	}
 	return nil

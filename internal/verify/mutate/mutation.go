@@ -52,6 +52,7 @@ func listMutations() []mutation {
 		ticketMutations,
 		watchMutations,
 		feedMutations,
+		continuousBackupMutations,
 		recoveryMutations,
 		offlineMutations,
 		dataLossMutations,

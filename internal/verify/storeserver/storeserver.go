@@ -1,4 +1,4 @@
-// Package storeserver runs real PostgreSQL and etcd servers on loopback, for tests. It finds them in
+// Package storeserver runs real PostgreSQL, etcd and S3 servers on loopback, for tests. It finds them in
 // PATH. A test is skipped if its server is missing, unless REQUIRE_STORE_SERVERS is set.
 package storeserver
 

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
+)
+
+const pointMessage = "a restore point is complete"
+
+// startContinuousBackup returns once the backup has a restore point. stop requires the exit code 0 after SIGTERM.
+func startContinuousBackup(t *testing.T, configPath, path string) (process upNode, stop func()) {
+	process.Log = filepath.Join(t.TempDir(), "backup.log")
+	log, err := os.Create(process.Log)
+	require.NoError(t, err)
+	defer log.Close()
+	command := exec.CommandContext(t.Context(), testbinary.GetPath(t), "backup", path, "--continuous", "--point-interval=1s",
+		"--config", configPath, "--metrics-address=:0", "--log-format=json")
+	command.Stderr = log
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	transporttest.WaitUntil(t, pointMessage, func() bool { return countInFile(t, process.Log, pointMessage) > 0 })
+	return process, func() {
+		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, command.Wait())
+	}
+}
+
+func TestKeysAreRecoveredFromBeforeAMistake(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	up, path := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0"), filepath.Join(t.TempDir(), "backup")
+	process, stop := startContinuousBackup(t, up.Config, path)
+	getLatest := func() map[string]any {
+		return decodeObject(t, runBinary(t, exitSuccess, "", "verify-backup", "--json", path).stdout)
+	}
+	up.runClient(t, exitSuccess, "", "put", "card/1", "plan")
+	transporttest.WaitUntil(t, "a point has the card", func() bool { return getLatest()["item_count"] == 1.0 })
+	mistakeTime := time.Now().Add(100 * time.Millisecond) // The cluster time may differ slightly.
+	time.Sleep(200 * time.Millisecond)
+	up.runClient(t, exitSuccess, "", "delete", "card/1")
+	transporttest.WaitUntil(t, "a point lacks the card", func() bool { return getLatest()["item_count"] == 0.0 })
+	stop()
+	require.Zero(t, countInFile(t, process.Log, `"ERROR"`))
+
+	for _, asOf := range []string{mistakeTime.Format(time.RFC3339Nano), mistakeTime.UTC().Format("2006-01-02 15:04:05.000z")} {
+		export := runBinary(t, exitSuccess, "", "export", "-", "--from-backup", path, "--as-of", asOf)
+		require.Contains(t, export.stdout, `"key":"card/1","value":"plan"`)
+		require.Contains(t, export.stderr, ", as of 2")
+	}
+	require.Contains(t, runBinary(t, exitUsage, "", "verify-backup", path, "--as-of=2001-01-01T00:00:00Z").stderr,
+		"its oldest is "+getLatest()["oldest_as_of"].(string))
+	require.Contains(t, up.runClient(t, exitUsage, "", "restore", path).stderr, "jubilee feed delete")
+	runBinary(t, exitSuccess, "", "feed", "delete", "backup", "--config", up.Config)
+	require.Contains(t, up.runClient(t, exitUsage, "", "backup", path, "--continuous").stderr, "needs a new directory")
+	up.runClient(t, exitSuccess, "", "restore", path, "--as-of", mistakeTime.Format(time.RFC3339Nano))
+	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card/1").stdout, "plan")
+}
+
+func TestFlagsOfRestorePointsAreChecked(t *testing.T) {
+	path := t.TempDir()
+	for expected, arguments := range map[string][]string{
+		"--retention needs --continuous":  {"backup", path, "--config=cluster.yaml", "--retention=1h"},
+		"--as-of needs --from-backup":     {"export", "-", "--config=cluster.yaml", "--as-of=2027-01-09T14:30:00Z"},
+		`"2027-01-09T14:30:00" is not an`: {"verify-backup", path, "--as-of=2027-01-09T14:30:00"},
+		`--as-of "" is not an RFC 3339`:   {"verify-backup", path, "--as-of="},
+		"the form s3://BUCKET/PREFIX":     {"verify-backup", "gs://bucket/prefix"},
+	} {
+		require.Contains(t, runInProcess(t, exitUsage, arguments...).stderr, expected)
+	}
+}
