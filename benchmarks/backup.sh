@@ -105,9 +105,10 @@ measure_peak() {
     peak-continuous) start_backup --point-interval 5s ;;
   esac
   "$binary" bench --config "$JUBILEE_CONFIG" --workload boards --keys 100000 --warmup 0s --read-back-fraction 0.05 \
-    --phase rate=1000,duration=100ms --duration "${DURATION:-20s}" --closed-loop 1500 2>/dev/null |
-    jq -r --arg name "$1" '.closed_loops[0] | "\($name): \(.transactions_per_second | round) transactions/s, commit p99 \(.commit_p99_ms) ms, " +
-      "failed \(.failed), \(.cpu_seconds.storage_nodes * 1e6 / .succeeded | round) µs per transaction on the nodes"'
+    --rate "${RATE:-25000}" --duration "${DURATION:-10s}" --closed-loop 1500 2>/dev/null |
+    jq -r --arg name "$1" '"\($name) at the fixed rate: commit p99 \(.commit_p99_ms) ms, maximum \(.commit_max_ms) ms, failed \(.failed)", (.closed_loops[0] |
+      "\($name): \(.transactions_per_second | round) transactions/s, commit p99 \(.commit_p99_ms) ms, " +
+      "failed \(.failed), \(.cpu_seconds.storage_nodes * 1e6 / .succeeded | round) µs per transaction on the nodes")'
   if [ "$1" = peak-continuous ]; then
     echo "the backup took $(awk '{ print ($14 + $15) / 100 }' "/proc/$backup_pid/stat") core-seconds for $(du -sm "$directory/output" | cut -f 1) MiB"
     stop_backup
