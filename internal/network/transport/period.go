@@ -17,7 +17,7 @@ const writeSpacingPercent = 75
 // announcePeriod runs before each write. The caller holds the mutex. Raft messages never wait for the peer.
 func (c *Connection) announcePeriod() {
 	c.writeTime = time.Now()
-	period := cyclePeriod(min(c.transport.loop.GetPeriod()/periodUnit, maxCyclePeriod))
+	period := cyclePeriod(min(max(c.transport.loop.GetPeriod(), c.transport.loop.GetWritePeriod())/periodUnit, maxCyclePeriod))
 	if period != c.announcedPeriod && c.session.Load().lane != laneRaft {
 		queuedBytes := len(*c.queue)
 		c.announcedPeriod, *c.queue = period, append(*c.queue, 0, 0, 0, 1, byte(channelKeepalive), byte(period))
@@ -27,7 +27,9 @@ func (c *Connection) announcePeriod() {
 
 // getWriteDelay returns the time until the next write is useful. The caller holds the mutex.
 func (c *Connection) getWriteDelay() time.Duration {
-	return time.Duration(c.peerPeriod.Load())*periodUnit*writeSpacingPercent/100 - time.Since(c.writeTime)
+	ownPeriod := min(c.announcedPeriod, cyclePeriod(c.transport.loop.GetWritePeriod()/periodUnit)) // Zero for Raft.
+	period := max(cyclePeriod(c.peerPeriod.Load()), ownPeriod)
+	return time.Duration(period)*periodUnit*writeSpacingPercent/100 - time.Since(c.writeTime)
 }
 
 // GetPeerPeriod returns the last cycle period that node has announced, or zero. It dials node if there is no connection.

@@ -1,0 +1,43 @@
+package eventloop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
+	for name, test := range map[string]struct {
+		stage           Stage
+		isSmallMachine  bool
+		descriptorCount int
+		isPaced         bool
+	}{
+		"many connections": {Send, true, minPacedDescriptorCount, true},
+		"few connections":  {Send, true, minPacedDescriptorCount - 1, false},
+		"large machine":    {Send, false, minPacedDescriptorCount, false},
+		"other work":       {Execute, true, minPacedDescriptorCount, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
+				loop.mutex.Lock()
+				loop.pacing.packets.isSmallMachine, loop.pacing.packets.descriptorCount = test.isSmallMachine, test.descriptorCount
+				loop.mutex.Unlock()
+				task := loop.NewTask(test.stage, func() { time.Sleep(100 * time.Microsecond) })
+				measureUtilization := func(gap time.Duration) float64 {
+					busyTime := loop.GetStatistics().BusyTime
+					for range 2 * time.Second / gap {
+						task.Schedule()
+						time.Sleep(gap)
+					}
+					return (loop.GetStatistics().BusyTime - busyTime).Seconds() / 2
+				}
+				require.Equal(t, test.isPaced, measureUtilization(400*time.Microsecond) < 0.1, "the load alone is 0.25")
+				require.Equal(t, test.isPaced, loop.GetWritePeriod() > 0)
+				require.InDelta(t, 0.01, measureUtilization(10*time.Millisecond), 0.001)
+				require.Zero(t, loop.GetWritePeriod())
+			})
+		})
+	}
+}
