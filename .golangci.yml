@@ -112,7 +112,7 @@ linters:
             - "${config-path}/*.go"
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
-            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/memory,base/prefetch,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/placement,network/relay,network/transport}/*"
+            - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/memory,base/prefetch,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/access,cluster/placement,network/relay,network/transport}/*"
             - "**/internal/protocol/{continuity,feed,hlc,message,record,token,watch,writer}/*"
             - "!$test"
           list-mode: strict
@@ -144,6 +144,7 @@ linters:
             - jubilee.example/jubilee/internal/base/filelimit$
             - jubilee.example/jubilee/internal/base/wait$
             - jubilee.example/jubilee/internal/client/
+            - jubilee.example/jubilee/internal/cluster/access$
             - jubilee.example/jubilee/internal/cluster/placement$
             - jubilee.example/jubilee/internal/config/
             - jubilee.example/jubilee/internal/network/relay$

@@ -20,6 +20,9 @@ type Options struct {
 	// MaxInFlight bounds the calls in progress; further ones fail at once with ErrOverloaded. At
 	// most half of them wait for unreachable shards. The default is 65,536.
 	MaxInFlight int
+	// CredentialName selects a credential of `jubilee credential add`, whose certificate and key replace client.crt and
+	// client.key. Calls that it does not permit fail with ErrPermissionDenied.
+	CredentialName string
 	// Logger receives connection events. The default discards them.
 	Logger *slog.Logger
 	// TracerProvider receives one OpenTelemetry span per call. Spans contain no keys or values. The
@@ -34,7 +37,7 @@ type Client writerhost.Handle
 // client credentials that the file refers to, and follows the changes of all these files. It waits for a
 // connection, for at most 3 s, only if the file lists seeds and no storage nodes.
 func Open(configPath string, options Options) (*Client, error) {
-	handle, err := writerhost.OpenHandle(configPath, writerhost.Options(options), &router.Factory{})
+	handle, err := writerhost.OpenHandle(configPath, writerhost.Options(options), &router.Factory{ServiceName: options.CredentialName})
 	return (*Client)(handle), err
 }
 

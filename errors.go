@@ -10,8 +10,8 @@ import (
 
 // The outcome classes of an error from [Session.Commit] or [Session.RunTransaction]. No error matches
 // both. An error matches neither only if the call had a caller-supplied ID and was refused, with
-// [ErrInvalidArgument], [ErrOverloaded], [ErrUnsettledCommit] or [ErrClosed]: that call committed
-// nothing, and says nothing about other calls with the same ID.
+// [ErrInvalidArgument], [ErrPermissionDenied], [ErrOverloaded], [ErrUnsettledCommit] or [ErrClosed]:
+// that call committed nothing, and says nothing about other calls with the same ID.
 var (
 	// ErrNotCommitted means that the writes are not committed, and never will be under this ID.
 	ErrNotCommitted = writer.ErrNotCommitted
@@ -40,6 +40,9 @@ var (
 	// ErrInvalidToken means that a session token is malformed, forged or from another cluster. Such
 	// an error also matches ErrInvalidArgument.
 	ErrInvalidToken = token.ErrInvalid
+	// ErrPermissionDenied means that the credential of Options.CredentialName does not permit a key of the call, or is
+	// revoked. The call had no effect.
+	ErrPermissionDenied = writer.ErrPermissionDenied
 	// ErrOverloaded means that the client, a shard or a key is at capacity. The call had no effect; retry
 	// it after a backoff.
 	ErrOverloaded = writer.ErrOverloaded

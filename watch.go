@@ -122,7 +122,8 @@ func (w *Watch) readWithRetries(ctx context.Context) (*writer.ReadResult, error)
 			continue
 		case errors.Is(err, watch.ErrTableFull):
 			return result, fmt.Errorf("%w: %w", ErrOverloaded, err)
-		case err == nil, errors.Is(err, ErrConditionFailed), errors.Is(err, ErrInvalidArgument), errors.Is(err, ErrClosed):
+		case err == nil, errors.Is(err, ErrConditionFailed), errors.Is(err, ErrInvalidArgument), errors.Is(err, ErrPermissionDenied),
+			errors.Is(err, ErrClosed):
 			return result, err
 		}
 		delay := backoff/2 + rand.N(backoff/2)

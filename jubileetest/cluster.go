@@ -108,6 +108,9 @@ func (c *Cluster) waitUntilReady() error {
 
 // NewClient returns a further client, as another application server would have. The caller closes it.
 func (c *Cluster) NewClient(options jubilee.Options) (*jubilee.Client, error) {
+	if options.CredentialName != "" {
+		return nil, fmt.Errorf("%w: CredentialName is %q, but a test cluster has no credentials", jubilee.ErrInvalidArgument, options.CredentialName)
+	}
 	host, err := writerhost.NewHandle(writerhost.Cluster{
 		ShardCount: len(c.isCutOff),
 		Tokens:     c.tokens,

@@ -32,7 +32,7 @@ func TestKeysOfBackupAreRecoveredIntoLiveCluster(t *testing.T) {
 		"--prefix is empty":  {"--from-backup", backupPath, "--prefix="},
 		"cannot be resumed":  {"--from-backup", backupPath, "--resume"},
 		"exclude each other": {"--from-backup", backupPath, "--from-data-dir", backupPath},
-		"name is empty":        {"--from-backup="},
+		"name is empty":      {"--from-backup="},
 	} {
 		require.Contains(t, up.runClient(t, exitUsage, "", "export", append(arguments, "-")...).stderr, expected)
 	}

@@ -137,6 +137,7 @@ func (c *feedListCommand) Run(ctx context.Context, env *environment) error {
 
 type feedReadCommand struct {
 	configFlag
+	credentialFlag
 	Name      string        `arg:"" help:"Name of the feed."`
 	Cursor    *string       `aliases:"after" placeholder:"CURSOR" help:"Continue after the line that had this cursor."`
 	Start     string        `default:"oldest" enum:"oldest,snapshot,present" help:"Without --cursor, start at the oldest retained transaction, with a snapshot of all items, or at the present."`
@@ -166,7 +167,7 @@ func (c *feedReadCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	client, err := jubilee.Open(c.Config, jubilee.Options{DefaultTimeout: c.Timeout})
+	client, err := jubilee.Open(c.Config, jubilee.Options{DefaultTimeout: c.Timeout, CredentialName: c.Credential})
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}

@@ -16,6 +16,7 @@ import (
 // sessionFlags are the flags of the commands that run one library call.
 type sessionFlags struct {
 	configFlag
+	credentialFlag
 	SessionToken []string      `placeholder:"TOKEN" help:"Session token of a result of another user or host, to order this call after it. Repeatable."`
 	Timeout      time.Duration `default:"10s" help:"Deadline of the call, retries included."`
 
@@ -45,7 +46,7 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 	if err != nil {
 		return err
 	}
-	client, err := jubilee.Open(f.Config, jubilee.Options{})
+	client, err := jubilee.Open(f.Config, jubilee.Options{CredentialName: f.Credential})
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}

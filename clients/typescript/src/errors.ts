@@ -9,6 +9,7 @@ export type ErrorCode =
   | "not_found"
   | "invalid_argument"
   | "unauthenticated"
+  | "permission_denied"
   | "resource_exhausted"
   | "unavailable"
   | "deadline_exceeded"

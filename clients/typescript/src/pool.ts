@@ -23,7 +23,7 @@ export const maxBackoffMs = 1000;
 export const retryableCodes: readonly ErrorCode[] = ["unavailable", "resource_exhausted"];
 /** The codes that a coordinator returns when the attempt had no effect or the ID has a final outcome. */
 const definiteCodes: readonly string[] = [
-  "failed_precondition", "aborted", "already_exists", "out_of_range", "invalid_argument", "unauthenticated", "resource_exhausted",
+  "failed_precondition", "aborted", "already_exists", "out_of_range", "invalid_argument", "unauthenticated", "permission_denied", "resource_exhausted",
 ] satisfies ErrorCode[];
 
 export interface CallOptions {

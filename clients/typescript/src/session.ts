@@ -45,6 +45,8 @@ export type OutcomeResult = { readonly outcome: "committed"; readonly version: s
 
 /** The codes that prove that no attempt commits the request. */
 const finalCodes: readonly ErrorCode[] = ["failed_precondition", "aborted", "already_exists"];
+/** Every copy of a request gets these codes, so a proxy cannot have committed another one. */
+const refusalCodes: readonly ErrorCode[] = ["invalid_argument", "permission_denied"];
 
 /** The state of one call of `commit`. */
 interface CommitCall {
@@ -234,7 +236,7 @@ export class Session {
     } catch (error) {
       const code = error instanceof JubileeError ? error.code : undefined;
       if (code === "out_of_range") this.#idSource.invalidateTime();
-      if (code === "invalid_argument") {
+      if (code !== undefined && refusalCodes.includes(code)) {
         call.mayBeCommitted = true;
         const result = await this.#abortOwnId(call, context).catch(() => undefined);
         if (result?.outcome === "committed") return result.version;
@@ -258,7 +260,7 @@ export class Session {
       this.#unknownCommits.removeId(transactionId);
       return new NotCommittedError(transactionId, this.#addRetainedAborts(transactionId, error));
     }
-    if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && error.code !== "invalid_argument")) this.#unknownCommits.addId(transactionId, call.predecessors);
+    if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && !refusalCodes.includes(error.code))) this.#unknownCommits.addId(transactionId, call.predecessors);
     if (this.#unknownCommits.hasId(transactionId)) return new OutcomeUnknownError(transactionId, error);
     return call.isGenerated ? new NotCommittedError("", error) : error;
   }

@@ -22,7 +22,8 @@ const (
 
 // feedLoop implements feed.Environment. One goroutine at a time runs its callbacks.
 type feedLoop struct {
-	host *Host
+	host         *Host
+	credentialID uint64
 	// calls holds the time at which each call in progress has started.
 	calls map[*writer.FeedCall]time.Time
 	// err is set when the Host has canceled a call.
@@ -46,7 +47,9 @@ func (h *Host) newFeedLoop(ctx context.Context) (*feedLoop, error) {
 	if err := h.GetVersionGate().CheckFeature(feed.Feature); err != nil {
 		return nil, fmt.Errorf("%w: %w", writer.ErrInvalidArgument, err)
 	}
-	return &feedLoop{host: h, calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1)}, nil
+	return &feedLoop{
+		host: h, credentialID: getCredentialID(ctx), calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1),
+	}, nil
 }
 
 func (l *feedLoop) postCallback(callback func()) {
@@ -84,7 +87,9 @@ func (l *feedLoop) CallShard(request *message.Message, done func(*message.Messag
 			done(call.Reply)
 		}
 	}
-	l.getStripe(call).startOperation(call, writer.Call{Deadline: writer.Never, Done: func() { l.postCallback(finishCall) }})
+	//mutation:A2.coordinatorFeed replace l.credentialID => 0
+	parameters := writer.Call{Deadline: writer.Never, CredentialID: l.credentialID, Done: func() { l.postCallback(finishCall) }}
+	l.getStripe(call).startOperation(call, parameters)
 }
 
 func (l *feedLoop) ScheduleAfter(delay time.Duration, callback func()) {

@@ -50,6 +50,7 @@ var ErrClosed = errors.New("client is closed")
 type Options struct {
 	DefaultTimeout time.Duration
 	MaxInFlight    int
+	CredentialName string
 	Logger         *slog.Logger
 	TracerProvider trace.TracerProvider
 }

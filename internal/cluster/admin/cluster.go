@@ -51,6 +51,7 @@ type ClusterStatus struct {
 	OldestUndecided *UndecidedTransaction `json:"oldest_undecided"`
 	// HotKeys lists the most often written keys, in descending order of rate.
 	HotKeys []*adminpb.HotKey `json:"hot_keys"`
+	LoadReport
 	// LargestItem is the recently written item that was closest to a limit, or nil.
 	LargestItem *adminpb.ItemUsage `json:"largest_item"`
 	// PinnedSnapshots maps the timestamp of each unfinished backup or export to the number of shards that pin it.
@@ -244,6 +245,7 @@ func summarizeNodes(clusterID string, placement *topology.Placement, nodes []Nod
 	status.LeaderPolicy = describeLeaderPolicy(placement, status.Shards)
 	status.addOutages(placement)
 	status.addVersions()
+	status.LoadReport = describeLoad(nodes)
 	status.addDiagnosis(options.GetKey())
 	slices.SortStableFunc(status.HotKeys, func(a, b *adminpb.HotKey) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxHotKeys)]

@@ -47,6 +47,7 @@ func (s *ClusterStatus) Format(includesAllShards bool) string {
 	for _, hotKey := range s.HotKeys {
 		fmt.Fprintf(table, "%q\t%d\n", hotKey.Key, hotKey.WritesPerSecond)
 	}
+	s.writeLoad(table)
 	s.Key.writeReport(table)
 	table.Flush()
 	return strings.TrimSuffix(text.String(), "\n")

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"jubilee.example/jubilee/internal/cluster/access"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
@@ -31,6 +32,10 @@ func ApplyChange(current *topology.Placement, change *topologypb.Change) (*topol
 		err = setSettings(table, body.SetSettings)
 	case *topologypb.Change_SetLeaderPolicy_:
 		err = setLeaderPolicy(table, body.SetLeaderPolicy.GetPolicy())
+	case *topologypb.Change_AddCredential:
+		err = access.AddCredential(table, body.AddCredential)
+	case *topologypb.Change_RemoveCredential:
+		access.RemoveCredential(table, body.RemoveCredential)
 	default:
 		err = errors.New("membership change has no known body")
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/access"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport"
@@ -247,6 +249,9 @@ func checkFeatures(gate *version.Gate, change *topologypb.Change) error {
 		return gate.CheckFeature(leaderPolicyFeature)
 	case change.GetSetSettings().GetReplicaCount() == topology.MaxReplicaCount:
 		return gate.CheckFeature(topology.FiveReplicasFeature)
+	//mutation:A1.versionGate false
+	case change.GetAddCredential() != nil:
+		return gate.CheckFeature(access.Feature)
 	}
 	return nil
 }
@@ -316,6 +321,16 @@ func (c *Controller) executeOperation(ctx context.Context, operation kv.Operatio
 	return results[0], nil
 }
 
+// logCredentials logs the credentials of table that other lacks.
+func logCredentials(logger *slog.Logger, event string, table, other *topologypb.Table) {
+	for _, credential := range table.Credentials {
+		if !slices.ContainsFunc(other.Credentials, func(candidate *topologypb.Credential) bool { return candidate.Id == credential.Id }) {
+			logger.Info(event, "credential", credential.Name, "credential_id", fmt.Sprintf("%016x", credential.Id),
+				"read_prefixes", credential.ReadPrefixes, "write_prefixes", credential.WritePrefixes)
+		}
+	}
+}
+
 func logChanges(logger *slog.Logger, previous, next *topologypb.Table) {
 	logger = logger.With("version", next.Version)
 	for _, node := range next.Nodes {
@@ -323,6 +338,8 @@ func logChanges(logger *slog.Logger, previous, next *topologypb.Table) {
 			logger.Info("node changed", "node_id", node.Id, "state", node.State.String(), "is_dead", node.IsDead, "address", node.Address)
 		}
 	}
+	logCredentials(logger, "credential added", next, previous)
+	logCredentials(logger, "credential revoked", previous, next)
 	for index, shard := range next.Shards {
 		if move := shard.Move; move.GetVersion() == next.Version {
 			logger.Info("move started", "shard_id", index, "source", move.Source, "target", move.Target, "replicas", shard.Replicas)

@@ -7,6 +7,7 @@
 //	ca.crt                      every process
 //	storage-N.crt, .key         storage node N
 //	client.crt, .key            library clients and coordinators
+//	service-NAME.crt, .key      library clients with the credential NAME
 //	session-token.key           library clients and coordinators
 //	admin.crt, .key             administration commands
 //	agent.crt, .key             agent nodes in front of this cluster's store
@@ -54,12 +55,18 @@ type Identity struct {
 	Role Role
 	// NodeID is set only with RoleStorage.
 	NodeID topology.NodeID
+	// ServiceName is set only with RoleClient, which then has the rights of the credential CredentialID.
+	ServiceName  string
+	CredentialID uint64
 }
 
 // String returns the name of the identity's files, such as "storage-3" or "client".
 func (i Identity) String() string {
 	if i.Role == RoleStorage {
 		return fmt.Sprintf("%s-%d", i.Role, i.NodeID)
+	}
+	if i.ServiceName != "" {
+		return servicePrefix + i.ServiceName
 	}
 	return string(i.Role)
 }
@@ -68,10 +75,17 @@ func (i Identity) String() string {
 func (i Identity) getServerName() string { return i.String() + ".jubilee.invalid" }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
-	return parseIdentityName(certificate.Subject.CommonName)
+	identity, err := parseIdentityName(certificate.Subject.CommonName)
+	if err == nil && identity.ServiceName != "" {
+		identity.CredentialID, err = parseCredentialID(certificate)
+	}
+	return identity, err
 }
 
 func parseIdentityName(name string) (Identity, error) {
+	if serviceName, isService := strings.CutPrefix(name, servicePrefix); isService {
+		return Identity{Role: RoleClient, ServiceName: serviceName}, ValidateServiceName(serviceName)
+	}
 	role, idText, _ := strings.Cut(name, "-")
 	nodeID, _ := strconv.ParseUint(idText, 10, 32)
 	identity := Identity{Role: Role(role), NodeID: topology.NodeID(nodeID)}

@@ -73,6 +73,9 @@ func newTemplate(config *topology.Config, identity Identity) *x509.Certificate {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
+	if identity.ServiceName != "" {
+		template.Subject.SerialNumber = fmt.Sprintf("%016x", identity.CredentialID)
+	}
 	switch identity.Role {
 	case RoleStorage:
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

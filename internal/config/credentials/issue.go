@@ -20,16 +20,8 @@ func IssueStorageCertificate(config *topology.Config, node topology.NodeID) erro
 		_, err = Load(config, identity)
 		return err
 	}
-	trusted, err := readAuthorities(config)
+	files, err := issueFiles(config, identity)
 	if err != nil {
-		return err
-	}
-	authority, err := trusted.loadIssuer(filepath.Join(config.CredentialsDirectory, authorityName+keySuffix))
-	if err != nil {
-		return fmt.Errorf("issue certificate %s: %w", identity, err)
-	}
-	files := fileSet{}
-	if _, err := files.issueCertificate(identity.String(), authority, newTemplate(config, identity)); err != nil {
 		return err
 	}
 	for _, name := range []string{identity.String() + certificateSuffix, identity.String() + keySuffix} {
@@ -38,6 +30,21 @@ func IssueStorageCertificate(config *topology.Config, node topology.NodeID) erro
 		}
 	}
 	return nil
+}
+
+// issueFiles returns a new certificate and key of identity.
+func issueFiles(config *topology.Config, identity Identity) (fileSet, error) {
+	trusted, err := readAuthorities(config)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := trusted.loadIssuer(filepath.Join(config.CredentialsDirectory, authorityName+keySuffix))
+	if err != nil {
+		return nil, fmt.Errorf("issue certificate %s: %w", identity, err)
+	}
+	files := fileSet{}
+	_, err = files.issueCertificate(identity.String(), authority, newTemplate(config, identity))
+	return files, err
 }
 
 // HasEmptyStorageCertificate reports whether the operator has named an added node by an empty certificate file.

@@ -144,9 +144,16 @@ func reissueCertificates(config *topology.Config, trusted authorities, nodes []t
 	}
 	identities := listIdentities(config)
 	for _, entry := range entries {
-		if identity, err := parseIdentityName(strings.TrimSuffix(entry.Name(), certificateSuffix)); err == nil {
-			identities = append(identities, identity)
+		identity, err := parseIdentityName(strings.TrimSuffix(entry.Name(), certificateSuffix))
+		if err != nil {
+			continue
 		}
+		if identity.ServiceName != "" {
+			if identity, err = readServiceIdentity(filepath.Join(directory, entry.Name())); err != nil {
+				return nil, err
+			}
+		}
+		identities = append(identities, identity)
 	}
 	for _, node := range nodes {
 		identities = append(identities, Identity{Role: RoleStorage, NodeID: node})

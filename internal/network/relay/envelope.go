@@ -22,10 +22,12 @@ const (
 	hopReturn             // From the destination to the relay, with the same address.
 	hopReply              // From the relay to the origin. The address is the destination node.
 	hopRefusal            // A request that the relay gives back, because it cannot reach the destination.
+	// hopServiceForward is the wire form of a hopForward with a credentialID, which follows the header.
+	hopServiceForward
 	hopCount
 )
 
-const headerBytes = 7
+const headerBytes, credentialBytes = 7, 8
 
 // envelope is the payload of a frame on transport.ChannelRelay.
 type envelope struct {
@@ -33,20 +35,35 @@ type envelope struct {
 	// A reply reports the load of both nodes that it has passed.
 	relayLoad, destinationLoad load
 	address                    uint32
+	// credentialID is that of the certificate of a request's origin (A2).
+	credentialID uint64
 	// The body is an encoded message.Message: decoded in an envelope that this process has created, or else encoded.
 	decoded *message.Message
 	encoded []byte
 }
 
 // SizeVT implements transport.Payload.
-func (e *envelope) SizeVT() int { return headerBytes + e.decoded.SizeVT() + len(e.encoded) }
+func (e *envelope) SizeVT() int { return e.getBodyOffset() + e.decoded.SizeVT() + len(e.encoded) }
+
+func (e *envelope) getBodyOffset() int {
+	//mutation:A2.forward false 2 of 2
+	if e.hop == hopForward && e.credentialID != 0 {
+		return headerBytes + credentialBytes
+	}
+	return headerBytes
+}
 
 // MarshalToSizedBufferVT implements transport.Payload.
 func (e *envelope) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 	buffer[0], buffer[1], buffer[2] = byte(e.hop), byte(e.relayLoad), byte(e.destinationLoad)
 	binary.BigEndian.PutUint32(buffer[3:], e.address)
-	byteCount, err := e.decoded.MarshalToSizedBufferVT(buffer[headerBytes:])
-	return headerBytes + byteCount + copy(buffer[headerBytes:], e.encoded), err
+	offset := e.getBodyOffset()
+	if offset > headerBytes {
+		buffer[0] = byte(hopServiceForward)
+		binary.BigEndian.PutUint64(buffer[headerBytes:], e.credentialID)
+	}
+	byteCount, err := e.decoded.MarshalToSizedBufferVT(buffer[offset:])
+	return offset + byteCount + copy(buffer[offset:], e.encoded), err
 }
 
 // parsePayload reads a payload that a peer with the given role has sent. The body aliases payload.
@@ -60,6 +77,12 @@ func (e *envelope) parsePayload(payload []byte, sender credentials.Role) error {
 	}
 	if e.hop >= hopCount || e.hop != hopRequest && sender != credentials.RoleStorage {
 		return fmt.Errorf("role %s may not send a relay envelope with hop %d", sender, e.hop)
+	}
+	if e.hop == hopServiceForward {
+		if len(e.encoded) < credentialBytes {
+			return fmt.Errorf("relay envelope has %d bytes, expected at least %d", len(payload), headerBytes+credentialBytes)
+		}
+		e.hop, e.credentialID, e.encoded = hopForward, binary.BigEndian.Uint64(e.encoded), e.encoded[credentialBytes:]
 	}
 	return nil
 }
@@ -86,6 +109,10 @@ func visitEnvelopes(connection *transport.Connection, frames []transport.Frame, 
 		if err := received.parsePayload(frame.Payload, connection.GetPeer().Role); err != nil {
 			connection.Refuse(err)
 			return
+		}
+		if received.hop == hopRequest {
+			//mutation:A2.relayOrigin skip
+			received.credentialID = connection.GetPeer().CredentialID
 		}
 		visit(received)
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"time"
 
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -74,6 +75,8 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 func executeRequest(connection *transport.Connection, originID uint32, received *envelope, handler Handler) {
 	request := received.decodeBody()
 	if isRelayable(request) && max(connection.GetID(), uint64(originID)) <= maxConnectionID {
+		//mutation:A2.relayed replace received.credentialID => cmp.Or(request.CredentialId, received.credentialID)
+		request.CredentialId = cmp.Or(received.credentialID, request.CredentialId)
 		handler.HandleRequest(addressFlag|connection.GetID()<<connectionBits|uint64(originID), request)
 	}
 }

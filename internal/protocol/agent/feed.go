@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/feed"
@@ -206,6 +207,9 @@ func checkFeedSnapshot(body *message.SnapshotRequest, shard *record.Shard, log *
 		return &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "the snapshot does not belong to the feed"}
 	case log.FindFeed(body.FeedId) == nil && body.Action != message.SnapshotRequest_RELEASE:
 		return &message.Failure{Reason: message.Failure_FEED_NOT_FOUND}
+	//mutation:A3.snapshotPrefix false 2 of 2
+	case log.FindFeed(body.FeedId) != nil && !strings.HasPrefix(log.FindFeed(body.FeedId).KeyPrefix, body.KeyPrefix):
+		return &message.Failure{Reason: message.Failure_INVALID, Detail: "the feed has keys outside the request's prefix"}
 	case pin == nil && body.Action == message.SnapshotRequest_SCAN:
 		return &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"}
 	case pin == nil && body.Action == message.SnapshotRequest_PIN && pinCount >= maxSnapshotPins-1:

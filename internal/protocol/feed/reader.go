@@ -86,6 +86,8 @@ type Batch struct {
 
 // Reader merges the pages of the shards into whole transactions, in the order of commitTs (F10).
 type Reader struct {
+	// keyPrefix is that of the feed.
+	keyPrefix   string
 	config      ReaderConfig
 	request     Request
 	environment Environment
@@ -241,7 +243,7 @@ func (r *Reader) choosePosition(probeReplies []*message.Message) error {
 	r.position.CursorHeader = CursorHeader{
 		FeedID: definition.Id, HistoryDigest: xxhash.Sum64(histories), Timestamp: definition.StartTs, Partition: r.request.Partition,
 	}
-	r.clockTs = max(r.clockTs, definition.StartTs)
+	r.clockTs, r.keyPrefix = max(r.clockTs, definition.StartTs), definition.KeyPrefix
 	if given != nil {
 		if err := r.checkCursor(given); err != nil {
 			return err
@@ -297,7 +299,7 @@ func (r *Reader) requestPage(s *stream) {
 	s.isBusy = true
 	body := &message.FeedRequest{
 		FeedId: r.position.FeedID, AfterTs: max(s.throughTs, r.mergedTs), MaxBytes: uint32(r.config.PageBytes),
-		ScanStartTs: s.scanStartTs, ScanOwner: s.scanOwner, ClockTs: r.clockTs,
+		ScanStartTs: s.scanStartTs, ScanOwner: s.scanOwner, ClockTs: r.clockTs, KeyPrefix: r.keyPrefix,
 	}
 	r.callShard(&message.Message{Shard: uint32(s.shard), Body: &message.Message_Feed{Feed: body}}, func(reply *message.Message) {
 		page := reply.GetFeedReply()

@@ -36,6 +36,7 @@ type shardScan struct {
 func (s *snapshotReader) newRequest(action message.SnapshotRequest_Action) *message.SnapshotRequest {
 	return &message.SnapshotRequest{
 		Action: action, SnapshotTs: s.pinnedTs, FeedId: s.position.FeedID, LeaseMs: uint32((s.lookahead + s.config.SnapshotLease).Milliseconds()),
+		KeyPrefix: s.keyPrefix,
 	}
 }
 

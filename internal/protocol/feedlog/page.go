@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -95,10 +96,13 @@ func (p *Page) AddSegments(result kv.ScanResult, isLate bool) {
 }
 
 func (p *Page) findFailure() *message.Failure {
-	_, log := findFeed(p.log.stored, p.request.FeedId)
+	definition, log := findFeed(p.log.stored, p.request.FeedId)
 	switch {
 	case log == nil || log.IsIncomplete:
 		return &message.Failure{Reason: message.Failure_FEED_NOT_FOUND}
+	//mutation:A3.pagePrefix false
+	case !strings.HasPrefix(definition.GetKeyPrefix(), p.request.KeyPrefix):
+		return &message.Failure{Reason: message.Failure_INVALID, Detail: "the feed has keys outside the request's prefix"}
 	case log.TrimmedTs > p.request.AfterTs:
 		detail := fmt.Sprintf("the changes up to %s after it are deleted", hlc.SubtractTimestamps(log.TrimmedTs, p.request.AfterTs))
 		return &message.Failure{Reason: message.Failure_FEED_TRIMMED, Detail: detail}

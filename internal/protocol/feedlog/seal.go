@@ -71,10 +71,13 @@ func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
 	changes, block, sizeBytes := make([]record.Change, len(sealed)), &record.ChangeBlock{}, 0
 	for index, e := range sealed {
 		change := &changes[index]
-		change.Attempt, change.Timestamp, change.Writes = e.change.Attempt, e.commitTs, selectWrites(e.change.Writes, feed.KeyPrefix)
+		change.Timestamp, change.Writes = e.commitTs, selectWrites(e.change.Writes, feed.KeyPrefix)
 		if len(change.Writes) == 0 {
 			continue
 		}
+		// With the nonce, a consumer could retract the attempt's writes of other keys (A5).
+		//mutation:A5.nonce replace record.Attempt{ID: e.change.Attempt.Decode().ID}.Encode() => e.change.Attempt
+		change.Attempt = record.Attempt{ID: e.change.Attempt.Decode().ID}.Encode()
 		//mutation:F4.span false 2 of 3
 		if sizeBytes > 0 && (e.commitTs-block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes+e.sizeBytes > l.config.TargetRecordBytes) {
 			l.writeSegment(feed.Id, block, done)

@@ -428,6 +428,8 @@ const (
 	Failure_FEED_NOT_FOUND Failure_Reason = 20
 	// A transaction above after_ts may have been deleted (F7).
 	Failure_FEED_TRIMMED Failure_Reason = 21
+	// The request's credential does not permit it, or is revoked (A3, A4). `key` completes `detail`. Nothing was executed.
+	Failure_PERMISSION_DENIED Failure_Reason = 30
 )
 
 // Enum value maps for Failure_Reason.
@@ -447,6 +449,7 @@ var (
 		11: "CONFLICT",
 		20: "FEED_NOT_FOUND",
 		21: "FEED_TRIMMED",
+		30: "PERMISSION_DENIED",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -463,6 +466,7 @@ var (
 		"CONFLICT":           11,
 		"FEED_NOT_FOUND":     20,
 		"FEED_TRIMMED":       21,
+		"PERMISSION_DENIED":  30,
 	}
 )
 
@@ -508,6 +512,8 @@ type Message struct {
 	HasWaited bool `protobuf:"varint,15,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
 	// In a request.
 	TrafficClass TrafficClass `protobuf:"varint,40,opt,name=traffic_class,json=trafficClass,proto3,enum=jubilee.message.v1.TrafficClass" json:"traffic_class,omitempty"`
+	// In a request: the credential whose rights apply, or 0 for all rights. That of the origin's certificate replaces it (A2).
+	CredentialId uint64 `protobuf:"fixed64,110,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	// In the reply to a request that is not FOREGROUND: a FOREGROUND Read or Prepare arrived within the last second.
 	HasForegroundLoad bool `protobuf:"varint,41,opt,name=has_foreground_load,json=hasForegroundLoad,proto3" json:"has_foreground_load,omitempty"`
 	// In a reply: the agent's clock, within its ceiling. Every write to the shard with an originTs at or
@@ -624,6 +630,13 @@ func (x *Message) GetTrafficClass() TrafficClass {
 		return x.TrafficClass
 	}
 	return TrafficClass_FOREGROUND
+}
+
+func (x *Message) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
 }
 
 func (x *Message) GetHasForegroundLoad() bool {
@@ -3387,7 +3400,9 @@ type FeedRequest struct {
 	ScanStartTs uint64 `protobuf:"fixed64,4,opt,name=scan_start_ts,json=scanStartTs,proto3" json:"scan_start_ts,omitempty"`
 	ScanOwner   uint64 `protobuf:"fixed64,5,opt,name=scan_owner,json=scanOwner,proto3" json:"scan_owner,omitempty"`
 	// The agent moves its clock to this, so that no shard holds the others back. It affects only progress.
-	ClockTs       uint64 `protobuf:"fixed64,6,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	ClockTs uint64 `protobuf:"fixed64,6,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	// The request fails unless the feed's prefix begins with this, for which the node checks the credential (A3).
+	KeyPrefix     string `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3462,6 +3477,13 @@ func (x *FeedRequest) GetClockTs() uint64 {
 		return x.ClockTs
 	}
 	return 0
+}
+
+func (x *FeedRequest) GetKeyPrefix() string {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return ""
 }
 
 type FeedReply struct {
@@ -3580,8 +3602,10 @@ type SnapshotRequest struct {
 	FeedCatalog *record.FeedCatalog `protobuf:"bytes,21,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
 	// For UPDATE_FEEDS: shard 0 replaces only the catalog with this version.
 	PreviousCatalogVersion uint64 `protobuf:"varint,22,opt,name=previous_catalog_version,json=previousCatalogVersion,proto3" json:"previous_catalog_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With feed_id: as in FeedRequest.
+	KeyPrefix     string `protobuf:"bytes,30,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
@@ -3696,6 +3720,13 @@ func (x *SnapshotRequest) GetPreviousCatalogVersion() uint64 {
 		return x.PreviousCatalogVersion
 	}
 	return 0
+}
+
+func (x *SnapshotRequest) GetKeyPrefix() string {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return ""
 }
 
 type SnapshotReply struct {
@@ -3947,7 +3978,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xf8\x10\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x9d\x11\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -3955,7 +3986,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
 	"has_waited\x18\x0f \x01(\bR\thasWaited\x12E\n" +
-	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12.\n" +
+	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12#\n" +
+	"\rcredential_id\x18n \x01(\x06R\fcredentialId\x12.\n" +
 	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
 	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12\x14\n" +
 	"\x05owner\x182 \x01(\x06R\x05owner\x12\x1f\n" +
@@ -4217,7 +4249,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12)\n" +
 	"\x10registration_ids\x18\x03 \x03(\x04R\x0fregistrationIds\x12(\n" +
-	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xbc\x01\n" +
+	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xdb\x01\n" +
 	"\vFeedRequest\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x19\n" +
 	"\bafter_ts\x18\x02 \x01(\x06R\aafterTs\x12\x1b\n" +
@@ -4225,7 +4257,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rscan_start_ts\x18\x04 \x01(\x06R\vscanStartTs\x12\x1d\n" +
 	"\n" +
 	"scan_owner\x18\x05 \x01(\x06R\tscanOwner\x12\x19\n" +
-	"\bclock_ts\x18\x06 \x01(\x06R\aclockTs\"\x94\x02\n" +
+	"\bclock_ts\x18\x06 \x01(\x06R\aclockTs\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\n" +
+	" \x01(\tR\tkeyPrefix\"\x94\x02\n" +
 	"\tFeedReply\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x123\n" +
 	"\achanges\x18\x02 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x1d\n" +
@@ -4234,7 +4269,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\"\n" +
 	"\rscan_start_ts\x18\x05 \x01(\x06R\vscanStartTs\x12%\n" +
 	"\x0eblocking_shard\x18\x06 \x01(\rR\rblockingShard\x12\x19\n" +
-	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"\x94\x06\n" +
+	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"\xb3\x06\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -4250,7 +4285,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05items\x18\t \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12\x17\n" +
 	"\afeed_id\x18\x14 \x01(\x06R\x06feedId\x12A\n" +
 	"\ffeed_catalog\x18\x15 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\x128\n" +
-	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\"\xf3\x01\n" +
+	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x1e \x01(\tR\tkeyPrefix\"\xf3\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -4280,7 +4317,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
 	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
-	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xab\x05\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xc2\x05\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -4295,7 +4332,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fwaits_for_older\x18\v \x01(\bR\rwaitsForOlder\x12!\n" +
 	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\x12$\n" +
 	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\x125\n" +
-	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\"\x81\x02\n" +
+	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\"\x98\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -4312,7 +4349,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x12\f\n" +
 	"\bCONFLICT\x10\v\x12\x12\n" +
 	"\x0eFEED_NOT_FOUND\x10\x14\x12\x10\n" +
-	"\fFEED_TRIMMED\x10\x15*;\n" +
+	"\fFEED_TRIMMED\x10\x15\x12\x15\n" +
+	"\x11PERMISSION_DENIED\x10\x1e*;\n" +
 	"\fTrafficClass\x12\x0e\n" +
 	"\n" +
 	"FOREGROUND\x10\x00\x12\x0e\n" +

@@ -103,6 +103,8 @@ type Call struct {
 	CancelCause error
 	// Refusal, if set, ends a Read or Commit with that error, as a call that had no effect.
 	Refusal error
+	// CredentialID is that of each request. A coordinator sets it to the credential of its caller (A2).
+	CredentialID uint64
 	// Admission may be nil. A parked operation then resumes by itself.
 	Admission Admission
 	// Observations may be nil. The operation then publishes its observations itself.

@@ -22,6 +22,7 @@ var (
 	ErrIDReused         = errors.New("transaction ID was committed with different conditions or writes, or other after IDs")
 	ErrIDOutOfRange     = errors.New("transaction ID is out of range")
 	ErrInvalidArgument  = record.ErrInvalidArgument
+	ErrPermissionDenied = errors.New("permission denied")
 	ErrOverloaded       = errors.New("overloaded")
 	ErrShardUnavailable = errors.New("shard is unavailable")
 	ErrConflict         = errors.New("conflict with a concurrent transaction")
@@ -115,7 +116,7 @@ func (e *OutcomeUnknownError) Error() string {
 // Unwrap hides the classes of Cause that state that nothing was written.
 func (e *OutcomeUnknownError) Unwrap() []error {
 	return []error{ErrOutcomeUnknown, hideClasses(e.Cause,
-		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrItemFull,
+		ErrNotCommitted, ErrOverloaded, ErrInvalidArgument, ErrItemFull, ErrPermissionDenied,
 		ErrConditionFailed, ErrAborted, ErrIDReused, ErrPredecessorAborted)}
 }
 

@@ -251,7 +251,7 @@ func (c *Commit) startClosureCommit() bool {
 		c.finishOperation(ErrRestart)
 	case errors.Is(c.failure, ErrInvalidArgument):
 		c.confirmFailure() // The closure may have exceeded a limit because it saw its own earlier commit.
-	case errors.Is(c.failure, ErrOverloaded):
+	case matchesAny(c.failure, ErrOverloaded, ErrPermissionDenied):
 		c.finishRefused(c.failure)
 	case c.failure != nil:
 		c.cancelOperation(c.failure)

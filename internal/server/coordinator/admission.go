@@ -12,6 +12,8 @@ import (
 	"go.opentelemetry.io/otel/propagation"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/cluster/access"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -35,15 +37,17 @@ type admissionHandler struct {
 	budget  *budget
 	gate    *cpuGate
 
+	serviceTokens serviceTokens
+
 	callRefusal, byteRefusal, cpuRefusal *refusal
 }
 
 var errorWriter = connect.NewErrorWriter()
 
-func newAdmissionHandler(options Options, metrics *metrics) *admissionHandler {
+func newAdmissionHandler(options Options, metrics *metrics, tokens serviceTokens) *admissionHandler {
 	limitMessage := fmt.Sprintf("coordinator is at its limit of %d calls or %d bytes in progress", options.MaxCalls, options.MaxBufferedBytes)
 	return &admissionHandler{
-		metrics: metrics, options: options,
+		metrics: metrics, options: options, serviceTokens: tokens,
 		budget: newBudget(options.MaxCalls, options.MaxBufferedBytes), gate: newCPUGate(runtime.GOMAXPROCS(0)),
 		callRefusal: newRefusal(metrics.callLimit, limitMessage),
 		byteRefusal: newRefusal(metrics.byteLimit, limitMessage),
@@ -81,32 +85,47 @@ func (h *admissionHandler) admitRequest(next http.Handler, contentType string) h
 	return h.newCallHandler(next, call)
 }
 
-// findTokenIndex returns the index of the bearer token in authorization among the API tokens, or -1.
-func (h *admissionHandler) findTokenIndex(authorization string) int {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return -1
+// getBearerToken returns the token in the value of a header Authorization, or "".
+func getBearerToken(authorization string) string {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return token
 	}
-	if index := h.options.APITokens.GetCurrent().FindIndex(token); index >= 0 {
+	return ""
+}
+
+// findTokenIndex returns the index of token among the cluster's own API tokens, or -1.
+func (h *admissionHandler) findTokenIndex(token string) int {
+	if index := h.options.APITokens.GetCurrent().FindIndex(token); index >= 0 || token == "" || access.IsServiceToken(token) {
 		return index
 	}
 	return h.options.APITokens.ReadLatest().FindIndex(token)
 }
 
 func (h *admissionHandler) isAuthenticated(authorization string) bool {
-	return h.findTokenIndex(authorization) >= 0
+	token := getBearerToken(authorization)
+	return h.findTokenIndex(token) >= 0 || h.serviceTokens.findCredential(token) != 0
 }
 
-// authenticateCaller checks the header Authorization against the tokens that are accepted now.
-func (h *admissionHandler) authenticateCaller(header http.Header) error {
-	switch index := h.findTokenIndex(header.Get("Authorization")); {
-	case index < 0:
-		h.metrics.unauthenticated.Inc()
-		return newAPIError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token`))
-	case index > 0:
-		h.metrics.alternateTokenCalls.Inc()
+// identifyCaller checks the header Authorization against the tokens that are accepted now. The ID 0 has all rights.
+func (h *admissionHandler) identifyCaller(header http.Header) (credentialID uint64, err error) {
+	token := getBearerToken(header.Get("Authorization"))
+	if index := h.findTokenIndex(token); index >= 0 {
+		if index > 0 {
+			h.metrics.alternateTokenCalls.Inc()
+		}
+		return 0, nil
 	}
-	return nil
+	if credentialID = h.serviceTokens.waitForCredential(token); credentialID == 0 {
+		h.metrics.unauthenticated.Inc()
+		return 0, newAPIError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token, or its credential is revoked`))
+	}
+	return credentialID, nil
+}
+
+// authenticateCaller repeats the check of identifyCaller during a stream.
+func (h *admissionHandler) authenticateCaller(header http.Header) error {
+	_, err := h.identifyCaller(header)
+	return err
 }
 
 func (h *admissionHandler) newCallHandler(next http.Handler, call admittedCall) http.HandlerFunc {
@@ -117,7 +136,8 @@ func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, write
 	body := &admittedBody{ReadCloser: request.Body, admittedCall: call, contentLength: request.ContentLength, controller: http.NewResponseController(writer)}
 	defer body.releaseCapacity()
 	defer body.upload.share.ReduceTo(0)
-	if err := h.authenticateCaller(request.Header); err != nil {
+	credentialID, err := h.identifyCaller(request.Header)
+	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writer.Header().Set("Connection", "close") // Otherwise an HTTP/1.1 reply waits for the body.
 		_ = errorWriter.Write(writer, request, err)
@@ -137,6 +157,10 @@ func (h *admissionHandler) serveCall(next http.Handler, call admittedCall, write
 		defer h.budget.streamCount.Add(-1)
 	}
 	ctx := request.Context()
+	//mutation:A2.apiToken false
+	if credentialID != 0 {
+		ctx = writerhost.AttachCredential(ctx, credentialID)
+	}
 	if request.Header["Traceparent"] != nil {
 		ctx = propagation.TraceContext{}.Extract(ctx, propagation.HeaderCarrier(request.Header))
 	}

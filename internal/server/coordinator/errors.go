@@ -24,6 +24,7 @@ var errorCodes = []struct {
 	{jubilee.ErrPredecessorAborted, connect.CodeFailedPrecondition},
 	{jubilee.ErrIDReused, connect.CodeAlreadyExists},
 	{jubilee.ErrInvalidArgument, connect.CodeInvalidArgument},
+	{jubilee.ErrPermissionDenied, connect.CodePermissionDenied},
 	{jubilee.ErrOverloaded, connect.CodeResourceExhausted},
 	{jubilee.ErrFeedNotFound, connect.CodeNotFound},
 	{jubilee.ErrCursorExpired, connect.CodeOutOfRange},

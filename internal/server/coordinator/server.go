@@ -85,7 +85,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	methods.workers = workerpool.New(methods.shutdown)
 	methods.watchCapacity = semaphore.NewWeighted(int64(options.MaxWatches))
 	methods.feedCapacity = semaphore.NewWeighted(int64(options.MaxFeedScans))
-	admission := newAdmissionHandler(options, methods.metrics)
+	admission := newAdmissionHandler(options, methods.metrics, newServiceTokens((*writerhost.Handle)(client)))
 	methods.gate = admission.gate
 	return &Server{options: options, service: methods, admission: admission}, nil
 }
@@ -127,7 +127,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) watchCluster(ctx context.Context) {
 	handle := (*writerhost.Handle)(s.service.client)
-	s.service.isolation.watchContact(ctx, func() bool { return handle.GetHost().PollContact() }, s.options.Logger)
+	s.service.isolation.watchContact(ctx, func() bool {
+		s.admission.serviceTokens.pollRevocations()
+		return handle.GetHost().PollContact()
+	}, s.options.Logger)
 }
 
 func (s *Server) getMaxConnectionAge() time.Duration {

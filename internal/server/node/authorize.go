@@ -1,12 +1,57 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/server/authorizer"
 )
+
+// authorizeRequests answers the requests that their credential does not permit, and returns the others.
+func authorizeRequests(a *authorizer.Authorizer, connection *transport.Connection, requests []*message.Message) []*message.Message {
+	certifiedID := connection.GetPeer().CredentialID
+	return slices.DeleteFunc(requests, func(request *message.Message) bool {
+		//mutation:A2.direct replace certifiedID => cmp.Or(request.CredentialId, certifiedID)
+		request.CredentialId = cmp.Or(certifiedID, request.CredentialId)
+		isPermitted, refusal := a.AuthorizeRequest(request)
+		if refusal != nil {
+			connection.Send(transport.ChannelProtocol, refusal, 0)
+		}
+		return !isPermitted
+	})
+}
+
+// newAuthorizer lets an agent node, whose table never changes, refuse every service credential.
+func (n *Node) newAuthorizer(current *topology.Placement) *authorizer.Authorizer {
+	isFixed := n.config.External.Store != nil
+	return authorizer.New(authorizer.Config{
+		HasComparedTable: func() bool { return isFixed || n.membership.isCurrent.Load() },
+		HasLatestTable:   func() bool { return isFixed || n.membership.hasCurrentTable() },
+		Logger:           n.config.Logger,
+	}, current.GetTable().GetCredentials())
+}
+
+func collectCredentialMetrics(sink metricSink, status *adminpb.NodeStatus) {
+	for _, load := range status.Credentials {
+		emitCount := func(name, help string, count uint64) {
+			sink.emitMetric(name, help, float64(count), "credential", load.Name)
+		}
+		emitCount("credential_requests_total", "Permitted requests that name keys.", load.Total.Requests)
+		emitCount("credential_read_keys_total", "Keys in permitted reads, once per round.", load.Total.ReadKeys)
+		emitCount("credential_written_keys_total", "Written keys in permitted commits, once per attempt.", load.Total.WrittenKeys)
+		emitCount("credential_denied_requests_total", "Requests that the credential does not permit.", load.Total.DeniedRequests)
+	}
+	var highestRate uint64
+	for _, hotKey := range status.ReadHotKeys {
+		highestRate = max(highestRate, hotKey.ReadsPerSecond)
+	}
+	sink.emitMetric("node_hottest_key_reads_per_second", "Highest rate at which one credential reads one key; 0 if no key is hot.", float64(highestRate))
+}
 
 // authorizeSnapshotRequests refuses the snapshot requests of every role but admin, since they list
 // keys and pin storage. It returns the other messages, and the EXPIRE_IDS of an import: a client can also abort any ID.

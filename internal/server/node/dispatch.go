@@ -22,6 +22,10 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 			messages = slices.DeleteFunc(messages, message.IsReply) // Only agents answer an agent.
 		}
 		n.routes.Observe(peerNode, messages)
+		if peerNode == 0 {
+			//mutation:A3.direct skip
+			messages = authorizeRequests(n.authorizer, connection, messages)
+		}
 		messages = authorizeSnapshotRequests(connection, messages)
 		refusals := n.agents.Deliver(agent.Address(connection.GetID()), messages)
 		for _, refusal := range refusals {

@@ -88,7 +88,7 @@ func (n *Node) GetPlacement() *topology.Placement { return n.membership.follower
 // ChangeMembership implements admin.Member.
 func (n *Node) ChangeMembership(ctx context.Context, change *topologypb.Change) error {
 	if n.store.Load() == nil {
-		return errors.New("a cluster with an outside store has a fixed membership")
+		return errors.New("a cluster with an outside store has a fixed membership, and no service credentials")
 	}
 	if change.GetSetSettings().GetAssumesNoDiskRollback() {
 		if err := n.transport.GetVersionGate().CheckFeature(storage.NoDiskRollbackFeature); err != nil {
@@ -117,6 +117,8 @@ func (n *Node) announceFallbackAddress(moved *topologypb.Change_SetAddress) {
 
 // applyPlacement passes a new table to every component.
 func (n *Node) applyPlacement(next *topology.Placement) {
+	//mutation:A4.newTable skip
+	n.authorizer.SetCredentials(next.GetTable().Credentials)
 	n.relays.SetPlacement(next)
 	n.routes.SetPlacement(next)
 	members := listMembers(next, n.config.NodeID)

@@ -62,6 +62,7 @@ func (m *monitoredNode) Collect(metrics chan<- prometheus.Metric) {
 	collectVersionMetrics(sink, status.Version)
 	collectReplicaMetrics(sink, status.Replicas)
 	collectAgentMetrics(sink, status.Replicas)
+	collectCredentialMetrics(sink, status)
 	m.accumulatePathCounts(status.Replicas)
 	for path, total := range m.pathTotals {
 		sink.emitMetric("agent_events_total", "Executions of each branch of the protocol, named by its rule.", float64(total), "event", path)

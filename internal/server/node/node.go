@@ -24,6 +24,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/server/agenthost"
+	"jubilee.example/jubilee/internal/server/authorizer"
 	"jubilee.example/jubilee/internal/server/gossip"
 	"jubilee.example/jubilee/internal/storage"
 )
@@ -73,6 +74,7 @@ type Node struct {
 	clusterTime *clustertime.Estimator
 	gossiper    *gossip.Gossiper
 	adminServer *admin.Server
+	authorizer  *authorizer.Authorizer
 	membership  membership
 	leaseState
 
@@ -122,6 +124,7 @@ func Start(config Config) (*Node, error) {
 	n.transport.Serve(listener)
 	ctx := n.workerContext
 	n.workers.Go(func() { n.gossiper.Run(ctx) })
+	n.workers.Go(func() { n.authorizer.MeasureRates(ctx) })
 	n.startMembership(ctx)
 	if err := n.startLeases(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -215,6 +218,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		n.agents.GetResolvedStateTable(), n.clusterTime)
 	n.gossiper.ListHostedShards = func() []int { return n.GetPlacement().GetShards(config.NodeID) }
 	n.initializeMembership(placement)
+	n.authorizer = n.newAuthorizer(placement)
 	n.adminServer = admin.NewServer(n)
 	return n
 }

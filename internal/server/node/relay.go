@@ -13,6 +13,13 @@ func (h relayHandler) HandleRequest(returnAddress uint64, request *message.Messa
 	if message.IsReply(request) { // Only agents answer an agent.
 		return
 	}
+	//mutation:A3.relayed false
+	if isPermitted, refusal := h.node.authorizer.AuthorizeRequest(request); !isPermitted {
+		if refusal != nil {
+			h.node.relays.SendReply(returnAddress, refusal)
+		}
+		return
+	}
 	for _, refusal := range h.node.agents.Deliver(agent.Address(returnAddress), []*message.Message{request}) {
 		h.node.relays.SendReply(returnAddress, refusal)
 	}

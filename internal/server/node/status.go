@@ -66,6 +66,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 	status.DiskDevice, status.DiskReadCount, status.DiskReadBytes, status.DiskWrittenBytes = disk.Device, disk.ReadCount, disk.ReadBytes, disk.WrittenBytes
 	n.addMembershipStatus(status)
 	status.Version = n.getVersionStatus()
+	status.Credentials, status.ReadHotKeys = n.authorizer.GetLoad()
 	status.Certificates, status.Key = n.getCertificateStatus(), n.getKeyStatus(ctx, options.GetKey())
 	if status.ClusterTimeMs != 0 {
 		status.ClockOffsetSeconds = float64(time.Now().UnixMilli()-status.ClusterTimeMs) / 1000

@@ -52,6 +52,7 @@ func listMutations() []mutation {
 		ticketMutations,
 		watchMutations,
 		feedMutations,
+		accessMutations,
 		continuousBackupMutations,
 		recoveryMutations,
 		offlineMutations,

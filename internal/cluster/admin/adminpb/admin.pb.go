@@ -931,10 +931,13 @@ type NodeStatus struct {
 	Replicas         []*ReplicaStatus `protobuf:"bytes,17,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	PlacementVersion uint64           `protobuf:"varint,30,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Set if the node runs the placement controller.
-	Controller    *ControllerStatus  `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
-	Certificates  *CertificateStatus `protobuf:"bytes,40,opt,name=certificates,proto3" json:"certificates,omitempty"`
-	Key           *KeyStatus         `protobuf:"bytes,41,opt,name=key,proto3" json:"key,omitempty"`
-	Version       *VersionStatus     `protobuf:"bytes,130,opt,name=version,proto3" json:"version,omitempty"`
+	Controller   *ControllerStatus  `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
+	Certificates *CertificateStatus `protobuf:"bytes,40,opt,name=certificates,proto3" json:"certificates,omitempty"`
+	Key          *KeyStatus         `protobuf:"bytes,41,opt,name=key,proto3" json:"key,omitempty"`
+	Version      *VersionStatus     `protobuf:"bytes,130,opt,name=version,proto3" json:"version,omitempty"`
+	// In ascending order of name.
+	Credentials   []*CredentialLoad `protobuf:"bytes,160,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	ReadHotKeys   []*ReadHotKey     `protobuf:"bytes,161,rep,name=read_hot_keys,json=readHotKeys,proto3" json:"read_hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1220,20 @@ func (x *NodeStatus) GetKey() *KeyStatus {
 func (x *NodeStatus) GetVersion() *VersionStatus {
 	if x != nil {
 		return x.Version
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCredentials() []*CredentialLoad {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetReadHotKeys() []*ReadHotKey {
+	if x != nil {
+		return x.ReadHotKeys
 	}
 	return nil
 }
@@ -2184,6 +2201,197 @@ func (x *ItemUsage) GetUsageRatio() float64 {
 	return 0
 }
 
+type CredentialLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Total         *RequestCounts         `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	PerSecond     *RequestCounts         `protobuf:"bytes,3,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CredentialLoad) Reset() {
+	*x = CredentialLoad{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CredentialLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CredentialLoad) ProtoMessage() {}
+
+func (x *CredentialLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CredentialLoad.ProtoReflect.Descriptor instead.
+func (*CredentialLoad) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CredentialLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CredentialLoad) GetTotal() *RequestCounts {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *CredentialLoad) GetPerSecond() *RequestCounts {
+	if x != nil {
+		return x.PerSecond
+	}
+	return nil
+}
+
+// RequestCounts counts what reaches a node, so also the further rounds and retransmissions of a call.
+type RequestCounts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that name keys, apart from the denied ones.
+	Requests       uint64 `protobuf:"varint,1,opt,name=requests,proto3" json:"requests,omitempty"`
+	ReadKeys       uint64 `protobuf:"varint,2,opt,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
+	WrittenKeys    uint64 `protobuf:"varint,3,opt,name=written_keys,json=writtenKeys,proto3" json:"written_keys,omitempty"`
+	DeniedRequests uint64 `protobuf:"varint,4,opt,name=denied_requests,json=deniedRequests,proto3" json:"denied_requests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RequestCounts) Reset() {
+	*x = RequestCounts{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestCounts) ProtoMessage() {}
+
+func (x *RequestCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
+func (*RequestCounts) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RequestCounts) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *RequestCounts) GetReadKeys() uint64 {
+	if x != nil {
+		return x.ReadKeys
+	}
+	return 0
+}
+
+func (x *RequestCounts) GetWrittenKeys() uint64 {
+	if x != nil {
+		return x.WrittenKeys
+	}
+	return 0
+}
+
+func (x *RequestCounts) GetDeniedRequests() uint64 {
+	if x != nil {
+		return x.DeniedRequests
+	}
+	return 0
+}
+
+// ReadHotKey is estimated from a sample.
+type ReadHotKey struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Credential     string                 `protobuf:"bytes,2,opt,name=credential,proto3" json:"credential,omitempty"`
+	ReadsPerSecond uint64                 `protobuf:"varint,3,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadHotKey) Reset() {
+	*x = ReadHotKey{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHotKey) ProtoMessage() {}
+
+func (x *ReadHotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHotKey.ProtoReflect.Descriptor instead.
+func (*ReadHotKey) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReadHotKey) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReadHotKey) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *ReadHotKey) GetReadsPerSecond() uint64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
 type HotKey struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2194,7 +2402,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2414,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2427,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HotKey) GetKey() string {
@@ -2311,7 +2519,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xe5\f\n" +
+	"durationMs\"\xed\r\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2359,7 +2567,9 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"controller\x12G\n" +
 	"\fcertificates\x18( \x01(\v2#.jubilee.admin.v1.CertificateStatusR\fcertificates\x12-\n" +
 	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\x12:\n" +
-	"\aversion\x18\x82\x01 \x01(\v2\x1f.jubilee.admin.v1.VersionStatusR\aversion\"Q\n" +
+	"\aversion\x18\x82\x01 \x01(\v2\x1f.jubilee.admin.v1.VersionStatusR\aversion\x12C\n" +
+	"\vcredentials\x18\xa0\x01 \x03(\v2 .jubilee.admin.v1.CredentialLoadR\vcredentials\x12A\n" +
+	"\rread_hot_keys\x18\xa1\x01 \x03(\v2\x1c.jubilee.admin.v1.ReadHotKeyR\vreadHotKeys\"Q\n" +
 	"\fDataEvidence\x12\x16\n" +
 	"\x06traces\x18\x01 \x03(\tR\x06traces\x12)\n" +
 	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"a\n" +
@@ -2464,7 +2674,24 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\tItemUsage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1f\n" +
 	"\vusage_ratio\x18\x02 \x01(\x01R\n" +
-	"usageRatio\"F\n" +
+	"usageRatio\"\x9b\x01\n" +
+	"\x0eCredentialLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
+	"\x05total\x18\x02 \x01(\v2\x1f.jubilee.admin.v1.RequestCountsR\x05total\x12>\n" +
+	"\n" +
+	"per_second\x18\x03 \x01(\v2\x1f.jubilee.admin.v1.RequestCountsR\tperSecond\"\x94\x01\n" +
+	"\rRequestCounts\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\x04R\brequests\x12\x1b\n" +
+	"\tread_keys\x18\x02 \x01(\x04R\breadKeys\x12!\n" +
+	"\fwritten_keys\x18\x03 \x01(\x04R\vwrittenKeys\x12'\n" +
+	"\x0fdenied_requests\x18\x04 \x01(\x04R\x0edeniedRequests\"h\n" +
+	"\n" +
+	"ReadHotKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x02 \x01(\tR\n" +
+	"credential\x12(\n" +
+	"\x10reads_per_second\x18\x03 \x01(\x04R\x0ereadsPerSecond\"F\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\rR\x0fwritesPerSecondB8Z6jubilee.example/jubilee/internal/cluster/admin/adminpbb\x06proto3"
@@ -2481,7 +2708,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
@@ -2504,11 +2731,14 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),       // 18: jubilee.admin.v1.ReplicaStatus
 	(*AgentStatus)(nil),         // 19: jubilee.admin.v1.AgentStatus
 	(*ItemUsage)(nil),           // 20: jubilee.admin.v1.ItemUsage
-	(*HotKey)(nil),              // 21: jubilee.admin.v1.HotKey
-	nil,                         // 22: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	nil,                         // 23: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 24: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 25: jubilee.topology.v1.Change
+	(*CredentialLoad)(nil),      // 21: jubilee.admin.v1.CredentialLoad
+	(*RequestCounts)(nil),       // 22: jubilee.admin.v1.RequestCounts
+	(*ReadHotKey)(nil),          // 23: jubilee.admin.v1.ReadHotKey
+	(*HotKey)(nil),              // 24: jubilee.admin.v1.HotKey
+	nil,                         // 25: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 26: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 27: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 28: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
@@ -2516,12 +2746,12 @@ var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
 	8,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
 	4,  // 4: jubilee.admin.v1.Request.accept_store_loss:type_name -> jubilee.admin.v1.StoreLossAcceptance
-	25, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	28, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 6: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
 	3,  // 7: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
 	12, // 8: jubilee.admin.v1.Request.raise_version_state:type_name -> jubilee.admin.v1.VersionState
 	10, // 9: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	22, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	25, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
 	5,  // 11: jubilee.admin.v1.NodeStatus.store_halt:type_name -> jubilee.admin.v1.StoreHalt
 	11, // 12: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
 	18, // 13: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
@@ -2529,17 +2759,21 @@ var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	14, // 15: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
 	15, // 16: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
 	13, // 17: jubilee.admin.v1.NodeStatus.version:type_name -> jubilee.admin.v1.VersionStatus
-	23, // 18: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	16, // 19: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	19, // 20: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	21, // 21: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	20, // 22: jubilee.admin.v1.AgentStatus.largest_item:type_name -> jubilee.admin.v1.ItemUsage
-	24, // 23: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 18: jubilee.admin.v1.NodeStatus.credentials:type_name -> jubilee.admin.v1.CredentialLoad
+	23, // 19: jubilee.admin.v1.NodeStatus.read_hot_keys:type_name -> jubilee.admin.v1.ReadHotKey
+	26, // 20: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	16, // 21: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	19, // 22: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	24, // 23: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	20, // 24: jubilee.admin.v1.AgentStatus.largest_item:type_name -> jubilee.admin.v1.ItemUsage
+	27, // 25: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	22, // 26: jubilee.admin.v1.CredentialLoad.total:type_name -> jubilee.admin.v1.RequestCounts
+	22, // 27: jubilee.admin.v1.CredentialLoad.per_second:type_name -> jubilee.admin.v1.RequestCounts
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -2565,7 +2799,7 @@ func file_jubilee_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

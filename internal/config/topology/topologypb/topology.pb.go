@@ -75,7 +75,7 @@ func (x Node_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_State.Descriptor instead.
 func (Node_State) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{1, 0}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{2, 0}
 }
 
 type Table struct {
@@ -90,7 +90,9 @@ type Table struct {
 	Shards   []*Shard  `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Settings *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Not set while every zone leads.
-	LeaderPolicy  *LeaderPolicy `protobuf:"bytes,10,opt,name=leader_policy,json=leaderPolicy,proto3" json:"leader_policy,omitempty"`
+	LeaderPolicy *LeaderPolicy `protobuf:"bytes,10,opt,name=leader_policy,json=leaderPolicy,proto3" json:"leader_policy,omitempty"`
+	// In ascending order of name.
+	Credentials   []*Credential `protobuf:"bytes,30,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,93 @@ func (x *Table) GetLeaderPolicy() *LeaderPolicy {
 	return nil
 }
 
+func (x *Table) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+// Credential restricts a service to some keys. It never changes.
+type Credential struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and not 0. A later credential with the same name has another.
+	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The SHA-256 hash of its API token.
+	TokenDigest  []byte   `protobuf:"bytes,3,opt,name=token_digest,json=tokenDigest,proto3" json:"token_digest,omitempty"`
+	ReadPrefixes []string `protobuf:"bytes,4,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`
+	// These keys are readable too.
+	WritePrefixes []string `protobuf:"bytes,5,rep,name=write_prefixes,json=writePrefixes,proto3" json:"write_prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credential) Reset() {
+	*x = Credential{}
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credential) ProtoMessage() {}
+
+func (x *Credential) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credential.ProtoReflect.Descriptor instead.
+func (*Credential) Descriptor() ([]byte, []int) {
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Credential) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Credential) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Credential) GetTokenDigest() []byte {
+	if x != nil {
+		return x.TokenDigest
+	}
+	return nil
+}
+
+func (x *Credential) GetReadPrefixes() []string {
+	if x != nil {
+		return x.ReadPrefixes
+	}
+	return nil
+}
+
+func (x *Credential) GetWritePrefixes() []string {
+	if x != nil {
+		return x.WritePrefixes
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -186,7 +275,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[1]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +287,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[1]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +300,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{1}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Node) GetId() uint32 {
@@ -286,7 +375,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[2]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +387,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[2]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +400,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{2}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shard) GetReplicas() []uint32 {
@@ -352,7 +441,7 @@ type ConfigurationHeader struct {
 
 func (x *ConfigurationHeader) Reset() {
 	*x = ConfigurationHeader{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +453,7 @@ func (x *ConfigurationHeader) String() string {
 func (*ConfigurationHeader) ProtoMessage() {}
 
 func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[3]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +466,7 @@ func (x *ConfigurationHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationHeader.ProtoReflect.Descriptor instead.
 func (*ConfigurationHeader) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ConfigurationHeader) GetGeneration() uint64 {
@@ -405,7 +494,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +506,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[4]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +519,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetSource() uint32 {
@@ -472,7 +561,7 @@ type LeaderPolicy struct {
 
 func (x *LeaderPolicy) Reset() {
 	*x = LeaderPolicy{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +573,7 @@ func (x *LeaderPolicy) String() string {
 func (*LeaderPolicy) ProtoMessage() {}
 
 func (x *LeaderPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[5]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +586,7 @@ func (x *LeaderPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderPolicy.ProtoReflect.Descriptor instead.
 func (*LeaderPolicy) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaderPolicy) GetZone() string {
@@ -530,7 +619,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +631,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[6]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +644,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetDeadNodeTimeoutMs() uint64 {
@@ -612,7 +701,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +713,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[7]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +726,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetVersion() uint64 {
@@ -724,7 +813,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +825,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[8]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +838,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetIsHealthy() bool {
@@ -806,7 +895,7 @@ type SpaceReport struct {
 
 func (x *SpaceReport) Reset() {
 	*x = SpaceReport{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +907,7 @@ func (x *SpaceReport) String() string {
 func (*SpaceReport) ProtoMessage() {}
 
 func (x *SpaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[9]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +920,7 @@ func (x *SpaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceReport.ProtoReflect.Descriptor instead.
 func (*SpaceReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpaceReport) GetReservableBytes() int64 {
@@ -858,6 +947,8 @@ type Change struct {
 	//	*Change_SetAddress_
 	//	*Change_SetSettings_
 	//	*Change_SetLeaderPolicy_
+	//	*Change_AddCredential
+	//	*Change_RemoveCredential
 	Body          isChange_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -865,7 +956,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +968,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[10]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +981,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetBody() isChange_Body {
@@ -945,6 +1036,24 @@ func (x *Change) GetSetLeaderPolicy() *Change_SetLeaderPolicy {
 	return nil
 }
 
+func (x *Change) GetAddCredential() *Credential {
+	if x != nil {
+		if x, ok := x.Body.(*Change_AddCredential); ok {
+			return x.AddCredential
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetRemoveCredential() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Change_RemoveCredential); ok {
+			return x.RemoveCredential
+		}
+	}
+	return 0
+}
+
 type isChange_Body interface {
 	isChange_Body()
 }
@@ -969,6 +1078,15 @@ type Change_SetLeaderPolicy_ struct {
 	SetLeaderPolicy *Change_SetLeaderPolicy `protobuf:"bytes,10,opt,name=set_leader_policy,json=setLeaderPolicy,proto3,oneof"`
 }
 
+type Change_AddCredential struct {
+	AddCredential *Credential `protobuf:"bytes,30,opt,name=add_credential,json=addCredential,proto3,oneof"`
+}
+
+type Change_RemoveCredential struct {
+	// The id of the credential to revoke.
+	RemoveCredential uint64 `protobuf:"fixed64,31,opt,name=remove_credential,json=removeCredential,proto3,oneof"`
+}
+
 func (*Change_AddNode_) isChange_Body() {}
 
 func (*Change_SetState_) isChange_Body() {}
@@ -978,6 +1096,10 @@ func (*Change_SetAddress_) isChange_Body() {}
 func (*Change_SetSettings_) isChange_Body() {}
 
 func (*Change_SetLeaderPolicy_) isChange_Body() {}
+
+func (*Change_AddCredential) isChange_Body() {}
+
+func (*Change_RemoveCredential) isChange_Body() {}
 
 type Change_AddNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -991,7 +1113,7 @@ type Change_AddNode struct {
 
 func (x *Change_AddNode) Reset() {
 	*x = Change_AddNode{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1125,7 @@ func (x *Change_AddNode) String() string {
 func (*Change_AddNode) ProtoMessage() {}
 
 func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[15]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1138,7 @@ func (x *Change_AddNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_AddNode.ProtoReflect.Descriptor instead.
 func (*Change_AddNode) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 0}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Change_AddNode) GetNode() *Node {
@@ -1044,7 +1166,7 @@ type Change_SetState struct {
 
 func (x *Change_SetState) Reset() {
 	*x = Change_SetState{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1178,7 @@ func (x *Change_SetState) String() string {
 func (*Change_SetState) ProtoMessage() {}
 
 func (x *Change_SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[16]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1191,7 @@ func (x *Change_SetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetState.ProtoReflect.Descriptor instead.
 func (*Change_SetState) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 1}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Change_SetState) GetId() uint32 {
@@ -1097,7 +1219,7 @@ type Change_SetAddress struct {
 
 func (x *Change_SetAddress) Reset() {
 	*x = Change_SetAddress{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1231,7 @@ func (x *Change_SetAddress) String() string {
 func (*Change_SetAddress) ProtoMessage() {}
 
 func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[17]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1244,7 @@ func (x *Change_SetAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetAddress.ProtoReflect.Descriptor instead.
 func (*Change_SetAddress) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 2}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *Change_SetAddress) GetId() uint32 {
@@ -1159,7 +1281,7 @@ type Change_SetSettings struct {
 
 func (x *Change_SetSettings) Reset() {
 	*x = Change_SetSettings{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[18]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1293,7 @@ func (x *Change_SetSettings) String() string {
 func (*Change_SetSettings) ProtoMessage() {}
 
 func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[18]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1306,7 @@ func (x *Change_SetSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetSettings.ProtoReflect.Descriptor instead.
 func (*Change_SetSettings) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 3}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{11, 3}
 }
 
 func (x *Change_SetSettings) GetDeadNodeTimeoutMs() uint64 {
@@ -1225,7 +1347,7 @@ type Change_SetLeaderPolicy struct {
 
 func (x *Change_SetLeaderPolicy) Reset() {
 	*x = Change_SetLeaderPolicy{}
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[19]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1359,7 @@ func (x *Change_SetLeaderPolicy) String() string {
 func (*Change_SetLeaderPolicy) ProtoMessage() {}
 
 func (x *Change_SetLeaderPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[19]
+	mi := &file_jubilee_topology_v1_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1372,7 @@ func (x *Change_SetLeaderPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_SetLeaderPolicy.ProtoReflect.Descriptor instead.
 func (*Change_SetLeaderPolicy) Descriptor() ([]byte, []int) {
-	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{10, 4}
+	return file_jubilee_topology_v1_topology_proto_rawDescGZIP(), []int{11, 4}
 }
 
 func (x *Change_SetLeaderPolicy) GetPolicy() *LeaderPolicy {
@@ -1264,7 +1386,7 @@ var File_jubilee_topology_v1_topology_proto protoreflect.FileDescriptor
 
 const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\"jubilee/topology/v1/topology.proto\x12\x13jubilee.topology.v1\"\xab\x02\n" +
+	"\"jubilee/topology/v1/topology.proto\x12\x13jubilee.topology.v1\"\xee\x02\n" +
 	"\x05Table\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12/\n" +
@@ -1272,7 +1394,15 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x1a.jubilee.topology.v1.ShardR\x06shards\x129\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1d.jubilee.topology.v1.SettingsR\bsettings\x12F\n" +
 	"\rleader_policy\x18\n" +
-	" \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\fleaderPolicy\"\xc1\x02\n" +
+	" \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\fleaderPolicy\x12A\n" +
+	"\vcredentials\x18\x1e \x03(\v2\x1f.jubilee.topology.v1.CredentialR\vcredentials\"\x9f\x01\n" +
+	"\n" +
+	"Credential\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\ftoken_digest\x18\x03 \x01(\fR\vtokenDigest\x12#\n" +
+	"\rread_prefixes\x18\x04 \x03(\tR\freadPrefixes\x12%\n" +
+	"\x0ewrite_prefixes\x18\x05 \x03(\tR\rwritePrefixes\"\xc1\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1344,7 +1474,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"shardBytes\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8c\b\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x85\t\n" +
 	"\x06Change\x12@\n" +
 	"\badd_node\x18\x01 \x01(\v2#.jubilee.topology.v1.Change.AddNodeH\x00R\aaddNode\x12C\n" +
 	"\tset_state\x18\x02 \x01(\v2$.jubilee.topology.v1.Change.SetStateH\x00R\bsetState\x12I\n" +
@@ -1352,7 +1482,9 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"setAddress\x12L\n" +
 	"\fset_settings\x18\x04 \x01(\v2'.jubilee.topology.v1.Change.SetSettingsH\x00R\vsetSettings\x12Y\n" +
 	"\x11set_leader_policy\x18\n" +
-	" \x01(\v2+.jubilee.topology.v1.Change.SetLeaderPolicyH\x00R\x0fsetLeaderPolicy\x1aY\n" +
+	" \x01(\v2+.jubilee.topology.v1.Change.SetLeaderPolicyH\x00R\x0fsetLeaderPolicy\x12H\n" +
+	"\x0eadd_credential\x18\x1e \x01(\v2\x1f.jubilee.topology.v1.CredentialH\x00R\raddCredential\x12-\n" +
+	"\x11remove_credential\x18\x1f \x01(\x06H\x00R\x10removeCredential\x1aY\n" +
 	"\aAddNode\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.jubilee.topology.v1.NodeR\x04node\x12\x1f\n" +
 	"\vreplaced_id\x18\x02 \x01(\rR\n" +
@@ -1392,57 +1524,60 @@ func file_jubilee_topology_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_topology_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_jubilee_topology_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_jubilee_topology_v1_topology_proto_goTypes = []any{
 	(Node_State)(0),                // 0: jubilee.topology.v1.Node.State
 	(*Table)(nil),                  // 1: jubilee.topology.v1.Table
-	(*Node)(nil),                   // 2: jubilee.topology.v1.Node
-	(*Shard)(nil),                  // 3: jubilee.topology.v1.Shard
-	(*ConfigurationHeader)(nil),    // 4: jubilee.topology.v1.ConfigurationHeader
-	(*Move)(nil),                   // 5: jubilee.topology.v1.Move
-	(*LeaderPolicy)(nil),           // 6: jubilee.topology.v1.LeaderPolicy
-	(*Settings)(nil),               // 7: jubilee.topology.v1.Settings
-	(*Message)(nil),                // 8: jubilee.topology.v1.Message
-	(*Report)(nil),                 // 9: jubilee.topology.v1.Report
-	(*SpaceReport)(nil),            // 10: jubilee.topology.v1.SpaceReport
-	(*Change)(nil),                 // 11: jubilee.topology.v1.Change
-	nil,                            // 12: jubilee.topology.v1.Message.OutageDurationsMsEntry
-	nil,                            // 13: jubilee.topology.v1.Report.ConvergedShardsEntry
-	nil,                            // 14: jubilee.topology.v1.Report.NewHistoriesEntry
-	nil,                            // 15: jubilee.topology.v1.SpaceReport.ShardBytesEntry
-	(*Change_AddNode)(nil),         // 16: jubilee.topology.v1.Change.AddNode
-	(*Change_SetState)(nil),        // 17: jubilee.topology.v1.Change.SetState
-	(*Change_SetAddress)(nil),      // 18: jubilee.topology.v1.Change.SetAddress
-	(*Change_SetSettings)(nil),     // 19: jubilee.topology.v1.Change.SetSettings
-	(*Change_SetLeaderPolicy)(nil), // 20: jubilee.topology.v1.Change.SetLeaderPolicy
+	(*Credential)(nil),             // 2: jubilee.topology.v1.Credential
+	(*Node)(nil),                   // 3: jubilee.topology.v1.Node
+	(*Shard)(nil),                  // 4: jubilee.topology.v1.Shard
+	(*ConfigurationHeader)(nil),    // 5: jubilee.topology.v1.ConfigurationHeader
+	(*Move)(nil),                   // 6: jubilee.topology.v1.Move
+	(*LeaderPolicy)(nil),           // 7: jubilee.topology.v1.LeaderPolicy
+	(*Settings)(nil),               // 8: jubilee.topology.v1.Settings
+	(*Message)(nil),                // 9: jubilee.topology.v1.Message
+	(*Report)(nil),                 // 10: jubilee.topology.v1.Report
+	(*SpaceReport)(nil),            // 11: jubilee.topology.v1.SpaceReport
+	(*Change)(nil),                 // 12: jubilee.topology.v1.Change
+	nil,                            // 13: jubilee.topology.v1.Message.OutageDurationsMsEntry
+	nil,                            // 14: jubilee.topology.v1.Report.ConvergedShardsEntry
+	nil,                            // 15: jubilee.topology.v1.Report.NewHistoriesEntry
+	nil,                            // 16: jubilee.topology.v1.SpaceReport.ShardBytesEntry
+	(*Change_AddNode)(nil),         // 17: jubilee.topology.v1.Change.AddNode
+	(*Change_SetState)(nil),        // 18: jubilee.topology.v1.Change.SetState
+	(*Change_SetAddress)(nil),      // 19: jubilee.topology.v1.Change.SetAddress
+	(*Change_SetSettings)(nil),     // 20: jubilee.topology.v1.Change.SetSettings
+	(*Change_SetLeaderPolicy)(nil), // 21: jubilee.topology.v1.Change.SetLeaderPolicy
 }
 var file_jubilee_topology_v1_topology_proto_depIdxs = []int32{
-	2,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
-	3,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
-	7,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
-	6,  // 3: jubilee.topology.v1.Table.leader_policy:type_name -> jubilee.topology.v1.LeaderPolicy
-	0,  // 4: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
-	5,  // 5: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
-	9,  // 6: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
-	12, // 7: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
-	18, // 8: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	13, // 9: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
-	10, // 10: jubilee.topology.v1.Report.space:type_name -> jubilee.topology.v1.SpaceReport
-	14, // 11: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
-	15, // 12: jubilee.topology.v1.SpaceReport.shard_bytes:type_name -> jubilee.topology.v1.SpaceReport.ShardBytesEntry
-	16, // 13: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
-	17, // 14: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
-	18, // 15: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
-	19, // 16: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
-	20, // 17: jubilee.topology.v1.Change.set_leader_policy:type_name -> jubilee.topology.v1.Change.SetLeaderPolicy
-	2,  // 18: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
-	0,  // 19: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
-	6,  // 20: jubilee.topology.v1.Change.SetLeaderPolicy.policy:type_name -> jubilee.topology.v1.LeaderPolicy
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 0: jubilee.topology.v1.Table.nodes:type_name -> jubilee.topology.v1.Node
+	4,  // 1: jubilee.topology.v1.Table.shards:type_name -> jubilee.topology.v1.Shard
+	8,  // 2: jubilee.topology.v1.Table.settings:type_name -> jubilee.topology.v1.Settings
+	7,  // 3: jubilee.topology.v1.Table.leader_policy:type_name -> jubilee.topology.v1.LeaderPolicy
+	2,  // 4: jubilee.topology.v1.Table.credentials:type_name -> jubilee.topology.v1.Credential
+	0,  // 5: jubilee.topology.v1.Node.state:type_name -> jubilee.topology.v1.Node.State
+	6,  // 6: jubilee.topology.v1.Shard.move:type_name -> jubilee.topology.v1.Move
+	10, // 7: jubilee.topology.v1.Message.report:type_name -> jubilee.topology.v1.Report
+	13, // 8: jubilee.topology.v1.Message.outage_durations_ms:type_name -> jubilee.topology.v1.Message.OutageDurationsMsEntry
+	19, // 9: jubilee.topology.v1.Message.fallback_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	14, // 10: jubilee.topology.v1.Report.converged_shards:type_name -> jubilee.topology.v1.Report.ConvergedShardsEntry
+	11, // 11: jubilee.topology.v1.Report.space:type_name -> jubilee.topology.v1.SpaceReport
+	15, // 12: jubilee.topology.v1.Report.new_histories:type_name -> jubilee.topology.v1.Report.NewHistoriesEntry
+	16, // 13: jubilee.topology.v1.SpaceReport.shard_bytes:type_name -> jubilee.topology.v1.SpaceReport.ShardBytesEntry
+	17, // 14: jubilee.topology.v1.Change.add_node:type_name -> jubilee.topology.v1.Change.AddNode
+	18, // 15: jubilee.topology.v1.Change.set_state:type_name -> jubilee.topology.v1.Change.SetState
+	19, // 16: jubilee.topology.v1.Change.set_address:type_name -> jubilee.topology.v1.Change.SetAddress
+	20, // 17: jubilee.topology.v1.Change.set_settings:type_name -> jubilee.topology.v1.Change.SetSettings
+	21, // 18: jubilee.topology.v1.Change.set_leader_policy:type_name -> jubilee.topology.v1.Change.SetLeaderPolicy
+	2,  // 19: jubilee.topology.v1.Change.add_credential:type_name -> jubilee.topology.v1.Credential
+	3,  // 20: jubilee.topology.v1.Change.AddNode.node:type_name -> jubilee.topology.v1.Node
+	0,  // 21: jubilee.topology.v1.Change.SetState.state:type_name -> jubilee.topology.v1.Node.State
+	7,  // 22: jubilee.topology.v1.Change.SetLeaderPolicy.policy:type_name -> jubilee.topology.v1.LeaderPolicy
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_topology_v1_topology_proto_init() }
@@ -1450,21 +1585,23 @@ func file_jubilee_topology_v1_topology_proto_init() {
 	if File_jubilee_topology_v1_topology_proto != nil {
 		return
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[10].OneofWrappers = []any{
+	file_jubilee_topology_v1_topology_proto_msgTypes[11].OneofWrappers = []any{
 		(*Change_AddNode_)(nil),
 		(*Change_SetState_)(nil),
 		(*Change_SetAddress_)(nil),
 		(*Change_SetSettings_)(nil),
 		(*Change_SetLeaderPolicy_)(nil),
+		(*Change_AddCredential)(nil),
+		(*Change_RemoveCredential)(nil),
 	}
-	file_jubilee_topology_v1_topology_proto_msgTypes[18].OneofWrappers = []any{}
+	file_jubilee_topology_v1_topology_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_topology_v1_topology_proto_rawDesc), len(file_jubilee_topology_v1_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,7 @@ import (
 var isFinalByCode = map[connect.Code]bool{
 	connect.CodeFailedPrecondition: true, connect.CodeAborted: true, connect.CodeAlreadyExists: true,
 	connect.CodeOutOfRange: false, connect.CodeInvalidArgument: false, connect.CodeUnauthenticated: false, connect.CodeResourceExhausted: false,
+	connect.CodePermissionDenied: false,
 }
 
 // NewRejection returns nil if code leaves the outcome unknown.

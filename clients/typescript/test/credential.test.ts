@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { Client, deleteKey, JubileeError, NotCommittedError, OutcomeUnknownError, putValue } from "../src/index.js";
+import { startCluster } from "./cluster.js";
+
+const cluster = await startCluster("--shards=4");
+after(() => cluster.stop());
+
+function runCommand(...parameters: string[]): string {
+  return execFileSync(cluster.binaryPath, [...parameters, "--json", "--config", `${cluster.directory}/data/cluster.yaml`], { encoding: "utf8" });
+}
+
+test("a denied call has no effect, and leaves the session usable", { timeout: 120_000 }, async (t) => {
+  runCommand("feed", "create", "all");
+  const apiToken = JSON.parse(runCommand("credential", "add", "search", "--read=card/", "--write=outbox/")).api_token;
+  const client = new Client({ urls: cluster.urls, apiToken, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const [session, denial, writes] = [client.newSession(), { code: "permission_denied" }, [putValue("outbox/1", ""), deleteKey("acl/7")]];
+  await assert.rejects(session.read({ keys: ["acl/7"] }), denial);
+  await assert.rejects(session.watchItems({ keys: ["acl/7"] })[Symbol.asyncIterator]().next(), denial);
+  await assert.rejects(client.scanChanges({ feed: "all" })[Symbol.asyncIterator]().next(), denial);
+  await assert.rejects(session.commit({ writes }), (error) => error instanceof NotCommittedError && error.code === denial.code);
+  await assert.rejects(session.commit({ writes, transactionId: await client.newTransactionId("outbox/1") }),
+    (error) => error instanceof JubileeError && !(error instanceof OutcomeUnknownError) && error.code === denial.code);
+  assert.deepEqual(session.getUnknownCommits(), []);
+  assert.equal((await session.read({ keys: ["outbox/1"] }))[0].exists, false);
+  await session.commit({ writes: [putValue("outbox/1", "")] });
+
+  runCommand("credential", "revoke", "search");
+  await assert.rejects(session.read({ keys: ["card/1"] }), { code: /permission_denied|unauthenticated/ });
+});

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/client/feedadmin"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/cluster/access"
+	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/testtier"
+)
+
+// relayHeaderBytes is the size of an envelope's header, whose first byte is its hop and whose last four are a node.
+const relayHeaderBytes = 7
+
+// service sends its own messages with the certificate of one credential.
+type service struct {
+	*testCluster
+	id      uint64
+	network *transport.Transport
+}
+
+func (c *testCluster) addService(name, readPrefix string) service {
+	credential, _, err := access.NewCredential(name, []string{readPrefix}, nil)
+	require.NoError(c.t, err)
+	writeFiles, err := credentials.IssueServiceCertificate(c.Config, name, credential.Id)
+	require.NoError(c.t, err)
+	_, err = writeFiles()
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.admin.AddCredential(c.ctx, credential))
+	_, err = c.admin.WaitForTable(c.ctx)
+	require.NoError(c.t, err)
+	loaded, err := credentials.Load(c.Config, credentials.Identity{Role: credentials.RoleClient, ServiceName: name})
+	require.NoError(c.t, err)
+	network := transport.New(transport.Config{Cluster: c.Config, Credentials: loaded})
+	c.t.Cleanup(network.Close)
+	return service{c, credential.Id, network}
+}
+
+// sendRequest returns the first reply that is not about routing. selectRelay maps the shard's leader to a relay, or to 0.
+func (s service) sendRequest(request *message.Message, selectRelay func(leader topology.NodeID) topology.NodeID) *message.Message {
+	for ; ; time.Sleep(redirectDelay) {
+		require.NoError(s.t, s.ctx.Err())
+		leader := s.admin.GetClusterStatus(s.ctx, nil).Shards[request.Shard].Leader
+		if leader == 0 {
+			continue
+		}
+		reply := s.sendCopy(request, leader, selectRelay(leader))
+		if reply != nil && reply.GetFailure().GetReason() != message.Failure_NOT_OWNER {
+			return reply
+		}
+	}
+}
+
+func (s service) sendCopy(request *message.Message, leader, relay topology.NodeID) *message.Message {
+	payload, err := request.MarshalVT()
+	require.NoError(s.t, err)
+	node, channel, offset := leader, transport.ChannelProtocol, 0
+	if relay != 0 {
+		node, channel, offset = relay, transport.ChannelRelay, relayHeaderBytes
+		payload = slices.Concat(binary.BigEndian.AppendUint32(make([]byte, 3), leader), payload)
+	}
+	replies := make(chan *message.Message, 16)
+	connection, err := s.network.Dial(s.ctx, node, func(_ *transport.Connection, frames []transport.Frame) {
+		for _, frame := range frames {
+			if reply := new(message.Message); frame.Channel == channel && reply.UnmarshalVT(frame.Payload[offset:]) == nil {
+				replies <- reply
+			}
+		}
+	})
+	require.NoError(s.t, err)
+	defer connection.Close()
+	connection.Send(channel, transport.Bytes(payload), 0)
+	select {
+	case reply := <-replies:
+		return reply
+	case <-time.After(5 * replyTimeout):
+		return nil
+	}
+}
+
+func selectNoRelay(topology.NodeID) topology.NodeID { return 0 }
+
+func TestCertificateDecidesTheRightsOnEveryPath(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	c := startTestCluster(t, false)
+	search, auditor := c.addService("search", "card/"), c.addService("auditor", "")
+	checkPaths := func(key string, expected message.Failure_Reason) {
+		for path, selectRelay := range map[string]func(topology.NodeID) topology.NodeID{
+			"direct":              selectNoRelay,
+			"leader as relay":     func(leader topology.NodeID) topology.NodeID { return leader },
+			"other node as relay": func(leader topology.NodeID) topology.NodeID { return leader%3 + 1 },
+		} {
+			for _, claimedID := range []uint64{0, auditor.id} {
+				request := newRead(key)
+				request.CredentialId = claimedID
+				require.Equal(t, expected, search.sendRequest(request, selectRelay).GetFailure().GetReason(), "%s, key %s, ID %x", path, key, claimedID)
+			}
+		}
+	}
+	checkPaths("card/1", message.Failure_REASON_UNSPECIFIED)
+	checkPaths("acl/7", message.Failure_PERMISSION_DENIED)
+
+	isFound, err := c.admin.RevokeCredential(c.ctx, "search")
+	require.NoError(t, err)
+	require.True(t, isFound)
+	c.addService("search", "card/") // The name does not revive the earlier certificate.
+	checkPaths("card/1", message.Failure_PERMISSION_DENIED)
+}
+
+func TestFeedIsReadableOnlyUnderItsOwnPrefix(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	c := startTestCluster(t, false)
+	search, auditor := c.addService("search", "card/"), c.addService("auditor", "")
+	feeds, err := feedadmin.Open(c.Config, (*router.Factory).NewAdminClient)
+	require.NoError(t, err)
+	defer feeds.Close()
+	require.NoError(t, feeds.CreateFeed(c.ctx, feedadmin.Settings{Name: "all", Retention: time.Hour, MaxShardBytes: 1 << 30}))
+	c.commitValue("acl/7", "secret")
+
+	shard := uint32(record.GetKeyShard("acl/7", testShardCount))
+	newPage := func(body *message.FeedRequest) *message.Message {
+		return &message.Message{Shard: shard, Body: &message.Message_Feed{Feed: body}}
+	}
+	definition := search.sendRequest(newPage(&message.FeedRequest{}), selectNoRelay).GetFeedReply().State.Catalog.Feeds[0]
+	for prefix, expected := range map[string]message.Failure_Reason{"": message.Failure_PERMISSION_DENIED, "card/": message.Failure_INVALID} {
+		pin := &message.SnapshotRequest{Action: message.SnapshotRequest_PIN, FeedId: definition.Id, KeyPrefix: prefix, SnapshotTs: 1 << 50, LeaseMs: 1000}
+		for _, request := range []*message.Message{
+			newPage(&message.FeedRequest{FeedId: definition.Id, AfterTs: definition.StartTs, KeyPrefix: prefix}),
+			{Shard: shard, Body: &message.Message_Snapshot{Snapshot: pin}},
+		} {
+			failure := search.sendRequest(request, selectNoRelay).GetFailure()
+			require.Equal(t, expected, failure.GetReason(), "%v", request)
+			require.Contains(t, failure.Detail, "prefix")
+		}
+	}
+
+	var changes []*record.Change
+	transporttest.WaitUntil(t, "the feed has the write", func() bool {
+		page := newPage(&message.FeedRequest{FeedId: definition.Id, AfterTs: definition.StartTs, MaxBytes: 1 << 20})
+		changes = auditor.sendRequest(page, selectNoRelay).GetFeedReply().GetChanges()
+		return len(changes) > 0
+	})
+	require.Zero(t, changes[0].Attempt.Nonce)
+}
