@@ -88,4 +88,5 @@ The test now waits until that node serves a shard, and then makes the same asser
 | `TestSplitReadValidatesStableKeysAfterItsSynchronizedRound`; the mutations `V5.volatileKeys`, `V5.stableKeys` and `V5.stableReads` | Removed with their mechanism. A synchronized round has all keys again. `TestSplitReadEndsBesideWritesOfSmallItems` stays. |
 | `TestWideRequestBeyondLoadBudgetIsRefused` | Only a first read of whole items is refused. Its other two requests must now succeed, in `TestWideRequestOmitsUnusedContent`. |
 | `TestRestartedClosureEndsAlthoughItsPrefetchExceedsLoadBudget` | Single pages now fit, and cause no restart. A prefetch of whole items causes the one restart. |
+| `TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget` | That batch now fits, so it became `TestImportOverwritesItemsThatExceedTheLoadBudget`. `TestLoaderSplitsAnOverloadedCommit` tests the split. |
 | `TestRefusedReadContinuesInParts` | The part after a small reply is twice as long. |

@@ -59,8 +59,9 @@ type loader struct {
 	joinsOtherRuns bool
 	// initialFields are further fields of a new progress item.
 	initialFields map[string][]byte
-	// sendRead is Session.Read, except in tests.
-	sendRead func(*jubilee.Session, context.Context, jubilee.ReadRequest) (jubilee.ReadResult, error)
+	// sendRead and sendCommit are Session.Read and Session.Commit, except in tests.
+	sendRead   func(*jubilee.Session, context.Context, jubilee.ReadRequest) (jubilee.ReadResult, error)
+	sendCommit func(*jubilee.Session, context.Context, jubilee.CommitRequest) (jubilee.CommitResult, error)
 }
 
 type loadItem struct {
@@ -76,7 +77,7 @@ func newLoader(client *jubilee.Client, operation string, digest []byte, policy C
 	return &loader{
 		client: client, operation: operation, options: options, policy: policy, meter: startMeter(operation, options), batchSizer: newBatchSizer(options.BatchSize),
 		progressKey: formatProgressKey(operation, digest), commitPermits: semaphore.NewWeighted(int64(options.Concurrency)), byteWindow: newByteWindow(options.Concurrency),
-		sendRead: (*jubilee.Session).Read,
+		sendRead: (*jubilee.Session).Read, sendCommit: (*jubilee.Session).Commit,
 	}
 }
 
@@ -138,7 +139,7 @@ func (l *loader) readItems(ctx context.Context, keys []jubilee.KeyRead) (items [
 // commitRequest may commit request twice, so it must be idempotent or have a condition that prevents it.
 func (l *loader) commitRequest(ctx context.Context, itemCount int, request jubilee.CommitRequest) error {
 	return l.retryCall(ctx, itemCount, func(ctx context.Context, session *jubilee.Session) error {
-		_, err := session.Commit(ctx, request)
+		_, err := l.sendCommit(session, ctx, request)
 		return err
 	})
 }

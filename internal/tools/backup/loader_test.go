@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,25 +14,20 @@ import (
 )
 
 // This test is not parallel, because the agents derive their load budget from the memory limit of the process.
-func TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget(t *testing.T) {
+func TestImportOverwritesItemsThatExceedTheLoadBudget(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	memoryLimit := debug.SetMemoryLimit(18 << 20)
 	c := startCluster(t, 1)
 	debug.SetMemoryLimit(memoryLimit)
-	var writes []jubilee.Write
 	var lines string
-	for index := 0; len(writes) < 5; index++ {
+	for index := 0; strings.Count(lines, "\n") < 5; index++ {
 		if key := fmt.Sprint(index); newPartitioning(1).getPartition(key) == 0 {
 			c.commitWrites(jubilee.PutValue(key, make([]byte, 900<<10)))
-			writes, lines = append(writes, jubilee.PutValue(key, []byte("refused"))), lines+fmt.Sprintf(`{"key":%q,"value":"new"}`+"\n", key)
+			lines += fmt.Sprintf(`{"key":%q,"value":"new"}`+"\n", key)
 		}
 	}
 	c.restartAgents()
-	_, err := c.client.NewSession().Commit(t.Context(), jubilee.CommitRequest{Writes: writes})
-	require.ErrorIs(t, err, jubilee.ErrOverloaded)
-
-	c.restartAgents()
-	_, err = c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), SourceOther, ConflictOverwrite, newOptions().Options)
+	_, err := c.Import(t.Context(), c.client, writeTemporaryFile(t, lines), SourceOther, ConflictOverwrite, newOptions().Options)
 	require.NoError(t, err)
 	require.Equal(t, sortLines(lines), c.exportLines())
 }
@@ -56,6 +52,33 @@ func TestLoaderSplitsAnOverloadedRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{5, 2, 3, 1, 2}, keyCounts)
 	require.Len(t, items, len(keys))
+	for index, key := range keys {
+		require.Equal(t, key, string(items[index].Value))
+	}
+}
+
+func TestLoaderSplitsAnOverloadedCommit(t *testing.T) {
+	t.Parallel()
+	c, keys := startCluster(t, 1), []string{"a", "b", "c", "d", "e"}
+	l := newLoader(c.client, "import", make([]byte, 32), ConflictFail, newOptions().Options)
+	defer l.meter.finishRun()
+	require.NoError(t, l.startLoad(t.Context(), func() error { return nil }))
+	var itemCounts []int
+	l.sendCommit = func(session *jubilee.Session, ctx context.Context, request jubilee.CommitRequest) (jubilee.CommitResult, error) {
+		itemCount := len(request.Writes) - 1 // One write is the progress.
+		if itemCounts = append(itemCounts, itemCount); itemCount > 2 {
+			return jubilee.CommitResult{}, jubilee.ErrOverloaded
+		}
+		return session.Commit(ctx, request)
+	}
+	p := l.newPartition(0, "line")
+	for index, key := range keys {
+		require.NoError(t, p.addItem(t.Context(), &loadItem{Write: jubilee.PutValue(key, []byte(key)), position: int64(index + 1)}))
+	}
+	require.NoError(t, p.commitBatch(t.Context()))
+	require.Equal(t, []int{5, 2, 2, 1}, itemCounts)
+	items, err := l.readItems(t.Context(), jubilee.SelectKeys(keys...))
+	require.NoError(t, err)
 	for index, key := range keys {
 		require.Equal(t, key, string(items[index].Value))
 	}
