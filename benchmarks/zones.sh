@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Applies faults to one zone of three under checked load. For each phase it prints the failed share, and each second's
-# commit p50, worse p99 in ms, and failed calls.
+# commit p50, worse p99 in ms, and failed calls. A phase of over a minute has the worst second of each 60th instead.
 # Usage: benchmarks/zones.sh JUBILEE_BINARY FAULT..., where FAULT is kill, pause, cut, power-loss or packet-loss.
 # It needs root, iproute2, nftables and jq, and runs in its own network namespaces. With at least 4 more cores than
 # STORAGE_NODES, each node has one core, and the clients have the others. The variables below set the size and the load.
@@ -87,9 +87,11 @@ done
 wait $bench_pid || tail -3 "$directory/bench.log" >&2
 
 jq -r --argjson normal "$normal_seconds" --argjson fault "$fault_seconds" --argjson return "$return_seconds" --args '
+  def get_p99: [.commit_p99_ms, .read_p99_ms] | max | round;
+  def merge_seconds: (length / 60 | ceil) as $count | [range(0; length; $count) as $first | .[$first:$first + $count] | max_by(get_p99) + {failed: (map(.failed) | add)}];
   def format_phase($name; $start; $length): .timeline[$start:$start + $length] |
     "\($name), \((map(.failed) | add) / (map(.failed + .succeeded) | add) * 1e5 | round / 1e3)% failed: " +
-    (map("\(.commit_p50_ms | round)/\([.commit_p99_ms, .read_p99_ms] | max | round)\(if .failed > 0 then "!\(.failed)" else "" end)") | join(" "));
+    (merge_seconds | map("\(.commit_p50_ms | round)/\(get_p99)\(if .failed > 0 then "!\(.failed)" else "" end)") | join(" "));
   format_phase("normal"; 0; $normal),
   (range($ARGS.positional | length) as $index | ($normal + $index * ($fault + $return)) as $start |
     format_phase($ARGS.positional[$index]; $start; $fault), format_phase("return"; $start + $fault; $return)),
