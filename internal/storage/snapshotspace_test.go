@@ -10,7 +10,6 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -179,24 +178,60 @@ func TestPausedMoveTransfersNothing(t *testing.T) {
 	})
 }
 
-// The writes take 100 KiB/s, and the link carries 20 KiB/s.
+// limitSnapshotChunks lets the network carry one chunk per 10 ticks, which is 20 KiB/s. observe gets every message.
+func (c *cluster) limitSnapshotChunks(observe func(sentMessage)) {
+	var linkIdleTime time.Time
+	c.network.setFilter(func(sent sentMessage) bool {
+		observe(sent)
+		chunkCount := len(sent.frame.SnapshotChunks)
+		if chunkCount == 0 || time.Now().Before(linkIdleTime) {
+			return chunkCount == 0
+		}
+		linkIdleTime = time.Now().Add(time.Duration(chunkCount) * 10 * testTick)
+		return true
+	})
+}
+
+// The writes take 100 KiB/s. With its retransmissions, the first round takes up to 13 s.
 func TestRebuildEndsOnALinkThatIsSlowerThanTheWrites(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithStaleNode(t, 1, 1<<20)
-		var linkIdleTime time.Time
-		c.network.setFilter(func(sent sentMessage) bool {
-			chunkCount := len(sent.frame.SnapshotChunks)
-			if chunkCount == 0 || time.Now().Before(linkIdleTime) {
-				return chunkCount == 0
+		c.limitSnapshotChunks(func(sentMessage) {})
+		c.startNodes(nodeC)
+		c.overwriteKeys(100, 15)
+		require.Positive(t, c.getStatus(nodeC).InstalledSnapshotCount)
+		c.network.setFilter(nil)
+		c.requireEqualReplicas()
+	})
+}
+
+func TestEachRoundOfASlowTransferIsInstalled(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithStaleNode(t, 1, 1<<20)
+		var earlyChunk atomic.Pointer[sentMessage]
+		var isComplete atomic.Bool
+		c.limitSnapshotChunks(func(sent sentMessage) {
+			if len(sent.frame.SnapshotChunks) > 0 && sent.frame.SnapshotChunks[0].SequenceNumber == 5 {
+				earlyChunk.Store(&sent)
 			}
-			linkIdleTime = time.Now().Add(time.Duration(chunkCount) * 10 * testTick)
-			return true
+			if slices.ContainsFunc(sent.frame.SnapshotAcks, (*storagepb.SnapshotAck).GetIsComplete) {
+				isComplete.Store(true)
+			}
 		})
 		c.startNodes(nodeC)
-		c.overwriteKeys(100, 10)
-		knownbug.ExpectFailure(t, "slow-rebuild-never-ends", func(t require.TestingT) {
-			require.Positive(t, c.getStatus(nodeC).InstalledSnapshotCount)
-		})
+		appliedIndex := c.machines[nodeA].getShardStatus(0).AppliedIndex - 1
+		for range 2 {
+			for second := 0; c.machines[nodeC].getShardStatus(0).AppliedIndex <= appliedIndex; second++ {
+				require.Less(t, second, 20, "no round was installed")
+				c.overwriteKeys(100, 1)
+			}
+			appliedIndex = c.machines[nodeC].getShardStatus(0).AppliedIndex
+			c.deliverMessage(*earlyChunk.Load())
+		}
+		require.False(t, isComplete.Load(), "the transfer continues")
+		c.crashNode(nodeC)
+		c.startNodes(nodeC)
+		c.waitUntil("the copy has survived", func() bool { return c.machines[nodeC].getShardStatus(0).AppliedIndex >= appliedIndex })
 		c.network.setFilter(nil)
 		c.requireEqualReplicas()
 	})

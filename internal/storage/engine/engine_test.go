@@ -73,9 +73,9 @@ func writeAndInstall(t *testing.T, fs vfs.FS) (durableStepCount int) {
 			return 0
 		}
 	}
-	writer := shards[1].NewSnapshotWriter([]byte("first round"))
+	writer := shards[1].NewSnapshotWriter([]byte("new"))
 	defer writer.Discard()
-	if writer.AddEntry([]byte("a"), 2, nil) != nil || writer.StartNextRound([]byte("new")) != nil || writer.AddEntry([]byte("b"), 3, nil) != nil {
+	if writer.AddEntry([]byte("a"), 2, nil) != nil || writer.AddEntry([]byte("b"), 3, nil) != nil {
 		return 1
 	}
 	require.Error(t, writer.AddEntry([]byte("b"), 4, nil))

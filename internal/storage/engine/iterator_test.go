@@ -58,17 +58,16 @@ func TestSnapshotRoundReadsABoundedNumberOfFlushes(t *testing.T) {
 		m.writeKeys(5, 0, 200)
 		require.NoError(t, m.Flush())
 	}
-	writer := receiver.NewSnapshotWriter(reader.State)
 	for hasChanges := true; hasChanges; {
 		hasChanges, err = reader.StartNextRound()
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(reader.iterator.inputs), maxMergeInputCount)
-		require.NoError(t, writer.StartNextRound(reader.State))
+		writer := receiver.NewIncrementalWriter(reader.State)
 		m.copyRound(reader, writer)
+		require.NoError(t, receiver.InstallSnapshot(writer))
 	}
 	reader.Close()
 	abandonedReader.Close()
-	require.NoError(t, receiver.InstallSnapshot(writer))
 	require.Equal(t, fmt.Sprint(m.version), string(receiver.getManifest().state))
 	m.requireContents(receiver)
 	require.NoError(t, m.Purge(t.Context()), "the closed readers pin no file")

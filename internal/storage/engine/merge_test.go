@@ -136,10 +136,10 @@ func TestSnapshotRoundsCarryTheChangesAcrossMerges(t *testing.T) {
 		hasChanges, err = reader.StartNextRound()
 		require.NoError(t, err)
 		require.Equal(t, round < 3, hasChanges)
-		require.NoError(t, writer.StartNextRound(reader.State))
+		require.NoError(t, receiver.InstallSnapshot(writer))
+		writer = receiver.NewIncrementalWriter(reader.State)
 	}
 	reader.Close()
-	require.NoError(t, receiver.InstallSnapshot(writer))
 	require.Equal(t, fmt.Sprint(m.version), string(receiver.getManifest().state))
 	m.requireContents(receiver)
 	require.NoError(t, m.Purge(t.Context()), "the closed reader pins no file")

@@ -182,75 +182,57 @@ func (r *SnapshotReader) Close() {
 	r.releaseFiles()
 }
 
-// SnapshotWriter writes each round of a SnapshotReader as a run that no manifest lists yet.
+// SnapshotWriter writes one round of a SnapshotReader as a run that no manifest lists yet.
 type SnapshotWriter struct {
-	state         []byte
-	startTime     time.Time
-	rounds        []*runWriter
-	record        Record
-	isIncremental bool
+	state     []byte
+	startTime time.Time
+	// run is the oldest of its shard, unless it has only changes.
+	run    *runWriter
+	record Record
 }
 
-// NewSnapshotWriter starts the first round, whose state is state.
+// NewSnapshotWriter starts a first round, whose state is state.
 func (s *Shard) NewSnapshotWriter(state []byte) *SnapshotWriter {
-	return &SnapshotWriter{state: state, startTime: time.Now(), rounds: []*runWriter{{shard: s, job: s.engine.startSnapshotJob(), isOldest: true}}}
+	return &SnapshotWriter{state: state, startTime: time.Now(), run: &runWriter{shard: s, job: s.engine.startSnapshotJob(), isOldest: true}}
 }
 
-// NewIncrementalWriter is NewSnapshotWriter for the changes that a reader returns after RestartFromKnownState.
+// NewIncrementalWriter is NewSnapshotWriter for the changes that a reader returns after RestartFromKnownState or StartNextRound.
 func (s *Shard) NewIncrementalWriter(state []byte) *SnapshotWriter {
-	return &SnapshotWriter{state: state, rounds: []*runWriter{{shard: s, job: s.engine.startSnapshotJob()}}, isIncremental: true}
+	return &SnapshotWriter{state: state, run: &runWriter{shard: s, job: s.engine.startSnapshotJob()}}
 }
 
-func (w *SnapshotWriter) getCurrentRound() *runWriter { return w.rounds[len(w.rounds)-1] }
-
-// StartNextRound starts the changes that lead to state.
-func (w *SnapshotWriter) StartNextRound(state []byte) error {
-	previous := w.getCurrentRound()
-	w.state, w.rounds = state, append(w.rounds, &runWriter{shard: previous.shard, job: previous.job})
-	return previous.finishFile()
-}
-
-// AddEntry adds one key to the current round. Its keys must be added in ascending order.
+// AddEntry adds one key. The keys must be added in ascending order.
 func (w *SnapshotWriter) AddEntry(key []byte, version kv.Version, value []byte) error {
 	w.record = append(startRecord(w.record[:0], key, version), value...)
-	return w.getCurrentRound().addRecord(w.record)
+	return w.run.addRecord(w.record)
 }
 
 // GetSize returns the size of the files so far, and of the data that awaits the next write.
 func (w *SnapshotWriter) GetSize() (writtenBytes, bufferedBytes int64) {
-	for _, round := range w.rounds {
-		writtenBytes += sumFileBytes(round.files) + round.current.GetBlockBytes()
-	}
-	return writtenBytes, int64(len(w.getCurrentRound().buffer))
+	return sumFileBytes(w.run.files) + w.run.current.GetBlockBytes(), int64(len(w.run.buffer))
 }
 
 // Discard deletes the files unless they were installed.
-func (w *SnapshotWriter) Discard() {
-	for _, round := range w.rounds {
-		round.discardFiles()
-	}
-}
+func (w *SnapshotWriter) Discard() { w.run.discardFiles() }
 
 // InstallSnapshot durably replaces the contents and the state of the shard by those that writer
 // has received. A crash leaves either all of the old contents or all of the new.
 func (s *Shard) InstallSnapshot(writer *SnapshotWriter) error {
-	if err := writer.getCurrentRound().finishFile(); err != nil {
+	if err := writer.run.finishFile(); err != nil {
 		return err
 	}
-	if writer.isIncremental {
+	isIncremental := !writer.run.isOldest
+	if isIncremental {
 		if err := s.flushWithoutPauses(); err != nil {
 			return err
 		}
 	}
 	defer s.lockFiles()()
 	next := s.engine.newEmptyManifest()
-	if next.state = writer.state; writer.startTime.Before(next.purgeTime) {
+	if next.state, next.runs = writer.state, writer.run.takeRuns(); writer.startTime.Before(next.purgeTime) {
 		next.purgeTime = writer.startTime
 	}
-	for _, round := range slices.Backward(writer.rounds) {
-		next.runs = append(next.runs, round.takeRuns()...)
-	}
-	if writer.isIncremental {
+	if isIncremental {
 		current := s.getManifest()
 		next.runs, next.purgeTime = append(next.runs, current.runs...), current.purgeTime
 	}

@@ -12,6 +12,8 @@ var placementMutations = []mutation{
 	{name: "failover.order", detector: "TestLostLeaderIsReplacedWithoutATickOrASplitVote", testPackage: storagePackage},
 	{name: "blocking.rateLimit", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
 	{name: "blocking.onlyWithoutMajority", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
+	{name: "snapshot.repeatedChunk", detector: "TestEachRoundOfASlowTransferIsInstalled", testPackage: storagePackage},
+	{name: "snapshot.earlierRound", detector: "TestEachRoundOfASlowTransferIsInstalled", testPackage: storagePackage},
 	{name: "blocking.priority", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
 	{name: "blocking.firstChunk", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
 	{name: "space.plannedMoves", detector: "TestNoMoveStartsWithoutDiskSpace", testPackage: "./internal/cluster/placement"},
