@@ -26,7 +26,7 @@ var (
 	ErrFeedDelayed = writerhost.ErrFeedDelayed
 )
 
-// Cursor is a position in a change feed: opaque, and safe in a header, URL or file. Any client can continue from it.
+// Cursor is a position in a change feed or a key scan: opaque, and safe in a header, URL or file. Any client can continue from it.
 type Cursor string
 
 // FeedStart selects where a consumer without a cursor starts.

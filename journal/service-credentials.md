@@ -32,7 +32,7 @@ The claim: a holder of a credential learns nothing of an unreadable key's item, 
 
 1. **Every request is checked under the right ID.** A client's frames reach an agent directly or through a relay, and both paths replace the ID before the check. A client cannot send a later hop, a reply, or a frame of the store, Raft, gossip or admin channels,
    as before. A coordinator attaches the ID to the context of the HTTP request, from which all its calls derive. By U2, every node has this release before the first credential exists; an earlier one also refuses the certificate's name.
-2. **Only Read, Prepare and the requests of feeds return or test items.** Each names its keys, or a prefix that the agent verifies. Referenced keys and the conditions of a read are Reads. A bounded addition is a condition.
+2. **Only Read, Prepare, key scans and the requests of feeds return or test items.** Each names its keys, or a prefix that the agent verifies or applies. Referenced keys and the conditions of a read are Reads. A bounded addition is a condition.
 3. **Writing implies reading.** A refusal for an overflow or a full item would otherwise reveal a counter or a size by binary search.
 4. **Only a Prepare creates a version,** so a Commit can apply only permitted writes. If one shard denies its Prepare, the library retracts the others. A client that commits anyway has written only keys that it may write.
 5. **Another attempt cannot be decided at a key.** A Resolve is believed without the status shard, so a forged one could drop a committed write. It needs the attempt's random 64-bit nonce.

@@ -130,7 +130,7 @@ func (x ScanChangesRequest_Start) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ScanChangesRequest_Start.Descriptor instead.
 func (ScanChangesRequest_Start) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5, 0}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type ReadRequest struct {
@@ -466,6 +466,138 @@ func (x *WatchResponse) GetError() *CallError {
 	return nil
 }
 
+type ScanKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all keys.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Empty for the first page, and otherwise that of the previous response.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Optional: divides the keys among `partition_count` workers. The index counts from 0.
+	PartitionIndex int32 `protobuf:"varint,3,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
+	PartitionCount int32 `protobuf:"varint,4,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ScanKeysRequest) Reset() {
+	*x = ScanKeysRequest{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanKeysRequest) ProtoMessage() {}
+
+func (x *ScanKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanKeysRequest.ProtoReflect.Descriptor instead.
+func (*ScanKeysRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScanKeysRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ScanKeysRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanKeysRequest) GetPartitionIndex() int32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *ScanKeysRequest) GetPartitionCount() int32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+type ScanKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,000. A page may have none, also if it is not the last.
+	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Cursor        string   `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IsLast        bool     `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanKeysResponse) Reset() {
+	*x = ScanKeysResponse{}
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanKeysResponse) ProtoMessage() {}
+
+func (x *ScanKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanKeysResponse.ProtoReflect.Descriptor instead.
+func (*ScanKeysResponse) Descriptor() ([]byte, []int) {
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ScanKeysResponse) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ScanKeysResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ScanKeysResponse) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type ScanChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the feed.
@@ -484,7 +616,7 @@ type ScanChangesRequest struct {
 
 func (x *ScanChangesRequest) Reset() {
 	*x = ScanChangesRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +628,7 @@ func (x *ScanChangesRequest) String() string {
 func (*ScanChangesRequest) ProtoMessage() {}
 
 func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[5]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +641,7 @@ func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
 func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScanChangesRequest) GetFeed() string {
@@ -570,7 +702,7 @@ type ScanChangesResponse struct {
 
 func (x *ScanChangesResponse) Reset() {
 	*x = ScanChangesResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +714,7 @@ func (x *ScanChangesResponse) String() string {
 func (*ScanChangesResponse) ProtoMessage() {}
 
 func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[6]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +727,7 @@ func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
 func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanChangesResponse) GetBatch() *ChangeBatch {
@@ -641,7 +773,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +785,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[7]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +798,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeBatch) GetCursor() string {
@@ -712,7 +844,7 @@ type CommittedTransaction struct {
 
 func (x *CommittedTransaction) Reset() {
 	*x = CommittedTransaction{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +856,7 @@ func (x *CommittedTransaction) String() string {
 func (*CommittedTransaction) ProtoMessage() {}
 
 func (x *CommittedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[8]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +869,7 @@ func (x *CommittedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedTransaction.ProtoReflect.Descriptor instead.
 func (*CommittedTransaction) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommittedTransaction) GetTransactionId() string {
@@ -787,7 +919,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +931,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[9]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +944,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Item) GetKey() string {
@@ -881,7 +1013,7 @@ type ReferencedItems struct {
 
 func (x *ReferencedItems) Reset() {
 	*x = ReferencedItems{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1025,7 @@ func (x *ReferencedItems) String() string {
 func (*ReferencedItems) ProtoMessage() {}
 
 func (x *ReferencedItems) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[10]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1038,7 @@ func (x *ReferencedItems) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferencedItems.ProtoReflect.Descriptor instead.
 func (*ReferencedItems) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReferencedItems) GetItems() []*Item {
@@ -934,7 +1066,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1078,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[11]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1091,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Condition) GetKey() string {
@@ -1065,7 +1197,7 @@ type FieldEquals struct {
 
 func (x *FieldEquals) Reset() {
 	*x = FieldEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1209,7 @@ func (x *FieldEquals) String() string {
 func (*FieldEquals) ProtoMessage() {}
 
 func (x *FieldEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[12]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1222,7 @@ func (x *FieldEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldEquals.ProtoReflect.Descriptor instead.
 func (*FieldEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FieldEquals) GetField() string {
@@ -1118,7 +1250,7 @@ type FieldExists struct {
 
 func (x *FieldExists) Reset() {
 	*x = FieldExists{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1262,7 @@ func (x *FieldExists) String() string {
 func (*FieldExists) ProtoMessage() {}
 
 func (x *FieldExists) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[13]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1275,7 @@ func (x *FieldExists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldExists.ProtoReflect.Descriptor instead.
 func (*FieldExists) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FieldExists) GetField() string {
@@ -1171,7 +1303,7 @@ type CounterEquals struct {
 
 func (x *CounterEquals) Reset() {
 	*x = CounterEquals{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1315,7 @@ func (x *CounterEquals) String() string {
 func (*CounterEquals) ProtoMessage() {}
 
 func (x *CounterEquals) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[14]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1328,7 @@ func (x *CounterEquals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterEquals.ProtoReflect.Descriptor instead.
 func (*CounterEquals) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CounterEquals) GetCounter() string {
@@ -1231,7 +1363,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1375,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[15]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1388,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Write) GetKey() string {
@@ -1364,7 +1496,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1508,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[16]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1521,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Put) GetValue() []byte {
@@ -1421,7 +1553,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1565,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[17]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1578,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
 }
 
 // SetField creates the key if it is absent.
@@ -1460,7 +1592,7 @@ type SetField struct {
 
 func (x *SetField) Reset() {
 	*x = SetField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1604,7 @@ func (x *SetField) String() string {
 func (*SetField) ProtoMessage() {}
 
 func (x *SetField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[18]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1617,7 @@ func (x *SetField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetField.ProtoReflect.Descriptor instead.
 func (*SetField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetField) GetField() string {
@@ -1511,7 +1643,7 @@ type DeleteField struct {
 
 func (x *DeleteField) Reset() {
 	*x = DeleteField{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1655,7 @@ func (x *DeleteField) String() string {
 func (*DeleteField) ProtoMessage() {}
 
 func (x *DeleteField) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[19]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1668,7 @@ func (x *DeleteField) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteField.ProtoReflect.Descriptor instead.
 func (*DeleteField) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteField) GetField() string {
@@ -1560,7 +1692,7 @@ type AddCounter struct {
 
 func (x *AddCounter) Reset() {
 	*x = AddCounter{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1704,7 @@ func (x *AddCounter) String() string {
 func (*AddCounter) ProtoMessage() {}
 
 func (x *AddCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[20]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1717,7 @@ func (x *AddCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddCounter.ProtoReflect.Descriptor instead.
 func (*AddCounter) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AddCounter) GetCounter() string {
@@ -1633,7 +1765,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1777,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[21]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1790,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitRequest) GetTransactionId() string {
@@ -1707,7 +1839,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1851,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[22]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1864,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitResponse) GetSessionToken() string {
@@ -1760,7 +1892,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1904,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[23]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1917,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SettleRequest) GetTransactionId() string {
@@ -1814,7 +1946,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1958,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[24]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1971,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SettleResponse) GetSessionToken() string {
@@ -1874,7 +2006,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2018,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[25]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2031,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetOutcomeRequest) GetTransactionId() string {
@@ -1928,7 +2060,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2072,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[26]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2085,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetOutcomeResponse) GetSessionToken() string {
@@ -1986,7 +2118,7 @@ type NewTransactionIdRequest struct {
 
 func (x *NewTransactionIdRequest) Reset() {
 	*x = NewTransactionIdRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2130,7 @@ func (x *NewTransactionIdRequest) String() string {
 func (*NewTransactionIdRequest) ProtoMessage() {}
 
 func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[27]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2143,7 @@ func (x *NewTransactionIdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdRequest.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NewTransactionIdRequest) GetHomeKey() string {
@@ -2032,7 +2164,7 @@ type NewTransactionIdResponse struct {
 
 func (x *NewTransactionIdResponse) Reset() {
 	*x = NewTransactionIdResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2176,7 @@ func (x *NewTransactionIdResponse) String() string {
 func (*NewTransactionIdResponse) ProtoMessage() {}
 
 func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[28]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2189,7 @@ func (x *NewTransactionIdResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewTransactionIdResponse.ProtoReflect.Descriptor instead.
 func (*NewTransactionIdResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NewTransactionIdResponse) GetTransactionId() string {
@@ -2089,7 +2221,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2233,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[29]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2246,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{29}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rejection) GetCode() string {
@@ -2148,7 +2280,7 @@ type FailedCondition struct {
 
 func (x *FailedCondition) Reset() {
 	*x = FailedCondition{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2292,7 @@ func (x *FailedCondition) String() string {
 func (*FailedCondition) ProtoMessage() {}
 
 func (x *FailedCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[30]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2305,7 @@ func (x *FailedCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedCondition.ProtoReflect.Descriptor instead.
 func (*FailedCondition) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{30}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FailedCondition) GetIndex() int32 {
@@ -2221,7 +2353,7 @@ type UnavailableShard struct {
 
 func (x *UnavailableShard) Reset() {
 	*x = UnavailableShard{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2365,7 @@ func (x *UnavailableShard) String() string {
 func (*UnavailableShard) ProtoMessage() {}
 
 func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[31]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2378,7 @@ func (x *UnavailableShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableShard.ProtoReflect.Descriptor instead.
 func (*UnavailableShard) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UnavailableShard) GetShard() int32 {
@@ -2270,7 +2402,7 @@ type ItemFull struct {
 
 func (x *ItemFull) Reset() {
 	*x = ItemFull{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2414,7 @@ func (x *ItemFull) String() string {
 func (*ItemFull) ProtoMessage() {}
 
 func (x *ItemFull) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[32]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2427,7 @@ func (x *ItemFull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemFull.ProtoReflect.Descriptor instead.
 func (*ItemFull) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ItemFull) GetKey() string {
@@ -2329,7 +2461,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2473,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[33]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2486,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExecuteRequest) GetCalls() []*Call {
@@ -2378,6 +2510,7 @@ type Call struct {
 	//	*Call_Settle
 	//	*Call_GetOutcome
 	//	*Call_NewTransactionId
+	//	*Call_ScanKeys
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2385,7 +2518,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2530,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[34]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2543,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Call) GetCallId() int64 {
@@ -2479,6 +2612,15 @@ func (x *Call) GetNewTransactionId() *NewTransactionIdRequest {
 	return nil
 }
 
+func (x *Call) GetScanKeys() *ScanKeysRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ScanKeys); ok {
+			return x.ScanKeys
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -2503,6 +2645,10 @@ type Call_NewTransactionId struct {
 	NewTransactionId *NewTransactionIdRequest `protobuf:"bytes,7,opt,name=new_transaction_id,json=newTransactionId,proto3,oneof"`
 }
 
+type Call_ScanKeys struct {
+	ScanKeys *ScanKeysRequest `protobuf:"bytes,8,opt,name=scan_keys,json=scanKeys,proto3,oneof"`
+}
+
 func (*Call_Read) isCall_Request() {}
 
 func (*Call_Commit) isCall_Request() {}
@@ -2512,6 +2658,8 @@ func (*Call_Settle) isCall_Request() {}
 func (*Call_GetOutcome) isCall_Request() {}
 
 func (*Call_NewTransactionId) isCall_Request() {}
+
+func (*Call_ScanKeys) isCall_Request() {}
 
 // ExecuteResponse holds the results of calls that have ended, in no particular order.
 type ExecuteResponse struct {
@@ -2523,7 +2671,7 @@ type ExecuteResponse struct {
 
 func (x *ExecuteResponse) Reset() {
 	*x = ExecuteResponse{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2683,7 @@ func (x *ExecuteResponse) String() string {
 func (*ExecuteResponse) ProtoMessage() {}
 
 func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[35]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2696,7 @@ func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{35}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExecuteResponse) GetResults() []*CallResult {
@@ -2569,6 +2717,7 @@ type CallResult struct {
 	//	*CallResult_Settle
 	//	*CallResult_GetOutcome
 	//	*CallResult_NewTransactionId
+	//	*CallResult_ScanKeys
 	Response      isCallResult_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2576,7 +2725,7 @@ type CallResult struct {
 
 func (x *CallResult) Reset() {
 	*x = CallResult{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2737,7 @@ func (x *CallResult) String() string {
 func (*CallResult) ProtoMessage() {}
 
 func (x *CallResult) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[36]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2750,7 @@ func (x *CallResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResult.ProtoReflect.Descriptor instead.
 func (*CallResult) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{36}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CallResult) GetCallId() int64 {
@@ -2672,6 +2821,15 @@ func (x *CallResult) GetNewTransactionId() *NewTransactionIdResponse {
 	return nil
 }
 
+func (x *CallResult) GetScanKeys() *ScanKeysResponse {
+	if x != nil {
+		if x, ok := x.Response.(*CallResult_ScanKeys); ok {
+			return x.ScanKeys
+		}
+	}
+	return nil
+}
+
 type isCallResult_Response interface {
 	isCallResult_Response()
 }
@@ -2700,6 +2858,10 @@ type CallResult_NewTransactionId struct {
 	NewTransactionId *NewTransactionIdResponse `protobuf:"bytes,7,opt,name=new_transaction_id,json=newTransactionId,proto3,oneof"`
 }
 
+type CallResult_ScanKeys struct {
+	ScanKeys *ScanKeysResponse `protobuf:"bytes,8,opt,name=scan_keys,json=scanKeys,proto3,oneof"`
+}
+
 func (*CallResult_Error) isCallResult_Response() {}
 
 func (*CallResult_Read) isCallResult_Response() {}
@@ -2711,6 +2873,8 @@ func (*CallResult_Settle) isCallResult_Response() {}
 func (*CallResult_GetOutcome) isCallResult_Response() {}
 
 func (*CallResult_NewTransactionId) isCallResult_Response() {}
+
+func (*CallResult_ScanKeys) isCallResult_Response() {}
 
 // CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
 type CallError struct {
@@ -2729,7 +2893,7 @@ type CallError struct {
 
 func (x *CallError) Reset() {
 	*x = CallError{}
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[37]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2905,7 @@ func (x *CallError) String() string {
 func (*CallError) ProtoMessage() {}
 
 func (x *CallError) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_v1_transaction_proto_msgTypes[37]
+	mi := &file_jubilee_v1_transaction_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2918,7 @@ func (x *CallError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallError.ProtoReflect.Descriptor instead.
 func (*CallError) Descriptor() ([]byte, []int) {
-	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{37}
+	return file_jubilee_v1_transaction_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CallError) GetCode() string {
@@ -2832,7 +2996,16 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\rWatchResponse\x124\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x18.jubilee.v1.ReadResponseR\bsnapshot\x129\n" +
 	"\finterruption\x18\x02 \x01(\v2\x15.jubilee.v1.CallErrorR\finterruption\x12+\n" +
-	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\"\xad\x02\n" +
+	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\"\x93\x01\n" +
+	"\x0fScanKeysRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
+	"\x0fpartition_index\x18\x03 \x01(\x05R\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\x04 \x01(\x05R\x0epartitionCount\"W\n" +
+	"\x10ScanKeysResponse\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xad\x02\n" +
 	"\x12ScanChangesRequest\x12\x12\n" +
 	"\x04feed\x18\x01 \x01(\tR\x04feed\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12:\n" +
@@ -2979,7 +3152,7 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12\x12\n" +
 	"\x04unit\x18\x03 \x01(\tR\x04unit\"8\n" +
 	"\x0eExecuteRequest\x12&\n" +
-	"\x05calls\x18\x01 \x03(\v2\x10.jubilee.v1.CallR\x05calls\"\xf9\x02\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.jubilee.v1.CallR\x05calls\"\xb5\x03\n" +
 	"\x04Call\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x03R\x06callId\x12\x1d\n" +
 	"\n" +
@@ -2989,10 +3162,11 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x06settle\x18\x05 \x01(\v2\x19.jubilee.v1.SettleRequestH\x00R\x06settle\x12@\n" +
 	"\vget_outcome\x18\x06 \x01(\v2\x1d.jubilee.v1.GetOutcomeRequestH\x00R\n" +
 	"getOutcome\x12S\n" +
-	"\x12new_transaction_id\x18\a \x01(\v2#.jubilee.v1.NewTransactionIdRequestH\x00R\x10newTransactionIdB\t\n" +
+	"\x12new_transaction_id\x18\a \x01(\v2#.jubilee.v1.NewTransactionIdRequestH\x00R\x10newTransactionId\x12:\n" +
+	"\tscan_keys\x18\b \x01(\v2\x1b.jubilee.v1.ScanKeysRequestH\x00R\bscanKeysB\t\n" +
 	"\arequest\"C\n" +
 	"\x0fExecuteResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.jubilee.v1.CallResultR\aresults\"\x95\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.jubilee.v1.CallResultR\aresults\"\xd2\x03\n" +
 	"\n" +
 	"CallResult\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x03R\x06callId\x12-\n" +
@@ -3002,7 +3176,8 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x06settle\x18\x05 \x01(\v2\x1a.jubilee.v1.SettleResponseH\x00R\x06settle\x12A\n" +
 	"\vget_outcome\x18\x06 \x01(\v2\x1e.jubilee.v1.GetOutcomeResponseH\x00R\n" +
 	"getOutcome\x12T\n" +
-	"\x12new_transaction_id\x18\a \x01(\v2$.jubilee.v1.NewTransactionIdResponseH\x00R\x10newTransactionIdB\n" +
+	"\x12new_transaction_id\x18\a \x01(\v2$.jubilee.v1.NewTransactionIdResponseH\x00R\x10newTransactionId\x12;\n" +
+	"\tscan_keys\x18\b \x01(\v2\x1c.jubilee.v1.ScanKeysResponseH\x00R\bscanKeysB\n" +
 	"\n" +
 	"\bresponse\"\xa4\x02\n" +
 	"\tCallError\x12\x12\n" +
@@ -3017,14 +3192,15 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x13\n" +
 	"\x0fOUTCOME_EXPIRED\x10\x03\x12\x15\n" +
-	"\x11OUTCOME_UNDECIDED\x10\x042\xd6\x04\n" +
+	"\x11OUTCOME_UNDECIDED\x10\x042\x9d\x05\n" +
 	"\x12TransactionService\x129\n" +
 	"\x04Read\x12\x17.jubilee.v1.ReadRequest\x1a\x18.jubilee.v1.ReadResponse\x12?\n" +
 	"\x06Commit\x12\x19.jubilee.v1.CommitRequest\x1a\x1a.jubilee.v1.CommitResponse\x12?\n" +
 	"\x06Settle\x12\x19.jubilee.v1.SettleRequest\x1a\x1a.jubilee.v1.SettleResponse\x12K\n" +
 	"\n" +
 	"GetOutcome\x12\x1d.jubilee.v1.GetOutcomeRequest\x1a\x1e.jubilee.v1.GetOutcomeResponse\x12]\n" +
-	"\x10NewTransactionId\x12#.jubilee.v1.NewTransactionIdRequest\x1a$.jubilee.v1.NewTransactionIdResponse\x12F\n" +
+	"\x10NewTransactionId\x12#.jubilee.v1.NewTransactionIdRequest\x1a$.jubilee.v1.NewTransactionIdResponse\x12E\n" +
+	"\bScanKeys\x12\x1b.jubilee.v1.ScanKeysRequest\x1a\x1c.jubilee.v1.ScanKeysResponse\x12F\n" +
 	"\aExecute\x12\x1a.jubilee.v1.ExecuteRequest\x1a\x1b.jubilee.v1.ExecuteResponse(\x010\x01\x12=\n" +
 	"\x05Watch\x12\x17.jubilee.v1.ReadRequest\x1a\x19.jubilee.v1.WatchResponse0\x01\x12P\n" +
 	"\vScanChanges\x12\x1e.jubilee.v1.ScanChangesRequest\x1a\x1f.jubilee.v1.ScanChangesResponse0\x01B'Z%jubilee.example/jubilee/api/jubileev1b\x06proto3"
@@ -3042,7 +3218,7 @@ func file_jubilee_v1_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_v1_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_jubilee_v1_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(Outcome)(0),                     // 0: jubilee.v1.Outcome
 	(ScanChangesRequest_Start)(0),    // 1: jubilee.v1.ScanChangesRequest.Start
@@ -3051,114 +3227,120 @@ var file_jubilee_v1_transaction_proto_goTypes = []any{
 	(*FieldRange)(nil),               // 4: jubilee.v1.FieldRange
 	(*ReadResponse)(nil),             // 5: jubilee.v1.ReadResponse
 	(*WatchResponse)(nil),            // 6: jubilee.v1.WatchResponse
-	(*ScanChangesRequest)(nil),       // 7: jubilee.v1.ScanChangesRequest
-	(*ScanChangesResponse)(nil),      // 8: jubilee.v1.ScanChangesResponse
-	(*ChangeBatch)(nil),              // 9: jubilee.v1.ChangeBatch
-	(*CommittedTransaction)(nil),     // 10: jubilee.v1.CommittedTransaction
-	(*Item)(nil),                     // 11: jubilee.v1.Item
-	(*ReferencedItems)(nil),          // 12: jubilee.v1.ReferencedItems
-	(*Condition)(nil),                // 13: jubilee.v1.Condition
-	(*FieldEquals)(nil),              // 14: jubilee.v1.FieldEquals
-	(*FieldExists)(nil),              // 15: jubilee.v1.FieldExists
-	(*CounterEquals)(nil),            // 16: jubilee.v1.CounterEquals
-	(*Write)(nil),                    // 17: jubilee.v1.Write
-	(*Put)(nil),                      // 18: jubilee.v1.Put
-	(*Delete)(nil),                   // 19: jubilee.v1.Delete
-	(*SetField)(nil),                 // 20: jubilee.v1.SetField
-	(*DeleteField)(nil),              // 21: jubilee.v1.DeleteField
-	(*AddCounter)(nil),               // 22: jubilee.v1.AddCounter
-	(*CommitRequest)(nil),            // 23: jubilee.v1.CommitRequest
-	(*CommitResponse)(nil),           // 24: jubilee.v1.CommitResponse
-	(*SettleRequest)(nil),            // 25: jubilee.v1.SettleRequest
-	(*SettleResponse)(nil),           // 26: jubilee.v1.SettleResponse
-	(*GetOutcomeRequest)(nil),        // 27: jubilee.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 28: jubilee.v1.GetOutcomeResponse
-	(*NewTransactionIdRequest)(nil),  // 29: jubilee.v1.NewTransactionIdRequest
-	(*NewTransactionIdResponse)(nil), // 30: jubilee.v1.NewTransactionIdResponse
-	(*Rejection)(nil),                // 31: jubilee.v1.Rejection
-	(*FailedCondition)(nil),          // 32: jubilee.v1.FailedCondition
-	(*UnavailableShard)(nil),         // 33: jubilee.v1.UnavailableShard
-	(*ItemFull)(nil),                 // 34: jubilee.v1.ItemFull
-	(*ExecuteRequest)(nil),           // 35: jubilee.v1.ExecuteRequest
-	(*Call)(nil),                     // 36: jubilee.v1.Call
-	(*ExecuteResponse)(nil),          // 37: jubilee.v1.ExecuteResponse
-	(*CallResult)(nil),               // 38: jubilee.v1.CallResult
-	(*CallError)(nil),                // 39: jubilee.v1.CallError
-	nil,                              // 40: jubilee.v1.Item.FieldsEntry
-	nil,                              // 41: jubilee.v1.Item.CountersEntry
-	nil,                              // 42: jubilee.v1.Put.FieldsEntry
-	nil,                              // 43: jubilee.v1.Put.CountersEntry
+	(*ScanKeysRequest)(nil),          // 7: jubilee.v1.ScanKeysRequest
+	(*ScanKeysResponse)(nil),         // 8: jubilee.v1.ScanKeysResponse
+	(*ScanChangesRequest)(nil),       // 9: jubilee.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil),      // 10: jubilee.v1.ScanChangesResponse
+	(*ChangeBatch)(nil),              // 11: jubilee.v1.ChangeBatch
+	(*CommittedTransaction)(nil),     // 12: jubilee.v1.CommittedTransaction
+	(*Item)(nil),                     // 13: jubilee.v1.Item
+	(*ReferencedItems)(nil),          // 14: jubilee.v1.ReferencedItems
+	(*Condition)(nil),                // 15: jubilee.v1.Condition
+	(*FieldEquals)(nil),              // 16: jubilee.v1.FieldEquals
+	(*FieldExists)(nil),              // 17: jubilee.v1.FieldExists
+	(*CounterEquals)(nil),            // 18: jubilee.v1.CounterEquals
+	(*Write)(nil),                    // 19: jubilee.v1.Write
+	(*Put)(nil),                      // 20: jubilee.v1.Put
+	(*Delete)(nil),                   // 21: jubilee.v1.Delete
+	(*SetField)(nil),                 // 22: jubilee.v1.SetField
+	(*DeleteField)(nil),              // 23: jubilee.v1.DeleteField
+	(*AddCounter)(nil),               // 24: jubilee.v1.AddCounter
+	(*CommitRequest)(nil),            // 25: jubilee.v1.CommitRequest
+	(*CommitResponse)(nil),           // 26: jubilee.v1.CommitResponse
+	(*SettleRequest)(nil),            // 27: jubilee.v1.SettleRequest
+	(*SettleResponse)(nil),           // 28: jubilee.v1.SettleResponse
+	(*GetOutcomeRequest)(nil),        // 29: jubilee.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),       // 30: jubilee.v1.GetOutcomeResponse
+	(*NewTransactionIdRequest)(nil),  // 31: jubilee.v1.NewTransactionIdRequest
+	(*NewTransactionIdResponse)(nil), // 32: jubilee.v1.NewTransactionIdResponse
+	(*Rejection)(nil),                // 33: jubilee.v1.Rejection
+	(*FailedCondition)(nil),          // 34: jubilee.v1.FailedCondition
+	(*UnavailableShard)(nil),         // 35: jubilee.v1.UnavailableShard
+	(*ItemFull)(nil),                 // 36: jubilee.v1.ItemFull
+	(*ExecuteRequest)(nil),           // 37: jubilee.v1.ExecuteRequest
+	(*Call)(nil),                     // 38: jubilee.v1.Call
+	(*ExecuteResponse)(nil),          // 39: jubilee.v1.ExecuteResponse
+	(*CallResult)(nil),               // 40: jubilee.v1.CallResult
+	(*CallError)(nil),                // 41: jubilee.v1.CallError
+	nil,                              // 42: jubilee.v1.Item.FieldsEntry
+	nil,                              // 43: jubilee.v1.Item.CountersEntry
+	nil,                              // 44: jubilee.v1.Put.FieldsEntry
+	nil,                              // 45: jubilee.v1.Put.CountersEntry
 }
 var file_jubilee_v1_transaction_proto_depIdxs = []int32{
-	13, // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
+	15, // 0: jubilee.v1.ReadRequest.conditions:type_name -> jubilee.v1.Condition
 	3,  // 1: jubilee.v1.ReadRequest.keys:type_name -> jubilee.v1.KeySelector
 	4,  // 2: jubilee.v1.KeySelector.field_range:type_name -> jubilee.v1.FieldRange
-	11, // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
+	13, // 3: jubilee.v1.ReadResponse.items:type_name -> jubilee.v1.Item
 	5,  // 4: jubilee.v1.WatchResponse.snapshot:type_name -> jubilee.v1.ReadResponse
-	39, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
-	39, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
+	41, // 5: jubilee.v1.WatchResponse.interruption:type_name -> jubilee.v1.CallError
+	41, // 6: jubilee.v1.WatchResponse.error:type_name -> jubilee.v1.CallError
 	1,  // 7: jubilee.v1.ScanChangesRequest.start:type_name -> jubilee.v1.ScanChangesRequest.Start
-	9,  // 8: jubilee.v1.ScanChangesResponse.batch:type_name -> jubilee.v1.ChangeBatch
-	39, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
-	39, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
-	10, // 11: jubilee.v1.ChangeBatch.transactions:type_name -> jubilee.v1.CommittedTransaction
-	11, // 12: jubilee.v1.ChangeBatch.items:type_name -> jubilee.v1.Item
-	17, // 13: jubilee.v1.CommittedTransaction.writes:type_name -> jubilee.v1.Write
-	40, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
-	41, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
-	12, // 16: jubilee.v1.Item.referenced:type_name -> jubilee.v1.ReferencedItems
-	11, // 17: jubilee.v1.ReferencedItems.items:type_name -> jubilee.v1.Item
-	14, // 18: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
-	15, // 19: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
-	16, // 20: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
-	18, // 21: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
-	19, // 22: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
-	20, // 23: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
-	21, // 24: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
-	22, // 25: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
-	42, // 26: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
-	43, // 27: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
-	13, // 28: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
-	17, // 29: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
+	11, // 8: jubilee.v1.ScanChangesResponse.batch:type_name -> jubilee.v1.ChangeBatch
+	41, // 9: jubilee.v1.ScanChangesResponse.interruption:type_name -> jubilee.v1.CallError
+	41, // 10: jubilee.v1.ScanChangesResponse.error:type_name -> jubilee.v1.CallError
+	12, // 11: jubilee.v1.ChangeBatch.transactions:type_name -> jubilee.v1.CommittedTransaction
+	13, // 12: jubilee.v1.ChangeBatch.items:type_name -> jubilee.v1.Item
+	19, // 13: jubilee.v1.CommittedTransaction.writes:type_name -> jubilee.v1.Write
+	42, // 14: jubilee.v1.Item.fields:type_name -> jubilee.v1.Item.FieldsEntry
+	43, // 15: jubilee.v1.Item.counters:type_name -> jubilee.v1.Item.CountersEntry
+	14, // 16: jubilee.v1.Item.referenced:type_name -> jubilee.v1.ReferencedItems
+	13, // 17: jubilee.v1.ReferencedItems.items:type_name -> jubilee.v1.Item
+	16, // 18: jubilee.v1.Condition.field_equals:type_name -> jubilee.v1.FieldEquals
+	17, // 19: jubilee.v1.Condition.field_exists:type_name -> jubilee.v1.FieldExists
+	18, // 20: jubilee.v1.Condition.counter_equals:type_name -> jubilee.v1.CounterEquals
+	20, // 21: jubilee.v1.Write.put:type_name -> jubilee.v1.Put
+	21, // 22: jubilee.v1.Write.delete:type_name -> jubilee.v1.Delete
+	22, // 23: jubilee.v1.Write.set_field:type_name -> jubilee.v1.SetField
+	23, // 24: jubilee.v1.Write.delete_field:type_name -> jubilee.v1.DeleteField
+	24, // 25: jubilee.v1.Write.add_counter:type_name -> jubilee.v1.AddCounter
+	44, // 26: jubilee.v1.Put.fields:type_name -> jubilee.v1.Put.FieldsEntry
+	45, // 27: jubilee.v1.Put.counters:type_name -> jubilee.v1.Put.CountersEntry
+	15, // 28: jubilee.v1.CommitRequest.conditions:type_name -> jubilee.v1.Condition
+	19, // 29: jubilee.v1.CommitRequest.writes:type_name -> jubilee.v1.Write
 	0,  // 30: jubilee.v1.SettleResponse.outcome:type_name -> jubilee.v1.Outcome
 	0,  // 31: jubilee.v1.GetOutcomeResponse.outcome:type_name -> jubilee.v1.Outcome
-	36, // 32: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
+	38, // 32: jubilee.v1.ExecuteRequest.calls:type_name -> jubilee.v1.Call
 	2,  // 33: jubilee.v1.Call.read:type_name -> jubilee.v1.ReadRequest
-	23, // 34: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
-	25, // 35: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
-	27, // 36: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
-	29, // 37: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
-	38, // 38: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
-	39, // 39: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
-	5,  // 40: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
-	24, // 41: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
-	26, // 42: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
-	28, // 43: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
-	30, // 44: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
-	32, // 45: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
-	33, // 46: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
-	34, // 47: jubilee.v1.CallError.item_full:type_name -> jubilee.v1.ItemFull
-	2,  // 48: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
-	23, // 49: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
-	25, // 50: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
-	27, // 51: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
-	29, // 52: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
-	35, // 53: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
-	2,  // 54: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
-	7,  // 55: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
-	5,  // 56: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
-	24, // 57: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
-	26, // 58: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
-	28, // 59: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
-	30, // 60: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
-	37, // 61: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
-	6,  // 62: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
-	8,  // 63: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
-	56, // [56:64] is the sub-list for method output_type
-	48, // [48:56] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 34: jubilee.v1.Call.commit:type_name -> jubilee.v1.CommitRequest
+	27, // 35: jubilee.v1.Call.settle:type_name -> jubilee.v1.SettleRequest
+	29, // 36: jubilee.v1.Call.get_outcome:type_name -> jubilee.v1.GetOutcomeRequest
+	31, // 37: jubilee.v1.Call.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdRequest
+	7,  // 38: jubilee.v1.Call.scan_keys:type_name -> jubilee.v1.ScanKeysRequest
+	40, // 39: jubilee.v1.ExecuteResponse.results:type_name -> jubilee.v1.CallResult
+	41, // 40: jubilee.v1.CallResult.error:type_name -> jubilee.v1.CallError
+	5,  // 41: jubilee.v1.CallResult.read:type_name -> jubilee.v1.ReadResponse
+	26, // 42: jubilee.v1.CallResult.commit:type_name -> jubilee.v1.CommitResponse
+	28, // 43: jubilee.v1.CallResult.settle:type_name -> jubilee.v1.SettleResponse
+	30, // 44: jubilee.v1.CallResult.get_outcome:type_name -> jubilee.v1.GetOutcomeResponse
+	32, // 45: jubilee.v1.CallResult.new_transaction_id:type_name -> jubilee.v1.NewTransactionIdResponse
+	8,  // 46: jubilee.v1.CallResult.scan_keys:type_name -> jubilee.v1.ScanKeysResponse
+	34, // 47: jubilee.v1.CallError.failed_condition:type_name -> jubilee.v1.FailedCondition
+	35, // 48: jubilee.v1.CallError.unavailable_shard:type_name -> jubilee.v1.UnavailableShard
+	36, // 49: jubilee.v1.CallError.item_full:type_name -> jubilee.v1.ItemFull
+	2,  // 50: jubilee.v1.TransactionService.Read:input_type -> jubilee.v1.ReadRequest
+	25, // 51: jubilee.v1.TransactionService.Commit:input_type -> jubilee.v1.CommitRequest
+	27, // 52: jubilee.v1.TransactionService.Settle:input_type -> jubilee.v1.SettleRequest
+	29, // 53: jubilee.v1.TransactionService.GetOutcome:input_type -> jubilee.v1.GetOutcomeRequest
+	31, // 54: jubilee.v1.TransactionService.NewTransactionId:input_type -> jubilee.v1.NewTransactionIdRequest
+	7,  // 55: jubilee.v1.TransactionService.ScanKeys:input_type -> jubilee.v1.ScanKeysRequest
+	37, // 56: jubilee.v1.TransactionService.Execute:input_type -> jubilee.v1.ExecuteRequest
+	2,  // 57: jubilee.v1.TransactionService.Watch:input_type -> jubilee.v1.ReadRequest
+	9,  // 58: jubilee.v1.TransactionService.ScanChanges:input_type -> jubilee.v1.ScanChangesRequest
+	5,  // 59: jubilee.v1.TransactionService.Read:output_type -> jubilee.v1.ReadResponse
+	26, // 60: jubilee.v1.TransactionService.Commit:output_type -> jubilee.v1.CommitResponse
+	28, // 61: jubilee.v1.TransactionService.Settle:output_type -> jubilee.v1.SettleResponse
+	30, // 62: jubilee.v1.TransactionService.GetOutcome:output_type -> jubilee.v1.GetOutcomeResponse
+	32, // 63: jubilee.v1.TransactionService.NewTransactionId:output_type -> jubilee.v1.NewTransactionIdResponse
+	8,  // 64: jubilee.v1.TransactionService.ScanKeys:output_type -> jubilee.v1.ScanKeysResponse
+	39, // 65: jubilee.v1.TransactionService.Execute:output_type -> jubilee.v1.ExecuteResponse
+	6,  // 66: jubilee.v1.TransactionService.Watch:output_type -> jubilee.v1.WatchResponse
+	10, // 67: jubilee.v1.TransactionService.ScanChanges:output_type -> jubilee.v1.ScanChangesResponse
+	59, // [59:68] is the sub-list for method output_type
+	50, // [50:59] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_v1_transaction_proto_init() }
@@ -3166,36 +3348,38 @@ func file_jubilee_v1_transaction_proto_init() {
 	if File_jubilee_v1_transaction_proto != nil {
 		return
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[11].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{
 		(*Condition_VersionEquals)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_FieldEquals)(nil),
 		(*Condition_FieldExists)(nil),
 		(*Condition_CounterEquals)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[17].OneofWrappers = []any{
 		(*Write_Put)(nil),
 		(*Write_Delete)(nil),
 		(*Write_SetField)(nil),
 		(*Write_DeleteField)(nil),
 		(*Write_AddCounter)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[20].OneofWrappers = []any{}
-	file_jubilee_v1_transaction_proto_msgTypes[34].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[22].OneofWrappers = []any{}
+	file_jubilee_v1_transaction_proto_msgTypes[36].OneofWrappers = []any{
 		(*Call_Read)(nil),
 		(*Call_Commit)(nil),
 		(*Call_Settle)(nil),
 		(*Call_GetOutcome)(nil),
 		(*Call_NewTransactionId)(nil),
+		(*Call_ScanKeys)(nil),
 	}
-	file_jubilee_v1_transaction_proto_msgTypes[36].OneofWrappers = []any{
+	file_jubilee_v1_transaction_proto_msgTypes[38].OneofWrappers = []any{
 		(*CallResult_Error)(nil),
 		(*CallResult_Read)(nil),
 		(*CallResult_Commit)(nil),
 		(*CallResult_Settle)(nil),
 		(*CallResult_GetOutcome)(nil),
 		(*CallResult_NewTransactionId)(nil),
+		(*CallResult_ScanKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3203,7 +3387,7 @@ func file_jubilee_v1_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_v1_transaction_proto_rawDesc), len(file_jubilee_v1_transaction_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

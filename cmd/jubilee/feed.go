@@ -149,16 +149,9 @@ type feedReadCommand struct {
 func (c *feedReadCommand) buildRequest() (request jubilee.ScanChangesRequest, err error) {
 	starts := map[string]jubilee.FeedStart{"oldest": jubilee.StartAtOldest, "snapshot": jubilee.StartAtSnapshot, "present": jubilee.StartAtPresent}
 	request = jubilee.ScanChangesRequest{Feed: c.Name, After: jubilee.Cursor(getFlagValue(c.Cursor, "")), Start: starts[c.Start], Follow: c.Follow}
-	indexText, countText, _ := strings.Cut(c.Partition, "/")
-	index, indexErr := strconv.Atoi(indexText)
-	count, countErr := strconv.Atoi(countText)
-	switch {
-	case indexErr != nil || countErr != nil || count < 1:
-		return request, fmt.Errorf("--partition %q is not INDEX/COUNT, such as 0/4", c.Partition)
-	case c.Cursor != nil && *c.Cursor == "": // A script has probably lost its cursor, and would repeat the whole feed.
-		return request, errors.New("--cursor is empty; omit it to start without one")
+	if request.PartitionIndex, request.PartitionCount, err = parsePosition(c.Partition, c.Cursor); err != nil {
+		return request, err
 	}
-	request.PartitionIndex, request.PartitionCount = index, count
 	return request, checkFlagMinimum("timeout", &c.Timeout, time.Millisecond)
 }
 

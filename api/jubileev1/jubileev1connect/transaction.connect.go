@@ -49,6 +49,9 @@ const (
 	// TransactionServiceNewTransactionIdProcedure is the fully-qualified name of the
 	// TransactionService's NewTransactionId RPC.
 	TransactionServiceNewTransactionIdProcedure = "/jubilee.v1.TransactionService/NewTransactionId"
+	// TransactionServiceScanKeysProcedure is the fully-qualified name of the TransactionService's
+	// ScanKeys RPC.
+	TransactionServiceScanKeysProcedure = "/jubilee.v1.TransactionService/ScanKeys"
 	// TransactionServiceExecuteProcedure is the fully-qualified name of the TransactionService's
 	// Execute RPC.
 	TransactionServiceExecuteProcedure = "/jubilee.v1.TransactionService/Execute"
@@ -72,6 +75,8 @@ type TransactionServiceClient interface {
 	GetOutcome(context.Context, *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error)
 	// NewTransactionId returns an ID whose status key is on the shard of a given key.
 	NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error)
+	// ScanKeys returns one page of the keys with a prefix. The pages are no snapshot.
+	ScanKeys(context.Context, *connect.Request[jubileev1.ScanKeysRequest]) (*connect.Response[jubileev1.ScanKeysResponse], error)
 	// Execute carries many calls of the methods above on one HTTP/2 stream, at a lower cost per call.
 	Execute(context.Context) *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
 	// Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
@@ -123,6 +128,12 @@ func NewTransactionServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(transactionServiceMethods.ByName("NewTransactionId")),
 			connect.WithClientOptions(opts...),
 		),
+		scanKeys: connect.NewClient[jubileev1.ScanKeysRequest, jubileev1.ScanKeysResponse](
+			httpClient,
+			baseURL+TransactionServiceScanKeysProcedure,
+			connect.WithSchema(transactionServiceMethods.ByName("ScanKeys")),
+			connect.WithClientOptions(opts...),
+		),
 		execute: connect.NewClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse](
 			httpClient,
 			baseURL+TransactionServiceExecuteProcedure,
@@ -151,6 +162,7 @@ type transactionServiceClient struct {
 	settle           *connect.Client[jubileev1.SettleRequest, jubileev1.SettleResponse]
 	getOutcome       *connect.Client[jubileev1.GetOutcomeRequest, jubileev1.GetOutcomeResponse]
 	newTransactionId *connect.Client[jubileev1.NewTransactionIdRequest, jubileev1.NewTransactionIdResponse]
+	scanKeys         *connect.Client[jubileev1.ScanKeysRequest, jubileev1.ScanKeysResponse]
 	execute          *connect.Client[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]
 	watch            *connect.Client[jubileev1.ReadRequest, jubileev1.WatchResponse]
 	scanChanges      *connect.Client[jubileev1.ScanChangesRequest, jubileev1.ScanChangesResponse]
@@ -181,6 +193,11 @@ func (c *transactionServiceClient) NewTransactionId(ctx context.Context, req *co
 	return c.newTransactionId.CallUnary(ctx, req)
 }
 
+// ScanKeys calls jubilee.v1.TransactionService.ScanKeys.
+func (c *transactionServiceClient) ScanKeys(ctx context.Context, req *connect.Request[jubileev1.ScanKeysRequest]) (*connect.Response[jubileev1.ScanKeysResponse], error) {
+	return c.scanKeys.CallUnary(ctx, req)
+}
+
 // Execute calls jubilee.v1.TransactionService.Execute.
 func (c *transactionServiceClient) Execute(ctx context.Context) *connect.BidiStreamForClient[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse] {
 	return c.execute.CallBidiStream(ctx)
@@ -208,6 +225,8 @@ type TransactionServiceHandler interface {
 	GetOutcome(context.Context, *connect.Request[jubileev1.GetOutcomeRequest]) (*connect.Response[jubileev1.GetOutcomeResponse], error)
 	// NewTransactionId returns an ID whose status key is on the shard of a given key.
 	NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error)
+	// ScanKeys returns one page of the keys with a prefix. The pages are no snapshot.
+	ScanKeys(context.Context, *connect.Request[jubileev1.ScanKeysRequest]) (*connect.Response[jubileev1.ScanKeysResponse], error)
 	// Execute carries many calls of the methods above on one HTTP/2 stream, at a lower cost per call.
 	Execute(context.Context, *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error
 	// Watch sends the result of Read, and a new one whenever the selected data changes. It may skip states. It ends
@@ -255,6 +274,12 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 		connect.WithSchema(transactionServiceMethods.ByName("NewTransactionId")),
 		connect.WithHandlerOptions(opts...),
 	)
+	transactionServiceScanKeysHandler := connect.NewUnaryHandler(
+		TransactionServiceScanKeysProcedure,
+		svc.ScanKeys,
+		connect.WithSchema(transactionServiceMethods.ByName("ScanKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	transactionServiceExecuteHandler := connect.NewBidiStreamHandler(
 		TransactionServiceExecuteProcedure,
 		svc.Execute,
@@ -285,6 +310,8 @@ func NewTransactionServiceHandler(svc TransactionServiceHandler, opts ...connect
 			transactionServiceGetOutcomeHandler.ServeHTTP(w, r)
 		case TransactionServiceNewTransactionIdProcedure:
 			transactionServiceNewTransactionIdHandler.ServeHTTP(w, r)
+		case TransactionServiceScanKeysProcedure:
+			transactionServiceScanKeysHandler.ServeHTTP(w, r)
 		case TransactionServiceExecuteProcedure:
 			transactionServiceExecuteHandler.ServeHTTP(w, r)
 		case TransactionServiceWatchProcedure:
@@ -318,6 +345,10 @@ func (UnimplementedTransactionServiceHandler) GetOutcome(context.Context, *conne
 
 func (UnimplementedTransactionServiceHandler) NewTransactionId(context.Context, *connect.Request[jubileev1.NewTransactionIdRequest]) (*connect.Response[jubileev1.NewTransactionIdResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.NewTransactionId is not implemented"))
+}
+
+func (UnimplementedTransactionServiceHandler) ScanKeys(context.Context, *connect.Request[jubileev1.ScanKeysRequest]) (*connect.Response[jubileev1.ScanKeysResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("jubilee.v1.TransactionService.ScanKeys is not implemented"))
 }
 
 func (UnimplementedTransactionServiceHandler) Execute(context.Context, *connect.BidiStream[jubileev1.ExecuteRequest, jubileev1.ExecuteResponse]) error {

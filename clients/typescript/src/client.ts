@@ -2,6 +2,7 @@ import { Coordinator } from "./coordinator.js";
 import { CredentialSource, type Reloadable } from "./credentials.js";
 import { checkInteger, checkProperties, JubileeError } from "./errors.js";
 import { type ChangeBatch, FeedPool, type ScanChangesRequest } from "./feed.js";
+import { type KeyPage, scanKeys, type ScanKeysRequest } from "./keyscan.js";
 import { type CallOptions, CoordinatorPool, maxTimeoutMs } from "./pool.js";
 import { Session } from "./session.js";
 import { TransactionIdSource } from "./transactionid.js";
@@ -62,6 +63,14 @@ export class Client {
    */
   scanChanges(request: ScanChangesRequest, options: WatchOptions = {}): AsyncGenerator<ChangeBatch, void> {
     return this.#feeds.scanChanges(request, options);
+  }
+
+  /**
+   * Yields the keys with a prefix. It is no snapshot: a key that exists throughout is yielded once, one that is created or deleted
+   * meanwhile at most once, and an uncommitted one never. `timeoutMs` applies to each page.
+   */
+  scanKeys(request: ScanKeysRequest, options: CallOptions = {}): AsyncGenerator<KeyPage, void> {
+    return scanKeys(this.#pool, request, options);
   }
 
   /** Ends the calls in progress with `canceled`. An idle client does not keep the process alive, so this is optional. */

@@ -3,6 +3,7 @@ export { JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.j
 export type { ErrorCode, FailedCondition, ItemFull } from "./errors.js";
 export type { Change, ChangeBatch, CommittedTransaction, ScanChangesRequest } from "./feed.js";
 export type { Item } from "./item.js";
+export type { KeyPage, ScanKeysRequest } from "./keyscan.js";
 export {
   addCounter, addCounterWithin, deleteField, deleteKey, putItem, putValue, setField,
   requireCounterEquals, requireFieldAbsent, requireFieldEquals, requireFieldExists, requireKeyAbsent, requireKeyExists, requireVersion,

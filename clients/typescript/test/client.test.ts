@@ -279,3 +279,24 @@ test("a read follows an index to more keys than a request may name", async () =>
   await assert.rejects(session.read({ keys: [{ key: "index", referencedKeyPrefix: "" }] }), { code: "invalid_argument" });
   await assert.rejects(session.runTransaction((tx) => tx.getItem({ key: "index", referencedKeyPrefix: "entry/" })), { code: "invalid_argument" });
 });
+
+test("partitions of a key scan have each key once", async () => {
+  const expected = Array.from({ length: 3000 }, (_, index) => `scanned/${String(index).padStart(4, "0")}`);
+  for (let start = 0; start < expected.length; start += 1000) {
+    await client.newSession().commit({ writes: expected.slice(start, start + 1000).map((key) => jubilee.putValue(key, "")) });
+  }
+  const keys = [];
+  for (const index of [0, 1]) {
+    let cursor: string | undefined;
+    const request = { prefix: "scanned/", partition: { index, count: 2 } };
+    for await (const page of client.scanKeys(request)) {
+      keys.push(...page.keys);
+      ({ cursor } = page);
+      break;
+    }
+    for await (const page of client.scanKeys({ ...request, cursor })) keys.push(...page.keys);
+  }
+  assert.deepEqual(keys.sort(), expected);
+  await assert.rejects(client.scanKeys({ prefix: "", cursor: "x" }).next(), { code: "invalid_argument" });
+  await assert.rejects(client.scanKeys({} as jubilee.ScanKeysRequest).next(), { code: "invalid_argument" });
+});

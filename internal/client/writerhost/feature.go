@@ -2,10 +2,12 @@ package writerhost
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // WaitForFeature lets the Host learn whether feature is permitted. That takes a connection, which connect opens, and a
@@ -21,4 +23,19 @@ func (h *Host) WaitForFeature(ctx context.Context, feature version.Feature, conn
 		err = wait.ForDuration(ctx, pollInterval)
 	}
 	return err
+}
+
+// RequireFeature fails if the cluster version does not permit feature. It may connect to shard to learn that.
+func (h *Host) RequireFeature(ctx context.Context, feature version.Feature, shard int) error {
+	err := h.WaitForFeature(ctx, feature, func() error {
+		call := Call{stripe: h.chooseStripe()}
+		return h.ExplainError(call.probeShard(ctx, shard, h.getElapsed()+h.options.DefaultTimeout))
+	})
+	if err != nil {
+		return err
+	}
+	if err := h.GetVersionGate().CheckFeature(feature); err != nil {
+		return fmt.Errorf("%w: %w", writer.ErrInvalidArgument, err)
+	}
+	return nil
 }

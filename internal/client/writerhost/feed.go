@@ -37,15 +37,8 @@ type feedLoop struct {
 
 // newFeedLoop fails if the cluster version does not permit feeds.
 func (h *Host) newFeedLoop(ctx context.Context) (*feedLoop, error) {
-	err := h.WaitForFeature(ctx, feed.Feature, func() error {
-		call := Call{stripe: h.chooseStripe()}
-		return h.ExplainError(call.probeShard(ctx, feed.CatalogShard, h.getElapsed()+h.options.DefaultTimeout))
-	})
-	if err != nil {
+	if err := h.RequireFeature(ctx, feed.Feature, feed.CatalogShard); err != nil {
 		return nil, err
-	}
-	if err := h.GetVersionGate().CheckFeature(feed.Feature); err != nil {
-		return nil, fmt.Errorf("%w: %w", writer.ErrInvalidArgument, err)
 	}
 	return &feedLoop{
 		host: h, credentialID: getCredentialID(ctx), calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1),

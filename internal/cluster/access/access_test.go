@@ -54,6 +54,8 @@ func TestRequestsAreCheckedKeyByKey(t *testing.T) {
 		{newSnapshot(1, "card/"), Denial{}},
 		{newSnapshot(1, "acl/"), Denial{actionList, "acl/"}},
 		{newSnapshot(0, "card/"), Denial{Action: actionInternal}},
+		{&message.Message{Body: &message.Message_KeyScan{KeyScan: &message.KeyScanRequest{KeyPrefix: "card/7"}}}, Denial{}},
+		{&message.Message{Body: &message.Message_KeyScan{KeyScan: &message.KeyScanRequest{KeyPrefix: "c"}}}, Denial{actionList, "c"}},
 		{restoringRead, Denial{Action: actionInternal}},
 		{&message.Message{Body: &message.Message_Vote{}}, Denial{Action: actionInternal}},
 		{&message.Message{Body: &message.Message_SyncReport{}}, Denial{Action: actionInternal}},

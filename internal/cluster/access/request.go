@@ -60,6 +60,9 @@ func CheckRequest(credential *topologypb.Credential, request *message.Message) D
 		if body.Feed.GetFeedId() != 0 {
 			return checkRead(credential, actionList, body.Feed.KeyPrefix)
 		}
+	case *message.Message_KeyScan:
+		//mutation:A3.keyScan replace body.KeyScan.GetKeyPrefix() => credential.ReadPrefixes[0]
+		return checkRead(credential, actionList, body.KeyScan.GetKeyPrefix())
 	case *message.Message_Snapshot:
 		//mutation:A3.expireIDs false
 		if body.Snapshot.GetFeedId() == 0 {

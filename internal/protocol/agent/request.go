@@ -77,7 +77,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	}
 	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
 	//mutation:S8.closed false
-	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || m.GetFeed() != nil || isSettleRequest(m)) { // S8
+	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || m.GetFeed() != nil || m.GetKeyScan() != nil || isSettleRequest(m)) { // S8
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
 		return
 	}
@@ -137,6 +137,8 @@ func (a *Agent) createRequest(m *message.Message) *request {
 		return newWatchRequest(body.Watch)
 	case *message.Message_Feed:
 		return newFeedRead(body.Feed)
+	case *message.Message_KeyScan:
+		return newKeyScan(body.KeyScan)
 	default:
 		return newStatusRequest(m.GetStatus())
 	}

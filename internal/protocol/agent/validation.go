@@ -28,6 +28,8 @@ func (v *requestValidator) validateRequest(m *message.Message) error {
 			v.validateRestoredItems(body.Snapshot.GetItems()))
 	case *message.Message_Feed:
 		return validateTimestamp(max(body.Feed.GetAfterTs(), body.Feed.GetClockTs()))
+	case *message.Message_KeyScan:
+		return validateKeyScan(body.KeyScan)
 	case *message.Message_Commit:
 		return errors.Join(v.validateStatusKey(body.Commit.GetAttempt()), validateTimestamp(body.Commit.GetMinCommitTs()))
 	default:

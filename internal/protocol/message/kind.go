@@ -5,7 +5,7 @@ func IsReply(m *Message) bool {
 	switch m.Body.(type) {
 	case *Message_ReadReply, *Message_PrepareReply, *Message_Outcome,
 		*Message_StatusReply, *Message_SnapshotReply, *Message_SyncReply, *Message_TicketReply, *Message_Failure,
-		*Message_WatchReply, *Message_Invalidation, *Message_FeedReply:
+		*Message_WatchReply, *Message_Invalidation, *Message_FeedReply, *Message_KeyScanReply:
 		return true
 	}
 	return false

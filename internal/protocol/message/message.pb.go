@@ -393,7 +393,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Failure_Reason int32
@@ -494,7 +494,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -562,6 +562,8 @@ type Message struct {
 	//	*Message_Invalidation
 	//	*Message_Feed
 	//	*Message_FeedReply
+	//	*Message_KeyScan
+	//	*Message_KeyScanReply
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -953,6 +955,24 @@ func (x *Message) GetFeedReply() *FeedReply {
 	return nil
 }
 
+func (x *Message) GetKeyScan() *KeyScanRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_KeyScan); ok {
+			return x.KeyScan
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetKeyScanReply() *KeyScanReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_KeyScanReply); ok {
+			return x.KeyScanReply
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1055,6 +1075,14 @@ type Message_FeedReply struct {
 	FeedReply *FeedReply `protobuf:"bytes,91,opt,name=feed_reply,json=feedReply,proto3,oneof"`
 }
 
+type Message_KeyScan struct {
+	KeyScan *KeyScanRequest `protobuf:"bytes,111,opt,name=key_scan,json=keyScan,proto3,oneof"`
+}
+
+type Message_KeyScanReply struct {
+	KeyScanReply *KeyScanReply `protobuf:"bytes,112,opt,name=key_scan_reply,json=keyScanReply,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -1102,6 +1130,10 @@ func (*Message_Invalidation) isMessage_Body() {}
 func (*Message_Feed) isMessage_Body() {}
 
 func (*Message_FeedReply) isMessage_Body() {}
+
+func (*Message_KeyScan) isMessage_Body() {}
+
+func (*Message_KeyScanReply) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -3583,6 +3615,130 @@ func (x *FeedReply) GetClockTs() uint64 {
 	return 0
 }
 
+// KeyScanRequest lists the keys with key_prefix above start_after, from at most `limit` data records (S13).
+type KeyScanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyPrefix     string                 `protobuf:"bytes,1,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	StartAfter    string                 `protobuf:"bytes,2,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyScanRequest) Reset() {
+	*x = KeyScanRequest{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyScanRequest) ProtoMessage() {}
+
+func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyScanRequest.ProtoReflect.Descriptor instead.
+func (*KeyScanRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *KeyScanRequest) GetKeyPrefix() string {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return ""
+}
+
+func (x *KeyScanRequest) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+func (x *KeyScanRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type KeyScanReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These existed at some time during the request.
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A Read must decide whether these exist.
+	UncertainKeys []string `protobuf:"bytes,2,rep,name=uncertain_keys,json=uncertainKeys,proto3" json:"uncertain_keys,omitempty"`
+	// Empty on the last page.
+	NextStartAfter string `protobuf:"bytes,3,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *KeyScanReply) Reset() {
+	*x = KeyScanReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyScanReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyScanReply) ProtoMessage() {}
+
+func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyScanReply.ProtoReflect.Descriptor instead.
+func (*KeyScanReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *KeyScanReply) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *KeyScanReply) GetUncertainKeys() []string {
+	if x != nil {
+		return x.UncertainKeys
+	}
+	return nil
+}
+
+func (x *KeyScanReply) GetNextStartAfter() string {
+	if x != nil {
+		return x.NextStartAfter
+	}
+	return ""
+}
+
 // SnapshotRequest operates on a pinned snapshot (S1 to S7). Only the admin role may send it without feed_id.
 type SnapshotRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3610,7 +3766,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3778,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3791,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -3753,7 +3909,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3921,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3934,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -3869,7 +4025,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4037,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4050,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -3978,7 +4134,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\x9d\x11\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa8\x12\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -4034,7 +4190,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\finvalidation\x18R \x01(\v2 .jubilee.message.v1.InvalidationH\x00R\finvalidation\x125\n" +
 	"\x04feed\x18Z \x01(\v2\x1f.jubilee.message.v1.FeedRequestH\x00R\x04feed\x12>\n" +
 	"\n" +
-	"feed_reply\x18[ \x01(\v2\x1d.jubilee.message.v1.FeedReplyH\x00R\tfeedReplyB\x06\n" +
+	"feed_reply\x18[ \x01(\v2\x1d.jubilee.message.v1.FeedReplyH\x00R\tfeedReply\x12?\n" +
+	"\bkey_scan\x18o \x01(\v2\".jubilee.message.v1.KeyScanRequestH\x00R\akeyScan\x12H\n" +
+	"\x0ekey_scan_reply\x18p \x01(\v2 .jubilee.message.v1.KeyScanReplyH\x00R\fkeyScanReplyB\x06\n" +
 	"\x04body\"\xa2\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -4269,7 +4427,17 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\"\n" +
 	"\rscan_start_ts\x18\x05 \x01(\x06R\vscanStartTs\x12%\n" +
 	"\x0eblocking_shard\x18\x06 \x01(\rR\rblockingShard\x12\x19\n" +
-	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"\xb3\x06\n" +
+	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"f\n" +
+	"\x0eKeyScanRequest\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\x01 \x01(\tR\tkeyPrefix\x12\x1f\n" +
+	"\vstart_after\x18\x02 \x01(\tR\n" +
+	"startAfter\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"s\n" +
+	"\fKeyScanReply\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
+	"\x0euncertain_keys\x18\x02 \x03(\tR\runcertainKeys\x12(\n" +
+	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xb3\x06\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -4378,7 +4546,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
@@ -4419,19 +4587,21 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*Invalidation)(nil),        // 36: jubilee.message.v1.Invalidation
 	(*FeedRequest)(nil),         // 37: jubilee.message.v1.FeedRequest
 	(*FeedReply)(nil),           // 38: jubilee.message.v1.FeedReply
-	(*SnapshotRequest)(nil),     // 39: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 40: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 41: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 42: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 43: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 44: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 45: jubilee.record.v1.Operation
-	(*record.FeedState)(nil),    // 46: jubilee.record.v1.FeedState
-	(*record.Change)(nil),       // 47: jubilee.record.v1.Change
-	(*record.DecidedId)(nil),    // 48: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 49: jubilee.record.v1.Item
-	(*record.FeedCatalog)(nil),  // 50: jubilee.record.v1.FeedCatalog
-	(*record.SnapshotPin)(nil),  // 51: jubilee.record.v1.SnapshotPin
+	(*KeyScanRequest)(nil),      // 39: jubilee.message.v1.KeyScanRequest
+	(*KeyScanReply)(nil),        // 40: jubilee.message.v1.KeyScanReply
+	(*SnapshotRequest)(nil),     // 41: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 42: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 43: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 44: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 45: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 46: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 47: jubilee.record.v1.Operation
+	(*record.FeedState)(nil),    // 48: jubilee.record.v1.FeedState
+	(*record.Change)(nil),       // 49: jubilee.record.v1.Change
+	(*record.DecidedId)(nil),    // 50: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 51: jubilee.record.v1.Item
+	(*record.FeedCatalog)(nil),  // 52: jubilee.record.v1.FeedCatalog
+	(*record.SnapshotPin)(nil),  // 53: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -4445,9 +4615,9 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
 	29, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
 	30, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	41, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	39, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	40, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	43, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	41, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	42, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	32, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
@@ -4459,55 +4629,57 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	36, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
 	37, // 23: jubilee.message.v1.Message.feed:type_name -> jubilee.message.v1.FeedRequest
 	38, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
-	2,  // 25: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
-	3,  // 26: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	42, // 27: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
-	8,  // 28: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
-	9,  // 29: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
-	11, // 30: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
-	11, // 31: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
-	1,  // 32: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
-	1,  // 33: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	43, // 34: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
-	17, // 35: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
-	16, // 36: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	44, // 37: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	45, // 38: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	42, // 39: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	19, // 40: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
-	21, // 41: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
-	25, // 42: jubilee.message.v1.PrepareRequest.begin:type_name -> jubilee.message.v1.BeginRequest
-	42, // 43: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
-	23, // 44: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	42, // 45: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	42, // 46: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	42, // 47: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
-	27, // 48: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	4,  // 49: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	16, // 50: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	29, // 51: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	42, // 52: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 53: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	42, // 54: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	34, // 55: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
-	8,  // 56: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
-	36, // 57: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
-	46, // 58: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
-	47, // 59: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
-	5,  // 60: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	48, // 61: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	49, // 62: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
-	50, // 63: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	49, // 64: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	48, // 65: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	51, // 66: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	50, // 67: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 68: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	39, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
+	40, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
+	2,  // 27: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
+	3,  // 28: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
+	44, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	8,  // 30: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
+	9,  // 31: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
+	11, // 32: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
+	11, // 33: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
+	1,  // 34: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
+	1,  // 35: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
+	45, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	17, // 37: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
+	16, // 38: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	46, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	47, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	44, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	19, // 42: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
+	21, // 43: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
+	25, // 44: jubilee.message.v1.PrepareRequest.begin:type_name -> jubilee.message.v1.BeginRequest
+	44, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	23, // 46: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
+	44, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	44, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	44, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	27, // 50: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
+	4,  // 51: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	16, // 52: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	29, // 53: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	44, // 54: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 55: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	44, // 56: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	34, // 57: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
+	8,  // 58: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
+	36, // 59: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
+	48, // 60: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
+	49, // 61: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
+	5,  // 62: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	50, // 63: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	51, // 64: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
+	52, // 65: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	51, // 66: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	50, // 67: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	53, // 68: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	52, // 69: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 70: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -4540,6 +4712,8 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_Invalidation)(nil),
 		(*Message_Feed)(nil),
 		(*Message_FeedReply)(nil),
+		(*Message_KeyScan)(nil),
+		(*Message_KeyScanReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4547,7 +4721,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

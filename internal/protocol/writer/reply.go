@@ -25,6 +25,8 @@ func isValidReply(request, reply *message.Message) bool {
 		return reply.GetWatchReply() != nil
 	case *message.Message_Feed:
 		return reply.GetFeedReply() != nil && reply.GetFeedReply().ClockTs <= hlc.MaxValid
+	case *message.Message_KeyScan:
+		return reply.GetKeyScanReply() != nil
 	case *message.Message_Snapshot:
 		return reply.GetSnapshotReply() != nil
 	case *message.Message_Begin:

@@ -59,7 +59,7 @@ func (a *Authorizer) recordRequest(sender *caller, request *message.Message) {
 			writtenCount += min(uint64(len(key.GetOperations())), 1)
 		}
 		sender.totals[writtenKeys].Add(writtenCount)
-	case *message.Message_Watch, *message.Message_Feed, *message.Message_Snapshot:
+	case *message.Message_Watch, *message.Message_Feed, *message.Message_Snapshot, *message.Message_KeyScan:
 	default:
 		return
 	}

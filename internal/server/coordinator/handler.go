@@ -49,6 +49,10 @@ func (s *service) newHandlers() map[string]http.Handler {
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceSettleProcedure, s.executeSettle)
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceGetOutcomeProcedure, s.getOutcome)
 	registerUnary(handlers, s, jubileev1connect.TransactionServiceNewTransactionIdProcedure, s.newTransactionID)
+	registerUnary(handlers, s, jubileev1connect.TransactionServiceScanKeysProcedure,
+		func(ctx context.Context, request *jubileev1.ScanKeysRequest, _ *tokenHeader) (*jubileev1.ScanKeysResponse, error) {
+			return s.scanKeys(ctx, request, &getAdmittedBody(ctx).reservation)
+		})
 	const executeProcedure = jubileev1connect.TransactionServiceExecuteProcedure
 	handlers[executeProcedure] = connect.NewBidiStreamHandler(executeProcedure, s.executeStream, handlerOptions)
 	handlers[jubileev1connect.TransactionServiceWatchProcedure] = http.HandlerFunc(s.serveWatch)

@@ -11,8 +11,8 @@ import (
 
 // metrics are updated with atomic operations only: every label value is resolved in advance.
 type metrics struct {
-	collectors                              []prometheus.Collector
-	read, commit, settle, getOutcome, newID methodMetrics
+	collectors                                        []prometheus.Collector
+	read, commit, settle, getOutcome, newID, scanKeys methodMetrics
 
 	unauthenticated, callLimit, byteLimit, cpuLimit prometheus.Counter
 	alternateTokenCalls                             prometheus.Counter
@@ -54,7 +54,7 @@ func newMetrics() *metrics {
 	}
 	m := &metrics{
 		read: newMethod("Read"), commit: newMethod("Commit"), settle: newMethod("Settle"),
-		getOutcome: newMethod("GetOutcome"), newID: newMethod("NewTransactionId"),
+		getOutcome: newMethod("GetOutcome"), newID: newMethod("NewTransactionId"), scanKeys: newMethod("ScanKeys"),
 		unauthenticated: refusals.WithLabelValues("unauthenticated"),
 		callLimit:       refusals.WithLabelValues("max_calls"),
 		byteLimit:       refusals.WithLabelValues("max_buffered_bytes"),

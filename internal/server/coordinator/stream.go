@@ -235,8 +235,12 @@ func (s *service) executeCall(ctx context.Context, call *jubileev1.Call, admitte
 		response := &jubileev1.CallResult_NewTransactionId{}
 		response.NewTransactionId, err = s.newTransactionID(ctx, request.NewTransactionId, &header)
 		result.Response = response
+	case *jubileev1.Call_ScanKeys:
+		response := &jubileev1.CallResult_ScanKeys{}
+		response.ScanKeys, err = s.scanKeys(ctx, request.ScanKeys, &admitted.reservation)
+		result.Response = response
 	default:
-		err = newAPIError(connect.CodeInvalidArgument, errors.New("a call needs one of read, commit, settle, getOutcome and newTransactionId"))
+		err = newAPIError(connect.CodeInvalidArgument, errors.New("a call needs one of read, commit, settle, getOutcome, newTransactionId and scanKeys"))
 	}
 	if err != nil {
 		return newErrorResult(err, header.reply)

@@ -1,13 +1,19 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
+	"net"
+	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/client/feedadmin"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/access"
@@ -17,6 +23,7 @@ import (
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/server/coordinator"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -27,11 +34,12 @@ const relayHeaderBytes = 7
 type service struct {
 	*testCluster
 	id      uint64
+	token   string
 	network *transport.Transport
 }
 
 func (c *testCluster) addService(name, readPrefix string) service {
-	credential, _, err := access.NewCredential(name, []string{readPrefix}, nil)
+	credential, token, err := access.NewCredential(name, []string{readPrefix}, nil)
 	require.NoError(c.t, err)
 	writeFiles, err := credentials.IssueServiceCertificate(c.Config, name, credential.Id)
 	require.NoError(c.t, err)
@@ -44,7 +52,7 @@ func (c *testCluster) addService(name, readPrefix string) service {
 	require.NoError(c.t, err)
 	network := transport.New(transport.Config{Cluster: c.Config, Credentials: loaded})
 	c.t.Cleanup(network.Close)
-	return service{c, credential.Id, network}
+	return service{c, credential.Id, token, network}
 }
 
 // sendRequest returns the first reply that is not about routing. selectRelay maps the shard's leader to a relay, or to 0.
@@ -89,6 +97,13 @@ func (s service) sendCopy(request *message.Message, leader, relay topology.NodeI
 	}
 }
 
+func (c *testCluster) createFeedOfAllKeys() {
+	feeds, err := feedadmin.Open(c.Config, (*router.Factory).NewAdminClient)
+	require.NoError(c.t, err)
+	defer feeds.Close()
+	require.NoError(c.t, feeds.CreateFeed(c.ctx, feedadmin.Settings{Name: "all", Retention: time.Hour, MaxShardBytes: 1 << 30}))
+}
+
 func selectNoRelay(topology.NodeID) topology.NodeID { return 0 }
 
 func TestCertificateDecidesTheRightsOnEveryPath(t *testing.T) {
@@ -124,10 +139,7 @@ func TestFeedIsReadableOnlyUnderItsOwnPrefix(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, false)
 	search, auditor := c.addService("search", "card/"), c.addService("auditor", "")
-	feeds, err := feedadmin.Open(c.Config, (*router.Factory).NewAdminClient)
-	require.NoError(t, err)
-	defer feeds.Close()
-	require.NoError(t, feeds.CreateFeed(c.ctx, feedadmin.Settings{Name: "all", Retention: time.Hour, MaxShardBytes: 1 << 30}))
+	c.createFeedOfAllKeys()
 	c.commitValue("acl/7", "secret")
 
 	shard := uint32(record.GetKeyShard("acl/7", testShardCount))
@@ -154,4 +166,40 @@ func TestFeedIsReadableOnlyUnderItsOwnPrefix(t *testing.T) {
 		return len(changes) > 0
 	})
 	require.Zero(t, changes[0].Attempt.Nonce)
+}
+
+func TestCoordinatorActsWithTheRightsOfItsCaller(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	c := startTestCluster(t, false)
+	search := c.addService("search", "card/")
+	c.createFeedOfAllKeys()
+	client, err := jubilee.Open(c.ConfigPath, jubilee.Options{})
+	require.NoError(t, err)
+	defer client.Close()
+	server, err := coordinator.NewServer(client, coordinator.Options{APITokens: credentials.NewFixedSecrets("unused"), DefaultTimeout: transporttest.Timeout})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", transporttest.ReserveAddress(t))
+	require.NoError(t, err)
+	ctx, stopServer := context.WithCancel(c.ctx)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer stopServer()
+	serving.Go(func() { _ = server.Serve(ctx, listener) })
+
+	getStatusCode := func(method, body string) int {
+		url := "http://" + listener.Addr().String() + "/jubilee.v1.TransactionService/" + method
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + search.token}, "Content-Type": {"application/json"}}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	transporttest.WaitUntil(t, "a read is permitted", func() bool { return getStatusCode("Read", `{"keys": [{"key": "card/1"}]}`) == http.StatusOK })
+	require.Equal(t, http.StatusOK, getStatusCode("ScanKeys", `{"prefix": "card/"}`))
+	for method, body := range map[string]string{"Read": `{"keys": [{"key": "acl/7"}]}`, "ScanKeys": `{}`, "ScanChanges": `{"feed": "all"}`} {
+		require.Equal(t, http.StatusForbidden, getStatusCode(method, body), method)
+	}
 }

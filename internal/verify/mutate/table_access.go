@@ -3,7 +3,6 @@ package main
 const (
 	accessPackage     = "./internal/cluster/access"
 	authorizerPackage = "./internal/server/authorizer"
-	commandPackage    = "./cmd/jubilee"
 )
 
 var accessMutations = []mutation{
@@ -13,9 +12,9 @@ var accessMutations = []mutation{
 	{name: "A2.relayOrigin", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A2.forward", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A2.relayed", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
-	{name: "A2.apiToken", detector: "TestAPITokenHasOnlyTheRightsOfItsCredential", testPackage: commandPackage},
-	{name: "A2.coordinator", detector: "TestAPITokenHasOnlyTheRightsOfItsCredential", testPackage: commandPackage},
-	{name: "A2.coordinatorFeed", detector: "TestAPITokenHasOnlyTheRightsOfItsCredential", testPackage: commandPackage},
+	{name: "A2.apiToken", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
+	{name: "A2.coordinator", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
+	{name: "A2.coordinatorFeed", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
 	{name: "A3.direct", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A3.relayed", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A3.read", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
@@ -24,6 +23,7 @@ var accessMutations = []mutation{
 	{name: "A3.feed", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.feedSnapshot", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.expireIDs", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
+	{name: "A3.keyScan", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.restore", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.otherBodies", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.watch", detector: "TestOnlyDeniedRegistrationsAreRemoved", testPackage: accessPackage},

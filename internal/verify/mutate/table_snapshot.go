@@ -1,6 +1,12 @@
 package main
 
 var snapshotMutations = []mutation{
+	{name: "S13.prefix", detector: "TestScanReturnsEachKeyOfItsPrefixOnce", testPackage: "."},
+	{name: "S13.truncation", detector: "TestScanReturnsEachKeyOfItsPrefixOnce", testPackage: "."},
+	{name: "S13.deletion", detector: "TestScanFollowsTheOutcomesOfUnresolvedWrites", testPackage: "."},
+	{name: "S13.creation", detector: "TestScanFollowsTheOutcomesOfUnresolvedWrites", testPackage: "."},
+	{name: "S13.uncommitted", detector: "TestScanFollowsTheOutcomesOfUnresolvedWrites", testPackage: "."},
+	{name: "S13.pause", detector: "TestScanPausesOnlyBesideOtherCalls", testPackage: "."},
 	{name: "S1.clock", detector: "snapshots"},
 	{name: "S1.stored", detector: "snapshots"},
 	{name: "S2.hold", detector: "snapshots"},

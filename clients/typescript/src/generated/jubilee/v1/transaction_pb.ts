@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file jubilee/v1/transaction.proto.
  */
 export const file_jubilee_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSKTAQoLS2V5U2VsZWN0b3ISCwoDa2V5GAEgASgJEg4KBmZpZWxkcxgCIAMoCRIrCgtmaWVsZF9yYW5nZRgDIAEoCzIWLmp1YmlsZWUudjEuRmllbGRSYW5nZRIdChVyZWZlcmVuY2VkX2tleV9wcmVmaXgYBCABKAkSGwoTcmVmZXJlbmNlc19ieV92YWx1ZRgFIAEoCCIwCgpGaWVsZFJhbmdlEhMKC3N0YXJ0X2FmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgFIlsKDFJlYWRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEh8KBWl0ZW1zGAIgAygLMhAuanViaWxlZS52MS5JdGVtEhMKC3JvdW5kX2NvdW50GAMgASgFIo4BCg1XYXRjaFJlc3BvbnNlEioKCHNuYXBzaG90GAEgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2USKwoMaW50ZXJydXB0aW9uGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3ISJAoFZXJyb3IYAyABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvciLwAQoSU2NhbkNoYW5nZXNSZXF1ZXN0EgwKBGZlZWQYASABKAkSDgoGY3Vyc29yGAIgASgJEjMKBXN0YXJ0GAMgASgOMiQuanViaWxlZS52MS5TY2FuQ2hhbmdlc1JlcXVlc3QuU3RhcnQSDgoGZm9sbG93GAQgASgIEhcKD3BhcnRpdGlvbl9pbmRleBgFIAEoBRIXCg9wYXJ0aXRpb25fY291bnQYBiABKAUiRQoFU3RhcnQSFQoRU1RBUlRfVU5TUEVDSUZJRUQQABISCg5TVEFSVF9TTkFQU0hPVBABEhEKDVNUQVJUX1BSRVNFTlQQAiKlAQoTU2NhbkNoYW5nZXNSZXNwb25zZRImCgViYXRjaBgBIAEoCzIXLmp1YmlsZWUudjEuQ2hhbmdlQmF0Y2gSKwoMaW50ZXJydXB0aW9uGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3ISJAoFZXJyb3IYAyABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchITCgtpc19jb21wbGV0ZRgEIAEoCCKUAQoLQ2hhbmdlQmF0Y2gSDgoGY3Vyc29yGAEgASgJEjYKDHRyYW5zYWN0aW9ucxgCIAMoCzIgLmp1YmlsZWUudjEuQ29tbWl0dGVkVHJhbnNhY3Rpb24SHwoFaXRlbXMYAyADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SHAoUaXNfc25hcHNob3RfY29tcGxldGUYBCABKAgicgoUQ29tbWl0dGVkVHJhbnNhY3Rpb24SFgoOdHJhbnNhY3Rpb25faWQYASABKAkSDwoHdmVyc2lvbhgCIAEoCRIhCgZ3cml0ZXMYAyADKAsyES5qdWJpbGVlLnYxLldyaXRlEg4KBmN1cnNvchgEIAEoCSLGAgoESXRlbRILCgNrZXkYASABKAkSDgoGZXhpc3RzGAIgASgIEg8KB3ZlcnNpb24YAyABKAkSDQoFdmFsdWUYBCABKAwSLAoGZmllbGRzGAUgAygLMhwuanViaWxlZS52MS5JdGVtLkZpZWxkc0VudHJ5EjAKCGNvdW50ZXJzGAYgAygLMh4uanViaWxlZS52MS5JdGVtLkNvdW50ZXJzRW50cnkSEAoIaGFzX21vcmUYByABKAgSLwoKcmVmZXJlbmNlZBgIIAEoCzIbLmp1YmlsZWUudjEuUmVmZXJlbmNlZEl0ZW1zGi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjIKD1JlZmVyZW5jZWRJdGVtcxIfCgVpdGVtcxgBIAMoCzIQLmp1YmlsZWUudjEuSXRlbSLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSI0CghJdGVtRnVsbBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKAUSDAoEdW5pdBgDIAEoCSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCKyAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SABCCQoHcmVxdWVzdCI6Cg9FeGVjdXRlUmVzcG9uc2USJwoHcmVzdWx0cxgBIAMoCzIWLmp1YmlsZWUudjEuQ2FsbFJlc3VsdCLSAgoKQ2FsbFJlc3VsdBIPCgdjYWxsX2lkGAEgASgDEiYKBWVycm9yGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3JIABIoCgRyZWFkGAMgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2VIABIsCgZjb21taXQYBCABKAsyGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlSAASLAoGc2V0dGxlGAUgASgLMhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZUgAEjUKC2dldF9vdXRjb21lGAYgASgLMh4uanViaWxlZS52MS5HZXRPdXRjb21lUmVzcG9uc2VIABJCChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyJC5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZUgAQgoKCHJlc3BvbnNlItoBCglDYWxsRXJyb3ISDAoEY29kZRgBIAEoCRIPCgdtZXNzYWdlGAIgASgJEhUKDXNlc3Npb25fdG9rZW4YAyABKAkSNQoQZmFpbGVkX2NvbmRpdGlvbhgEIAEoCzIbLmp1YmlsZWUudjEuRmFpbGVkQ29uZGl0aW9uEjcKEXVuYXZhaWxhYmxlX3NoYXJkGAUgASgLMhwuanViaWxlZS52MS5VbmF2YWlsYWJsZVNoYXJkEicKCWl0ZW1fZnVsbBgGIAEoCzIULmp1YmlsZWUudjEuSXRlbUZ1bGwqegoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFQoRT1VUQ09NRV9DT01NSVRURUQQARITCg9PVVRDT01FX0FCT1JURUQQAhITCg9PVVRDT01FX0VYUElSRUQQAxIVChFPVVRDT01FX1VOREVDSURFRBAEMtYEChJUcmFuc2FjdGlvblNlcnZpY2USOQoEUmVhZBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZRI/CgZDb21taXQSGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3QaGi5qdWJpbGVlLnYxLkNvbW1pdFJlc3BvbnNlEj8KBlNldHRsZRIZLmp1YmlsZWUudjEuU2V0dGxlUmVxdWVzdBoaLmp1YmlsZWUudjEuU2V0dGxlUmVzcG9uc2USSwoKR2V0T3V0Y29tZRIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3QaHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZRJdChBOZXdUcmFuc2FjdGlvbklkEiMuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVxdWVzdBokLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlEkYKB0V4ZWN1dGUSGi5qdWJpbGVlLnYxLkV4ZWN1dGVSZXF1ZXN0GhsuanViaWxlZS52MS5FeGVjdXRlUmVzcG9uc2UoATABEj0KBVdhdGNoEhcuanViaWxlZS52MS5SZWFkUmVxdWVzdBoZLmp1YmlsZWUudjEuV2F0Y2hSZXNwb25zZTABElAKC1NjYW5DaGFuZ2VzEh4uanViaWxlZS52MS5TY2FuQ2hhbmdlc1JlcXVlc3QaHy5qdWJpbGVlLnYxLlNjYW5DaGFuZ2VzUmVzcG9uc2UwAUInWiVqdWJpbGVlLmV4YW1wbGUvanViaWxlZS9hcGkvanViaWxlZXYxYgZwcm90bzM");
+  fileDesc("ChxqdWJpbGVlL3YxL3RyYW5zYWN0aW9uLnByb3RvEgpqdWJpbGVlLnYxIpoBCgtSZWFkUmVxdWVzdBIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEikKCmNvbmRpdGlvbnMYAiADKAsyFS5qdWJpbGVlLnYxLkNvbmRpdGlvbhIlCgRrZXlzGAMgAygLMhcuanViaWxlZS52MS5LZXlTZWxlY3RvchIiChpyZXNlcnZlX2Zvcl90cmFuc2FjdGlvbl9pZBgEIAEoCSKTAQoLS2V5U2VsZWN0b3ISCwoDa2V5GAEgASgJEg4KBmZpZWxkcxgCIAMoCRIrCgtmaWVsZF9yYW5nZRgDIAEoCzIWLmp1YmlsZWUudjEuRmllbGRSYW5nZRIdChVyZWZlcmVuY2VkX2tleV9wcmVmaXgYBCABKAkSGwoTcmVmZXJlbmNlc19ieV92YWx1ZRgFIAEoCCIwCgpGaWVsZFJhbmdlEhMKC3N0YXJ0X2FmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgFIlsKDFJlYWRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEh8KBWl0ZW1zGAIgAygLMhAuanViaWxlZS52MS5JdGVtEhMKC3JvdW5kX2NvdW50GAMgASgFIo4BCg1XYXRjaFJlc3BvbnNlEioKCHNuYXBzaG90GAEgASgLMhguanViaWxlZS52MS5SZWFkUmVzcG9uc2USKwoMaW50ZXJydXB0aW9uGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3ISJAoFZXJyb3IYAyABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvciJjCg9TY2FuS2V5c1JlcXVlc3QSDgoGcHJlZml4GAEgASgJEg4KBmN1cnNvchgCIAEoCRIXCg9wYXJ0aXRpb25faW5kZXgYAyABKAUSFwoPcGFydGl0aW9uX2NvdW50GAQgASgFIkEKEFNjYW5LZXlzUmVzcG9uc2USDAoEa2V5cxgBIAMoCRIOCgZjdXJzb3IYAiABKAkSDwoHaXNfbGFzdBgDIAEoCCLwAQoSU2NhbkNoYW5nZXNSZXF1ZXN0EgwKBGZlZWQYASABKAkSDgoGY3Vyc29yGAIgASgJEjMKBXN0YXJ0GAMgASgOMiQuanViaWxlZS52MS5TY2FuQ2hhbmdlc1JlcXVlc3QuU3RhcnQSDgoGZm9sbG93GAQgASgIEhcKD3BhcnRpdGlvbl9pbmRleBgFIAEoBRIXCg9wYXJ0aXRpb25fY291bnQYBiABKAUiRQoFU3RhcnQSFQoRU1RBUlRfVU5TUEVDSUZJRUQQABISCg5TVEFSVF9TTkFQU0hPVBABEhEKDVNUQVJUX1BSRVNFTlQQAiKlAQoTU2NhbkNoYW5nZXNSZXNwb25zZRImCgViYXRjaBgBIAEoCzIXLmp1YmlsZWUudjEuQ2hhbmdlQmF0Y2gSKwoMaW50ZXJydXB0aW9uGAIgASgLMhUuanViaWxlZS52MS5DYWxsRXJyb3ISJAoFZXJyb3IYAyABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvchITCgtpc19jb21wbGV0ZRgEIAEoCCKUAQoLQ2hhbmdlQmF0Y2gSDgoGY3Vyc29yGAEgASgJEjYKDHRyYW5zYWN0aW9ucxgCIAMoCzIgLmp1YmlsZWUudjEuQ29tbWl0dGVkVHJhbnNhY3Rpb24SHwoFaXRlbXMYAyADKAsyEC5qdWJpbGVlLnYxLkl0ZW0SHAoUaXNfc25hcHNob3RfY29tcGxldGUYBCABKAgicgoUQ29tbWl0dGVkVHJhbnNhY3Rpb24SFgoOdHJhbnNhY3Rpb25faWQYASABKAkSDwoHdmVyc2lvbhgCIAEoCRIhCgZ3cml0ZXMYAyADKAsyES5qdWJpbGVlLnYxLldyaXRlEg4KBmN1cnNvchgEIAEoCSLGAgoESXRlbRILCgNrZXkYASABKAkSDgoGZXhpc3RzGAIgASgIEg8KB3ZlcnNpb24YAyABKAkSDQoFdmFsdWUYBCABKAwSLAoGZmllbGRzGAUgAygLMhwuanViaWxlZS52MS5JdGVtLkZpZWxkc0VudHJ5EjAKCGNvdW50ZXJzGAYgAygLMh4uanViaWxlZS52MS5JdGVtLkNvdW50ZXJzRW50cnkSEAoIaGFzX21vcmUYByABKAgSLwoKcmVmZXJlbmNlZBgIIAEoCzIbLmp1YmlsZWUudjEuUmVmZXJlbmNlZEl0ZW1zGi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjIKD1JlZmVyZW5jZWRJdGVtcxIfCgVpdGVtcxgBIAMoCzIQLmp1YmlsZWUudjEuSXRlbSLjAQoJQ29uZGl0aW9uEgsKA2tleRgBIAEoCRIYCg52ZXJzaW9uX2VxdWFscxgCIAEoCUgAEhAKBmV4aXN0cxgDIAEoCEgAEi8KDGZpZWxkX2VxdWFscxgEIAEoCzIXLmp1YmlsZWUudjEuRmllbGRFcXVhbHNIABIvCgxmaWVsZF9leGlzdHMYBSABKAsyFy5qdWJpbGVlLnYxLkZpZWxkRXhpc3RzSAASMwoOY291bnRlcl9lcXVhbHMYBiABKAsyGS5qdWJpbGVlLnYxLkNvdW50ZXJFcXVhbHNIAEIGCgRraW5kIisKC0ZpZWxkRXF1YWxzEg0KBWZpZWxkGAEgASgJEg0KBXZhbHVlGAIgASgMIjwKC0ZpZWxkRXhpc3RzEg0KBWZpZWxkGAEgASgJEhMKBmV4aXN0cxgCIAEoCEgAiAEBQgkKB19leGlzdHMiLwoNQ291bnRlckVxdWFscxIPCgdjb3VudGVyGAEgASgJEg0KBXZhbHVlGAIgASgDIu0BCgVXcml0ZRILCgNrZXkYASABKAkSHgoDcHV0GAIgASgLMg8uanViaWxlZS52MS5QdXRIABIkCgZkZWxldGUYAyABKAsyEi5qdWJpbGVlLnYxLkRlbGV0ZUgAEikKCXNldF9maWVsZBgEIAEoCzIULmp1YmlsZWUudjEuU2V0RmllbGRIABIvCgxkZWxldGVfZmllbGQYBSABKAsyFy5qdWJpbGVlLnYxLkRlbGV0ZUZpZWxkSAASLQoLYWRkX2NvdW50ZXIYBiABKAsyFi5qdWJpbGVlLnYxLkFkZENvdW50ZXJIAEIGCgRraW5kItIBCgNQdXQSDQoFdmFsdWUYASABKAwSKwoGZmllbGRzGAIgAygLMhsuanViaWxlZS52MS5QdXQuRmllbGRzRW50cnkSLwoIY291bnRlcnMYAyADKAsyHS5qdWJpbGVlLnYxLlB1dC5Db3VudGVyc0VudHJ5Gi0KC0ZpZWxkc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoDDoCOAEaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIggKBkRlbGV0ZSIoCghTZXRGaWVsZBINCgVmaWVsZBgBIAEoCRINCgV2YWx1ZRgCIAEoDCIcCgtEZWxldGVGaWVsZBINCgVmaWVsZBgBIAEoCSJwCgpBZGRDb3VudGVyEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKAMSFAoHbWluaW11bRgDIAEoA0gAiAEBEhQKB21heGltdW0YBCABKANIAYgBAUIKCghfbWluaW11bUIKCghfbWF4aW11bSKrAQoNQ29tbWl0UmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJEh0KFWFmdGVyX3RyYW5zYWN0aW9uX2lkcxgDIAMoCRIpCgpjb25kaXRpb25zGAQgAygLMhUuanViaWxlZS52MS5Db25kaXRpb24SIQoGd3JpdGVzGAUgAygLMhEuanViaWxlZS52MS5Xcml0ZSI4Cg5Db21taXRSZXNwb25zZRIVCg1zZXNzaW9uX3Rva2VuGAEgASgJEg8KB3ZlcnNpb24YAiABKAkiPgoNU2V0dGxlUmVxdWVzdBIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRIVCg1zZXNzaW9uX3Rva2VuGAIgASgJIl4KDlNldHRsZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIkIKEUdldE91dGNvbWVSZXF1ZXN0EhYKDnRyYW5zYWN0aW9uX2lkGAEgASgJEhUKDXNlc3Npb25fdG9rZW4YAiABKAkiYgoSR2V0T3V0Y29tZVJlc3BvbnNlEhUKDXNlc3Npb25fdG9rZW4YASABKAkSJAoHb3V0Y29tZRgCIAEoDjITLmp1YmlsZWUudjEuT3V0Y29tZRIPCgd2ZXJzaW9uGAMgASgJIisKF05ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0EhAKCGhvbWVfa2V5GAEgASgJIkcKGE5ld1RyYW5zYWN0aW9uSWRSZXNwb25zZRIWCg50cmFuc2FjdGlvbl9pZBgBIAEoCRITCgtzaGFyZF9jb3VudBgCIAEoBSIrCglSZWplY3Rpb24SDAoEY29kZRgBIAEoCRIQCghpc19maW5hbBgCIAEoCCJ0Cg9GYWlsZWRDb25kaXRpb24SDQoFaW5kZXgYASABKAUSCwoDa2V5GAIgASgJEg0KBWZpZWxkGAMgASgJEhwKFGFmdGVyX3RyYW5zYWN0aW9uX2lkGAQgASgJEhgKEGlzX2NvdW50ZXJfYm91bmQYBSABKAgiIQoQVW5hdmFpbGFibGVTaGFyZBINCgVzaGFyZBgBIAEoBSI0CghJdGVtRnVsbBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKAUSDAoEdW5pdBgDIAEoCSIxCg5FeGVjdXRlUmVxdWVzdBIfCgVjYWxscxgBIAMoCzIQLmp1YmlsZWUudjEuQ2FsbCLkAgoEQ2FsbBIPCgdjYWxsX2lkGAEgASgDEhIKCnRpbWVvdXRfbXMYAiABKAUSJwoEcmVhZBgDIAEoCzIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3RIABIrCgZjb21taXQYBCABKAsyGS5qdWJpbGVlLnYxLkNvbW1pdFJlcXVlc3RIABIrCgZzZXR0bGUYBSABKAsyGS5qdWJpbGVlLnYxLlNldHRsZVJlcXVlc3RIABI0CgtnZXRfb3V0Y29tZRgGIAEoCzIdLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlcXVlc3RIABJBChJuZXdfdHJhbnNhY3Rpb25faWQYByABKAsyIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0SAASMAoJc2Nhbl9rZXlzGAggASgLMhsuanViaWxlZS52MS5TY2FuS2V5c1JlcXVlc3RIAEIJCgdyZXF1ZXN0IjoKD0V4ZWN1dGVSZXNwb25zZRInCgdyZXN1bHRzGAEgAygLMhYuanViaWxlZS52MS5DYWxsUmVzdWx0IoUDCgpDYWxsUmVzdWx0Eg8KB2NhbGxfaWQYASABKAMSJgoFZXJyb3IYAiABKAsyFS5qdWJpbGVlLnYxLkNhbGxFcnJvckgAEigKBHJlYWQYAyABKAsyGC5qdWJpbGVlLnYxLlJlYWRSZXNwb25zZUgAEiwKBmNvbW1pdBgEIAEoCzIaLmp1YmlsZWUudjEuQ29tbWl0UmVzcG9uc2VIABIsCgZzZXR0bGUYBSABKAsyGi5qdWJpbGVlLnYxLlNldHRsZVJlc3BvbnNlSAASNQoLZ2V0X291dGNvbWUYBiABKAsyHi5qdWJpbGVlLnYxLkdldE91dGNvbWVSZXNwb25zZUgAEkIKEm5ld190cmFuc2FjdGlvbl9pZBgHIAEoCzIkLmp1YmlsZWUudjEuTmV3VHJhbnNhY3Rpb25JZFJlc3BvbnNlSAASMQoJc2Nhbl9rZXlzGAggASgLMhwuanViaWxlZS52MS5TY2FuS2V5c1Jlc3BvbnNlSABCCgoIcmVzcG9uc2Ui2gEKCUNhbGxFcnJvchIMCgRjb2RlGAEgASgJEg8KB21lc3NhZ2UYAiABKAkSFQoNc2Vzc2lvbl90b2tlbhgDIAEoCRI1ChBmYWlsZWRfY29uZGl0aW9uGAQgASgLMhsuanViaWxlZS52MS5GYWlsZWRDb25kaXRpb24SNwoRdW5hdmFpbGFibGVfc2hhcmQYBSABKAsyHC5qdWJpbGVlLnYxLlVuYXZhaWxhYmxlU2hhcmQSJwoJaXRlbV9mdWxsGAYgASgLMhQuanViaWxlZS52MS5JdGVtRnVsbCp6CgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIVChFPVVRDT01FX0NPTU1JVFRFRBABEhMKD09VVENPTUVfQUJPUlRFRBACEhMKD09VVENPTUVfRVhQSVJFRBADEhUKEU9VVENPTUVfVU5ERUNJREVEEAQynQUKElRyYW5zYWN0aW9uU2VydmljZRI5CgRSZWFkEhcuanViaWxlZS52MS5SZWFkUmVxdWVzdBoYLmp1YmlsZWUudjEuUmVhZFJlc3BvbnNlEj8KBkNvbW1pdBIZLmp1YmlsZWUudjEuQ29tbWl0UmVxdWVzdBoaLmp1YmlsZWUudjEuQ29tbWl0UmVzcG9uc2USPwoGU2V0dGxlEhkuanViaWxlZS52MS5TZXR0bGVSZXF1ZXN0GhouanViaWxlZS52MS5TZXR0bGVSZXNwb25zZRJLCgpHZXRPdXRjb21lEh0uanViaWxlZS52MS5HZXRPdXRjb21lUmVxdWVzdBoeLmp1YmlsZWUudjEuR2V0T3V0Y29tZVJlc3BvbnNlEl0KEE5ld1RyYW5zYWN0aW9uSWQSIy5qdWJpbGVlLnYxLk5ld1RyYW5zYWN0aW9uSWRSZXF1ZXN0GiQuanViaWxlZS52MS5OZXdUcmFuc2FjdGlvbklkUmVzcG9uc2USRQoIU2NhbktleXMSGy5qdWJpbGVlLnYxLlNjYW5LZXlzUmVxdWVzdBocLmp1YmlsZWUudjEuU2NhbktleXNSZXNwb25zZRJGCgdFeGVjdXRlEhouanViaWxlZS52MS5FeGVjdXRlUmVxdWVzdBobLmp1YmlsZWUudjEuRXhlY3V0ZVJlc3BvbnNlKAEwARI9CgVXYXRjaBIXLmp1YmlsZWUudjEuUmVhZFJlcXVlc3QaGS5qdWJpbGVlLnYxLldhdGNoUmVzcG9uc2UwARJQCgtTY2FuQ2hhbmdlcxIeLmp1YmlsZWUudjEuU2NhbkNoYW5nZXNSZXF1ZXN0Gh8uanViaWxlZS52MS5TY2FuQ2hhbmdlc1Jlc3BvbnNlMAFCJ1olanViaWxlZS5leGFtcGxlL2p1YmlsZWUvYXBpL2p1YmlsZWV2MWIGcHJvdG8z");
 
 /**
  * @generated from message jubilee.v1.ReadRequest
@@ -192,6 +192,73 @@ export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
   messageDesc(file_jubilee_v1_transaction, 4);
 
 /**
+ * @generated from message jubilee.v1.ScanKeysRequest
+ */
+export type ScanKeysRequest = Message<"jubilee.v1.ScanKeysRequest"> & {
+  /**
+   * Empty for all keys.
+   *
+   * @generated from field: string prefix = 1;
+   */
+  prefix: string;
+
+  /**
+   * Empty for the first page, and otherwise that of the previous response.
+   *
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * Optional: divides the keys among `partition_count` workers. The index counts from 0.
+   *
+   * @generated from field: int32 partition_index = 3;
+   */
+  partitionIndex: number;
+
+  /**
+   * @generated from field: int32 partition_count = 4;
+   */
+  partitionCount: number;
+};
+
+/**
+ * Describes the message jubilee.v1.ScanKeysRequest.
+ * Use `create(ScanKeysRequestSchema)` to create a new message.
+ */
+export const ScanKeysRequestSchema: GenMessage<ScanKeysRequest> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 5);
+
+/**
+ * @generated from message jubilee.v1.ScanKeysResponse
+ */
+export type ScanKeysResponse = Message<"jubilee.v1.ScanKeysResponse"> & {
+  /**
+   * Up to 1,000. A page may have none, also if it is not the last.
+   *
+   * @generated from field: repeated string keys = 1;
+   */
+  keys: string[];
+
+  /**
+   * @generated from field: string cursor = 2;
+   */
+  cursor: string;
+
+  /**
+   * @generated from field: bool is_last = 3;
+   */
+  isLast: boolean;
+};
+
+/**
+ * Describes the message jubilee.v1.ScanKeysResponse.
+ * Use `create(ScanKeysResponseSchema)` to create a new message.
+ */
+export const ScanKeysResponseSchema: GenMessage<ScanKeysResponse> = /*@__PURE__*/
+  messageDesc(file_jubilee_v1_transaction, 6);
+
+/**
  * @generated from message jubilee.v1.ScanChangesRequest
  */
 export type ScanChangesRequest = Message<"jubilee.v1.ScanChangesRequest"> & {
@@ -239,7 +306,7 @@ export type ScanChangesRequest = Message<"jubilee.v1.ScanChangesRequest"> & {
  * Use `create(ScanChangesRequestSchema)` to create a new message.
  */
 export const ScanChangesRequestSchema: GenMessage<ScanChangesRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 5);
+  messageDesc(file_jubilee_v1_transaction, 7);
 
 /**
  * Start selects the position of a consumer without a cursor.
@@ -271,7 +338,7 @@ export enum ScanChangesRequest_Start {
  * Describes the enum jubilee.v1.ScanChangesRequest.Start.
  */
 export const ScanChangesRequest_StartSchema: GenEnum<ScanChangesRequest_Start> = /*@__PURE__*/
-  enumDesc(file_jubilee_v1_transaction, 5, 0);
+  enumDesc(file_jubilee_v1_transaction, 7, 0);
 
 /**
  * ScanChangesResponse has exactly one of its fields.
@@ -311,7 +378,7 @@ export type ScanChangesResponse = Message<"jubilee.v1.ScanChangesResponse"> & {
  * Use `create(ScanChangesResponseSchema)` to create a new message.
  */
 export const ScanChangesResponseSchema: GenMessage<ScanChangesResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 6);
+  messageDesc(file_jubilee_v1_transaction, 8);
 
 /**
  * ChangeBatch has items of the snapshot, or transactions, or only a later cursor.
@@ -349,7 +416,7 @@ export type ChangeBatch = Message<"jubilee.v1.ChangeBatch"> & {
  * Use `create(ChangeBatchSchema)` to create a new message.
  */
 export const ChangeBatchSchema: GenMessage<ChangeBatch> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 7);
+  messageDesc(file_jubilee_v1_transaction, 9);
 
 /**
  * @generated from message jubilee.v1.CommittedTransaction
@@ -386,7 +453,7 @@ export type CommittedTransaction = Message<"jubilee.v1.CommittedTransaction"> & 
  * Use `create(CommittedTransactionSchema)` to create a new message.
  */
 export const CommittedTransactionSchema: GenMessage<CommittedTransaction> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 8);
+  messageDesc(file_jubilee_v1_transaction, 10);
 
 /**
  * @generated from message jubilee.v1.Item
@@ -444,7 +511,7 @@ export type Item = Message<"jubilee.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 9);
+  messageDesc(file_jubilee_v1_transaction, 11);
 
 /**
  * ReferencedItems has one item per field of an index, in byte order of the field names, absent keys included.
@@ -463,7 +530,7 @@ export type ReferencedItems = Message<"jubilee.v1.ReferencedItems"> & {
  * Use `create(ReferencedItemsSchema)` to create a new message.
  */
 export const ReferencedItemsSchema: GenMessage<ReferencedItems> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 10);
+  messageDesc(file_jubilee_v1_transaction, 12);
 
 /**
  * Condition is a predicate on one key. It has exactly one kind.
@@ -517,7 +584,7 @@ export type Condition = Message<"jubilee.v1.Condition"> & {
  * Use `create(ConditionSchema)` to create a new message.
  */
 export const ConditionSchema: GenMessage<Condition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 11);
+  messageDesc(file_jubilee_v1_transaction, 13);
 
 /**
  * @generated from message jubilee.v1.FieldEquals
@@ -539,7 +606,7 @@ export type FieldEquals = Message<"jubilee.v1.FieldEquals"> & {
  * Use `create(FieldEqualsSchema)` to create a new message.
  */
 export const FieldEqualsSchema: GenMessage<FieldEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 12);
+  messageDesc(file_jubilee_v1_transaction, 14);
 
 /**
  * @generated from message jubilee.v1.FieldExists
@@ -563,7 +630,7 @@ export type FieldExists = Message<"jubilee.v1.FieldExists"> & {
  * Use `create(FieldExistsSchema)` to create a new message.
  */
 export const FieldExistsSchema: GenMessage<FieldExists> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 13);
+  messageDesc(file_jubilee_v1_transaction, 15);
 
 /**
  * CounterEquals holds if the counter exists and has the value. An absent counter does not equal 0.
@@ -587,7 +654,7 @@ export type CounterEquals = Message<"jubilee.v1.CounterEquals"> & {
  * Use `create(CounterEqualsSchema)` to create a new message.
  */
 export const CounterEqualsSchema: GenMessage<CounterEquals> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 14);
+  messageDesc(file_jubilee_v1_transaction, 16);
 
 /**
  * Write is an operation on one key. It has exactly one kind.
@@ -641,7 +708,7 @@ export type Write = Message<"jubilee.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 15);
+  messageDesc(file_jubilee_v1_transaction, 17);
 
 /**
  * Put replaces the whole item.
@@ -670,7 +737,7 @@ export type Put = Message<"jubilee.v1.Put"> & {
  * Use `create(PutSchema)` to create a new message.
  */
 export const PutSchema: GenMessage<Put> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 16);
+  messageDesc(file_jubilee_v1_transaction, 18);
 
 /**
  * @generated from message jubilee.v1.Delete
@@ -683,7 +750,7 @@ export type Delete = Message<"jubilee.v1.Delete"> & {
  * Use `create(DeleteSchema)` to create a new message.
  */
 export const DeleteSchema: GenMessage<Delete> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 17);
+  messageDesc(file_jubilee_v1_transaction, 19);
 
 /**
  * SetField creates the key if it is absent.
@@ -707,7 +774,7 @@ export type SetField = Message<"jubilee.v1.SetField"> & {
  * Use `create(SetFieldSchema)` to create a new message.
  */
 export const SetFieldSchema: GenMessage<SetField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 18);
+  messageDesc(file_jubilee_v1_transaction, 20);
 
 /**
  * @generated from message jubilee.v1.DeleteField
@@ -724,7 +791,7 @@ export type DeleteField = Message<"jubilee.v1.DeleteField"> & {
  * Use `create(DeleteFieldSchema)` to create a new message.
  */
 export const DeleteFieldSchema: GenMessage<DeleteField> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 19);
+  messageDesc(file_jubilee_v1_transaction, 21);
 
 /**
  * AddCounter creates the key if it is absent. A counter starts at 0.
@@ -760,7 +827,7 @@ export type AddCounter = Message<"jubilee.v1.AddCounter"> & {
  * Use `create(AddCounterSchema)` to create a new message.
  */
 export const AddCounterSchema: GenMessage<AddCounter> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 20);
+  messageDesc(file_jubilee_v1_transaction, 22);
 
 /**
  * @generated from message jubilee.v1.CommitRequest
@@ -805,7 +872,7 @@ export type CommitRequest = Message<"jubilee.v1.CommitRequest"> & {
  * Use `create(CommitRequestSchema)` to create a new message.
  */
 export const CommitRequestSchema: GenMessage<CommitRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 21);
+  messageDesc(file_jubilee_v1_transaction, 23);
 
 /**
  * @generated from message jubilee.v1.CommitResponse
@@ -829,7 +896,7 @@ export type CommitResponse = Message<"jubilee.v1.CommitResponse"> & {
  * Use `create(CommitResponseSchema)` to create a new message.
  */
 export const CommitResponseSchema: GenMessage<CommitResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 22);
+  messageDesc(file_jubilee_v1_transaction, 24);
 
 /**
  * @generated from message jubilee.v1.SettleRequest
@@ -853,7 +920,7 @@ export type SettleRequest = Message<"jubilee.v1.SettleRequest"> & {
  * Use `create(SettleRequestSchema)` to create a new message.
  */
 export const SettleRequestSchema: GenMessage<SettleRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 23);
+  messageDesc(file_jubilee_v1_transaction, 25);
 
 /**
  * @generated from message jubilee.v1.SettleResponse
@@ -882,7 +949,7 @@ export type SettleResponse = Message<"jubilee.v1.SettleResponse"> & {
  * Use `create(SettleResponseSchema)` to create a new message.
  */
 export const SettleResponseSchema: GenMessage<SettleResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 24);
+  messageDesc(file_jubilee_v1_transaction, 26);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeRequest
@@ -906,7 +973,7 @@ export type GetOutcomeRequest = Message<"jubilee.v1.GetOutcomeRequest"> & {
  * Use `create(GetOutcomeRequestSchema)` to create a new message.
  */
 export const GetOutcomeRequestSchema: GenMessage<GetOutcomeRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 25);
+  messageDesc(file_jubilee_v1_transaction, 27);
 
 /**
  * @generated from message jubilee.v1.GetOutcomeResponse
@@ -935,7 +1002,7 @@ export type GetOutcomeResponse = Message<"jubilee.v1.GetOutcomeResponse"> & {
  * Use `create(GetOutcomeResponseSchema)` to create a new message.
  */
 export const GetOutcomeResponseSchema: GenMessage<GetOutcomeResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 26);
+  messageDesc(file_jubilee_v1_transaction, 28);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdRequest
@@ -952,7 +1019,7 @@ export type NewTransactionIdRequest = Message<"jubilee.v1.NewTransactionIdReques
  * Use `create(NewTransactionIdRequestSchema)` to create a new message.
  */
 export const NewTransactionIdRequestSchema: GenMessage<NewTransactionIdRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 27);
+  messageDesc(file_jubilee_v1_transaction, 29);
 
 /**
  * @generated from message jubilee.v1.NewTransactionIdResponse
@@ -976,7 +1043,7 @@ export type NewTransactionIdResponse = Message<"jubilee.v1.NewTransactionIdRespo
  * Use `create(NewTransactionIdResponseSchema)` to create a new message.
  */
 export const NewTransactionIdResponseSchema: GenMessage<NewTransactionIdResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 28);
+  messageDesc(file_jubilee_v1_transaction, 30);
 
 /**
  * Rejection is the error detail that states what became of a call. An error without it leaves the outcome
@@ -1006,7 +1073,7 @@ export type Rejection = Message<"jubilee.v1.Rejection"> & {
  * Use `create(RejectionSchema)` to create a new message.
  */
 export const RejectionSchema: GenMessage<Rejection> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 29);
+  messageDesc(file_jubilee_v1_transaction, 31);
 
 /**
  * FailedCondition is the error detail of `failed_precondition`.
@@ -1050,7 +1117,7 @@ export type FailedCondition = Message<"jubilee.v1.FailedCondition"> & {
  * Use `create(FailedConditionSchema)` to create a new message.
  */
 export const FailedConditionSchema: GenMessage<FailedCondition> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 30);
+  messageDesc(file_jubilee_v1_transaction, 32);
 
 /**
  * UnavailableShard is an error detail that names the shard that did not answer.
@@ -1069,7 +1136,7 @@ export type UnavailableShard = Message<"jubilee.v1.UnavailableShard"> & {
  * Use `create(UnavailableShardSchema)` to create a new message.
  */
 export const UnavailableShardSchema: GenMessage<UnavailableShard> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 31);
+  messageDesc(file_jubilee_v1_transaction, 33);
 
 /**
  * ItemFull is the error detail of `invalid_argument` for a write that could take an item beyond a limit.
@@ -1102,7 +1169,7 @@ export type ItemFull = Message<"jubilee.v1.ItemFull"> & {
  * Use `create(ItemFullSchema)` to create a new message.
  */
 export const ItemFullSchema: GenMessage<ItemFull> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 32);
+  messageDesc(file_jubilee_v1_transaction, 34);
 
 /**
  * ExecuteRequest holds independent calls. They run concurrently, in no particular order.
@@ -1121,7 +1188,7 @@ export type ExecuteRequest = Message<"jubilee.v1.ExecuteRequest"> & {
  * Use `create(ExecuteRequestSchema)` to create a new message.
  */
 export const ExecuteRequestSchema: GenMessage<ExecuteRequest> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 33);
+  messageDesc(file_jubilee_v1_transaction, 35);
 
 /**
  * Call is one call of another method of the service.
@@ -1176,6 +1243,12 @@ export type Call = Message<"jubilee.v1.Call"> & {
      */
     value: NewTransactionIdRequest;
     case: "newTransactionId";
+  } | {
+    /**
+     * @generated from field: jubilee.v1.ScanKeysRequest scan_keys = 8;
+     */
+    value: ScanKeysRequest;
+    case: "scanKeys";
   } | { case: undefined; value?: undefined };
 };
 
@@ -1184,7 +1257,7 @@ export type Call = Message<"jubilee.v1.Call"> & {
  * Use `create(CallSchema)` to create a new message.
  */
 export const CallSchema: GenMessage<Call> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 34);
+  messageDesc(file_jubilee_v1_transaction, 36);
 
 /**
  * ExecuteResponse holds the results of calls that have ended, in no particular order.
@@ -1203,7 +1276,7 @@ export type ExecuteResponse = Message<"jubilee.v1.ExecuteResponse"> & {
  * Use `create(ExecuteResponseSchema)` to create a new message.
  */
 export const ExecuteResponseSchema: GenMessage<ExecuteResponse> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 35);
+  messageDesc(file_jubilee_v1_transaction, 37);
 
 /**
  * @generated from message jubilee.v1.CallResult
@@ -1253,6 +1326,12 @@ export type CallResult = Message<"jubilee.v1.CallResult"> & {
      */
     value: NewTransactionIdResponse;
     case: "newTransactionId";
+  } | {
+    /**
+     * @generated from field: jubilee.v1.ScanKeysResponse scan_keys = 8;
+     */
+    value: ScanKeysResponse;
+    case: "scanKeys";
   } | { case: undefined; value?: undefined };
 };
 
@@ -1261,7 +1340,7 @@ export type CallResult = Message<"jubilee.v1.CallResult"> & {
  * Use `create(CallResultSchema)` to create a new message.
  */
 export const CallResultSchema: GenMessage<CallResult> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 36);
+  messageDesc(file_jubilee_v1_transaction, 38);
 
 /**
  * CallError is the error that the method would have returned. Only a coordinator produces it, so its code needs no Rejection.
@@ -1309,7 +1388,7 @@ export type CallError = Message<"jubilee.v1.CallError"> & {
  * Use `create(CallErrorSchema)` to create a new message.
  */
 export const CallErrorSchema: GenMessage<CallError> = /*@__PURE__*/
-  messageDesc(file_jubilee_v1_transaction, 37);
+  messageDesc(file_jubilee_v1_transaction, 39);
 
 /**
  * @generated from enum jubilee.v1.Outcome
@@ -1410,6 +1489,16 @@ export const TransactionService: GenService<{
     methodKind: "unary";
     input: typeof NewTransactionIdRequestSchema;
     output: typeof NewTransactionIdResponseSchema;
+  },
+  /**
+   * ScanKeys returns one page of the keys with a prefix. The pages are no snapshot.
+   *
+   * @generated from rpc jubilee.v1.TransactionService.ScanKeys
+   */
+  scanKeys: {
+    methodKind: "unary";
+    input: typeof ScanKeysRequestSchema;
+    output: typeof ScanKeysResponseSchema;
   },
   /**
    * Execute carries many calls of the methods above on one HTTP/2 stream, at a lower cost per call.
