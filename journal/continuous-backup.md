@@ -56,6 +56,15 @@ Let point N name base B, and let S(i) be the timestamp of mark i.
 - Each barrier moves the clocks ahead by about 0.25 s, or 2 hours in a week. That exceeds the margin of 1 hour by which a restore estimates the source's clock (S7), so the estimate now counts the age one and a half times.
 - A test that restarts the leader at every step found that it loaded an abandoned base as unfinished, and so never started the next one.
 
+## Review
+
+A review by a model found no fault within the fault model: 152 points under kills, pauses, wiped disks and two leaders equalled the history. It found two hazards.
+
+- If all data directories are put back from copies, no history ID changes. The backup continued its logs, and published states that never existed: the lost writes plus the new ones.
+  A clock cannot reveal that, since it soon passes the last mark. Each log now names the latest commitTs of each shard, and the next one looks it up in the feed, with one more request per shard.
+  This is best effort. It misses lost commits that no log has, as in a gap, and a return while one shard's pages are being read.
+- `restore` with the configuration of the live cluster advised `feed delete`, which would end its backup. It now reports the items first.
+
 ## Object storage
 
 `objectstore.Store` has only whole objects that are created once, ranged reads, listing and deletion. Full backups moved to it too: their rename of `incomplete.json` became a creation and a deletion.

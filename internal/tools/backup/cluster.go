@@ -27,7 +27,9 @@ var ErrSnapshotLost = errors.New("the snapshot is no longer available")
 var (
 	errRequestRefused = errors.New("refused the request")
 	errHistoryChanged = fmt.Errorf("%w, because an operator has accepted a loss of writes", ErrSnapshotLost)
-	errFeedTrimmed    = errors.New("the feed no longer has the changes")
+	errGap            = errors.New("the backup has a gap")
+	errFeedTrimmed    = fmt.Errorf("%w: the feed no longer has the changes", errGap)
+	errRolledBack     = fmt.Errorf("%w: the cluster has returned to an older state", errGap)
 	errFeedDeleted    = fmt.Errorf("%w: the feed of this backup was deleted or lost, or the cluster was created again; "+
 		"the existing restore points stay valid, and a further backup needs a new directory", ErrInvalidInput)
 )

@@ -193,10 +193,15 @@ func (b *ContinuousBackup) copyInterval(ctx context.Context, previous, current *
 		}
 		//mutation:B3.logHistory replace previous.HistoryIDs => current.HistoryIDs
 		w.cluster = b.cluster.requireHistories(previous.HistoryIDs)
-		if err = w.writeFile(ctx, b.shards); !errors.Is(err, errFeedTrimmed) && !errors.Is(err, errHistoryChanged) {
+		if w.previousIndexes, err = b.readLogIndexes(ctx, previous.number, b.shards); err == nil {
+			err = w.writeFile(ctx, b.shards)
+		} else if errors.Is(err, ErrInvalidInput) {
+			err = fmt.Errorf("%w: %s", errGap, err.Error())
+		}
+		if !errors.Is(err, errGap) && !errors.Is(err, errHistoryChanged) {
 			return ignoreExisting(err)
 		}
-		b.options.Logger.Warn("the backup has a gap, so the next restore point needs a new base", "interval", current.number, "error", err)
+		b.options.Logger.Warn("the next restore point needs a new base", "interval", current.number, "error", err)
 	}
 	return b.createEmptyObject(ctx, directory+logName{b.shards, true}.formatName())
 }

@@ -378,6 +378,8 @@ func TestBackupNeedsItsOwnFeedOfAllKeys(t *testing.T) {
 		require.Subset(t, paths, listFiles(t, r.path))
 		r.requirePoint(asOf.Add(time.Hour), r.exportLines())
 
+		require.ErrorContains(t, r.restoreBackup(t.Context(), r.path, newOptions()), "not empty", "it must not advise to delete the feed")
+
 		other := newContinuousRig(startCluster(t, 2))
 		other.path = r.path
 		_, err = other.openProcess(t.Context(), other.getAllShards())
@@ -448,7 +450,7 @@ func TestDamagedPointIsRefused(t *testing.T) {
 func FuzzDecodeArchive(f *testing.F) {
 	f.Add([]byte("0000000004-0000000002-20270109T235326.123Z"))
 	f.Add([]byte("shards-0000-0002.log"))
-	f.Add(make([]byte, 24))
+	f.Add(make([]byte, 32))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if parsed, isValid := parsePoint(string(content)); isValid {
 			require.Equal(t, string(content), parsed.getName())
@@ -456,8 +458,11 @@ func FuzzDecodeArchive(f *testing.F) {
 		if parsed, isValid := parseLogName(string(content), 3); isValid {
 			require.True(t, 0 <= parsed.First && parsed.First <= parsed.Last && parsed.Last < 3)
 		}
-		_, blocks, _ := decodeLogIndex(content, new(""), 100)
-		for _, block := range slices.Concat(slices.Collect(maps.Values(blocks))...) {
+		var index logIndex
+		if index.decodeContent(content, new(""), 100) != nil {
+			return
+		}
+		for _, block := range slices.Concat(slices.Collect(maps.Values(index.blocks))...) {
 			require.LessOrEqual(t, block.offset+int64(block.sizeBytes), int64(100))
 		}
 	})

@@ -9,6 +9,8 @@ import (
 	"io"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -16,7 +18,7 @@ import (
 )
 
 // A log file has blocks of record.ChangeBlock without attempts, each of one shard. Then follow a block with a logHeader
-// and a logIndexEntry for each of them, and the size of that block in 4 bytes. Every block starts a chain of its own.
+// and each logIndexEntry, and the size of that block in 4 bytes. Every block starts a chain of its own.
 const (
 	logBlockBytes   = 512 << 10
 	logTrailerBytes = 4
@@ -27,7 +29,19 @@ const (
 // logHeader gives the interval: the file has the commits above AfterTs and up to ThroughTs.
 type logHeader struct{ AfterTs, ThroughTs hlc.Timestamp }
 
-type logIndexEntry struct{ Shard, SizeBytes uint32 }
+// logIndexEntry describes the next block of the file. With a SizeBytes of 0, it only has the LastTs of an earlier log.
+type logIndexEntry struct {
+	Shard, SizeBytes uint32
+	// LastTs is the latest commit of the shard so far.
+	LastTs hlc.Timestamp
+}
+
+// logIndex is the decoded index of a log file. Its maps are indexed by shard.
+type logIndex struct {
+	logHeader
+	blocks map[int][]logBlock
+	lastTs map[int]hlc.Timestamp
+}
 
 // logWriter copies one interval of the feed to a log file (B2).
 type logWriter struct {
@@ -36,6 +50,8 @@ type logWriter struct {
 	cluster *Cluster
 	options Options
 	name    string
+	// previousIndexes is the result of readLogIndexes for the previous interval.
+	previousIndexes map[int]*logIndex
 	// mutex guards the rest.
 	mutex  sync.Mutex
 	output io.Writer
@@ -59,16 +75,30 @@ func (w *logWriter) writeFile(ctx context.Context, shards ShardRange) error {
 	})
 }
 
+// readPage reads the next page of request, which it then advances. A page that has reached the present is followed by a pause.
+func (w *logWriter) readPage(ctx context.Context, shard int, request *message.FeedRequest, endTs hlc.Timestamp) (*message.FeedReply, error) {
+	sent := proto.CloneOf(request) // A retransmitted message is immutable.
+	reply, err := w.cluster.sendRequest(ctx, w.options.Timeout, shard, &message.Message{Body: &message.Message_Feed{Feed: sent}})
+	if err != nil {
+		return nil, err
+	}
+	page := reply.GetFeedReply()
+	request.AfterTs, request.ScanStartTs, request.ScanOwner = page.ThroughTs, page.ScanStartTs, reply.Owner
+	if !page.HasMore && page.ThroughTs < endTs {
+		err = wait.ForDuration(ctx, 4*retryDelay)
+	}
+	return page, err
+}
+
 // copyShard asks the shard at least once, so that a changed history is noticed.
 func (w *logWriter) copyShard(ctx context.Context, shard int) error {
 	request := &message.FeedRequest{FeedId: w.archive.FeedID, AfterTs: w.AfterTs, MaxBytes: logBlockBytes}
 	block, sizeBytes, blockCount := &record.ChangeBlock{}, 0, 0
 	for {
-		reply, err := w.cluster.sendRequest(ctx, w.options.Timeout, shard, &message.Message{Body: &message.Message_Feed{Feed: request}})
+		page, err := w.readPage(ctx, shard, request, w.ThroughTs)
 		if err != nil {
 			return err
 		}
-		page := reply.GetFeedReply()
 		for _, change := range page.Changes {
 			//mutation:B2.intervalEnd true
 			if change.Timestamp <= w.ThroughTs {
@@ -85,17 +115,36 @@ func (w *logWriter) copyShard(ctx context.Context, shard int) error {
 			block, sizeBytes, blockCount = &record.ChangeBlock{}, 0, blockCount+1
 		}
 		if isComplete {
-			return nil
-		}
-		request = &message.FeedRequest{
-			FeedId: request.FeedId, AfterTs: page.ThroughTs, MaxBytes: logBlockBytes, ScanStartTs: page.ScanStartTs, ScanOwner: reply.Owner,
-		}
-		if !page.HasMore {
-			if err := wait.ForDuration(ctx, 4*retryDelay); err != nil {
-				return err
-			}
+			return w.finishShard(ctx, shard, blockCount)
 		}
 	}
+}
+
+// finishShard requires that the feed still has the latest commit of the earlier logs. It lacks that if all disks have been
+// put back from copies, which changes no history ID (B3).
+func (w *logWriter) finishShard(ctx context.Context, shard, blockCount int) error {
+	previous := w.previousIndexes[shard]
+	if previous == nil || previous.lastTs[shard] == 0 {
+		return nil
+	}
+	lastTs := previous.lastTs[shard]
+	for request := (&message.FeedRequest{FeedId: w.archive.FeedID, AfterTs: lastTs - 1, MaxBytes: 1}); request.AfterTs < lastTs; {
+		page, err := w.readPage(ctx, shard, request, lastTs)
+		if errors.Is(err, errFeedTrimmed) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		//mutation:B3.lastCommit false
+		if page.ThroughTs >= lastTs && (len(page.Changes) == 0 || page.Changes[0].Timestamp != lastTs) {
+			return fmt.Errorf("%w: shard %d lacks its commit at the timestamp %d", errRolledBack, shard, lastTs)
+		}
+	}
+	//mutation:B3.idleShard false
+	if blockCount == 0 {
+		return w.appendEntry(logIndexEntry{Shard: uint32(shard), LastTs: lastTs}, nil)
+	}
+	return nil
 }
 
 func (w *logWriter) appendBlock(shard, blockIndex int, block *record.ChangeBlock) error {
@@ -104,10 +153,14 @@ func (w *logWriter) appendBlock(shard, blockIndex int, block *record.ChangeBlock
 	if err := chain.writeMessage(&encoded, block); err != nil {
 		return err
 	}
+	return w.appendEntry(logIndexEntry{uint32(shard), uint32(encoded.Len()), block.Changes[len(block.Changes)-1].Timestamp}, encoded.Bytes())
+}
+
+func (w *logWriter) appendEntry(entry logIndexEntry, encoded []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.index = append(w.index, logIndexEntry{uint32(shard), uint32(encoded.Len())})
-	_, err := w.output.Write(encoded.Bytes())
+	w.index = append(w.index, entry)
+	_, err := w.output.Write(encoded)
 	return err
 }
 
@@ -118,52 +171,77 @@ type logBlock struct {
 	sizeBytes, index uint32
 }
 
-// readLogIndex returns the interval of a log file, and its blocks by shard.
-func (a *archive) readLogIndex(ctx context.Context, name string) (header logHeader, blocks map[int][]logBlock, err error) {
+func (a *archive) readLogIndex(ctx context.Context, name string) (*logIndex, error) {
 	endOffset, err := a.store.GetSize(ctx, name)
 	if err != nil {
-		return header, nil, markInvalidInput(err)
+		return nil, markInvalidInput(err)
 	}
 	endOffset = max(endOffset-logTrailerBytes, 0)
 	trailer, err := readObjectRange(ctx, a.store, name, endOffset, logTrailerBytes)
 	if err != nil {
-		return header, nil, err
+		return nil, err
 	}
 	var indexBytes uint32
 	_, err = binary.Decode(trailer, binary.BigEndian, &indexBytes)
 	if err != nil || indexBytes < emptyBlockBytes || int64(indexBytes) > min(endOffset, maxBlockBytes) {
-		return header, nil, describeBlockError(a.store.GetLocation(name), endOffset, errDamagedEnd)
+		return nil, describeBlockError(a.store.GetLocation(name), endOffset, errDamagedEnd)
 	}
 	endOffset -= int64(indexBytes)
 	content, err := a.readBlockAt(ctx, name, endOffset, indexBytes)
 	if err != nil {
-		return header, nil, err
+		return nil, err
 	}
-	if header, blocks, err = decodeLogIndex(content, &name, endOffset); err != nil {
-		return header, nil, describeBlockError(a.store.GetLocation(name), endOffset, err)
+	index := &logIndex{}
+	if err := index.decodeContent(content, &name, endOffset); err != nil {
+		return nil, describeBlockError(a.store.GetLocation(name), endOffset, err)
 	}
-	return header, blocks, nil
+	return index, nil
 }
 
-func decodeLogIndex(content []byte, name *string, indexOffset int64) (header logHeader, blocks map[int][]logBlock, err error) {
-	headerBytes, err := binary.Decode(content, binary.BigEndian, &header)
+func (x *logIndex) decodeContent(content []byte, name *string, indexOffset int64) error {
+	headerBytes, err := binary.Decode(content, binary.BigEndian, &x.logHeader)
 	if err != nil {
-		return header, nil, err
+		return err
 	}
 	entries := make([]logIndexEntry, (len(content)-headerBytes)/binary.Size(logIndexEntry{}))
 	if _, err := binary.Decode(content[headerBytes:], binary.BigEndian, entries); err != nil {
-		return header, nil, err
+		return err
 	}
-	blocks, offset := map[int][]logBlock{}, int64(0)
+	x.blocks, x.lastTs = map[int][]logBlock{}, map[int]hlc.Timestamp{}
+	var offset int64
 	for _, entry := range entries {
 		shard := int(entry.Shard)
-		blocks[shard] = append(blocks[shard], logBlock{name, offset, entry.SizeBytes, uint32(len(blocks[shard]))})
+		if x.lastTs[shard] = entry.LastTs; entry.SizeBytes > 0 {
+			x.blocks[shard] = append(x.blocks[shard], logBlock{name, offset, entry.SizeBytes, uint32(len(x.blocks[shard]))})
+		}
 		offset += int64(entry.SizeBytes)
 	}
 	if offset != indexOffset {
-		return header, nil, fmt.Errorf("the index lists %d bytes before it", offset)
+		return fmt.Errorf("the index lists %d bytes before it", offset)
 	}
-	return header, blocks, nil
+	return nil
+}
+
+// readLogIndexes returns, for each of shards that has a log in the interval, the index of that log.
+func (a *archive) readLogIndexes(ctx context.Context, number int, shards ShardRange) (map[int]*logIndex, error) {
+	covered, err := a.readCoverage(ctx, number)
+	if err != nil {
+		return nil, markInvalidInput(err)
+	}
+	byName, byShard := map[*logName]*logIndex{}, map[int]*logIndex{}
+	for _, shard := range shards.listShards() {
+		name := covered[shard]
+		if name == nil || name.isGap {
+			continue
+		}
+		if byName[name] == nil {
+			if byName[name], err = a.readLogIndex(ctx, getIntervalDirectory(number)+name.formatName()); err != nil {
+				return nil, err
+			}
+		}
+		byShard[shard] = byName[name]
+	}
+	return byShard, nil
 }
 
 // readBlockAt returns the content of the block of name with that position, which must have exactly sizeBytes.

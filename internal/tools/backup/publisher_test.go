@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
 )
 
 // backupSteps runs the tasks of a leader and a follower one step at a time.
@@ -219,6 +220,25 @@ func TestAcceptedLossIsAGap(t *testing.T) {
 		s.addInterval()
 		s.copyBase()
 		s.requirePoints("2/2", "6/6")
+	})
+}
+
+// TestReturnToOldDisksIsAGap removes the segments of the latest commit, as old copies of all disks would lack them.
+func TestReturnToOldDisksIsAGap(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		s := r.startSteps()
+		s.copyBase()
+		r.commitWrites(jubilee.PutValue("key", nil))
+		s.addInterval()
+		s.addInterval()
+		segment, results := r.listStoreEntries("f")[0], make(chan error, 1)
+		deletion := kv.Batch{Operations: []kv.Operation{{Kind: kv.CompareAndDelete, Key: segment.Key, ExpectedVersion: segment.Version}}}
+		r.store.Submit(record.GetKeyShard("key", r.shardCount), deletion, func(_ []kv.Result, err error) { results <- err })
+		require.NoError(t, <-results)
+		s.addInterval()
+		s.addInterval()
+		s.copyBase()
+		s.requirePoints("2/2", "3/2", "4/2", "6/6")
 	})
 }
 

@@ -76,14 +76,7 @@ func newPut(item *record.Item) jubilee.Write {
 func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 	r := c.newSnapshotReader("check the target", SnapshotOptions{Options: options, Lease: emptinessLease})
 	defer r.meter.finishRun()
-	// An agent refuses this if it is of 0.4.0, or the cluster has a feed (S12).
-	_, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_ITEMS})
-	if errors.Is(err, errRequestRefused) {
-		return fmt.Errorf("%w: a restore needs a cluster of this release without feeds: %w", ErrInvalidInput, err)
-	} else if err != nil {
-		return err
-	}
-	return r.repeatAfterLoss(func() error {
+	err := r.repeatAfterLoss(func() error {
 		if err := r.pinSnapshot(ctx); err != nil {
 			return err
 		}
@@ -97,6 +90,15 @@ func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 			})
 		})
 	})
+	if err != nil { // The items come first, so that nobody deletes the feeds of a cluster in use.
+		return err
+	}
+	// An agent refuses this if it is of 0.4.0, or the cluster has a feed (S12).
+	_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_ITEMS})
+	if errors.Is(err, errRequestRefused) {
+		return fmt.Errorf("%w: a restore needs a cluster of this release without feeds: %w", ErrInvalidInput, err)
+	}
+	return err
 }
 
 // probeShards returns the highest clock and times of the shards, once they have a cluster time.

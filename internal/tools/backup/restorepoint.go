@@ -121,34 +121,25 @@ func (s *changeSet) loadIntervals(ctx context.Context, selected point) (base, en
 
 // loadInterval adds the blocks of one log of each shard, and returns the header that they all have.
 func (s *changeSet) loadInterval(ctx context.Context, number int) (common logHeader, err error) {
-	covered, err := s.readCoverage(ctx, number)
+	indexes, err := s.readLogIndexes(ctx, number, ShardRange{Last: s.ShardCount - 1})
 	if err != nil {
-		return common, markInvalidInput(err)
+		return common, err
 	}
-	directory, indexes := getIntervalDirectory(number), map[*logName]map[int][]logBlock{}
-	for shard, name := range covered {
-		if name == nil || name.isGap {
-			return common, fmt.Errorf("%w: the backup has a gap: %s has no log of shard %d", ErrInvalidInput, s.store.GetLocation(directory), shard)
-		}
-		if indexes[name] != nil {
-			continue
-		}
-		var header logHeader
-		if header, indexes[name], err = s.readLogIndex(ctx, directory+name.formatName()); err != nil {
-			return common, err
-		}
-		//mutation:B7.sameInterval false
-		if shard > 0 && header != common {
-			return common, fmt.Errorf("%w: the logs in %s are of different intervals", ErrInvalidInput, s.store.GetLocation(directory))
-		}
-		common = header
-	}
+	location := s.store.GetLocation(getIntervalDirectory(number))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for shard, name := range covered {
-		s.blocks[shard] = append(s.blocks[shard], indexes[name][shard]...)
+	for shard := range s.ShardCount {
+		index := indexes[shard]
+		if index == nil {
+			return common, fmt.Errorf("%w: the backup has a gap: %s has no log of shard %d", ErrInvalidInput, location, shard)
+		}
+		//mutation:B7.sameInterval false
+		if index.logHeader != indexes[0].logHeader {
+			return common, fmt.Errorf("%w: the logs in %s are of different intervals", ErrInvalidInput, location)
+		}
+		s.blocks[shard] = append(s.blocks[shard], index.blocks[shard]...)
 	}
-	return common, nil
+	return indexes[0].logHeader, nil
 }
 
 // visitIDs passes the bound of the point and the IDs of shard to visit (B4).

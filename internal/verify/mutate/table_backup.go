@@ -6,6 +6,8 @@ var continuousBackupMutations = []mutation{
 	{name: "B2.logged", detector: "TestEveryPointIsTheStateAtItsTime", testPackage: backupPackage},
 	{name: "B3.baseHistory", detector: "TestAcceptedLossIsAGap", testPackage: backupPackage},
 	{name: "B3.feedID", detector: "TestBackupNeedsItsOwnFeedOfAllKeys", testPackage: backupPackage},
+	{name: "B3.idleShard", detector: "TestReturnToOldDisksIsAGap", testPackage: backupPackage},
+	{name: "B3.lastCommit", detector: "TestReturnToOldDisksIsAGap", testPackage: backupPackage},
 	{name: "B3.logHistory", detector: "TestAcceptedLossIsAGap", testPackage: backupPackage},
 	{name: "B4.bound", detector: "TestRetryAfterRestoreOfPointAppliesOnce", testPackage: backupPackage},
 	{name: "B4.restoreIDs", detector: "TestRetryAfterRestoreOfPointAppliesOnce", testPackage: backupPackage},
