@@ -16,6 +16,8 @@ type admission struct {
 	interval time.Duration
 	// dueAt is the start of the next interval.
 	dueAt time.Duration
+	// isSuspended means that latencyMode overrides the interval.
+	isSuspended bool
 	// isOpen describes the latest poll.
 	isOpen bool
 }
@@ -34,12 +36,19 @@ func (l *Loop) SetAdmissionInterval(interval time.Duration) {
 	l.wakeBefore(0)
 }
 
+func (a *admission) getInterval() time.Duration {
+	if a.isSuspended {
+		return 0
+	}
+	return a.interval
+}
+
 // updateState precedes each poll. now is the time since origin. Overlapping cycles start twice as often, to stay as short.
 func (a *admission) updateState(now time.Duration, isOverlapping bool) {
-	if a.isOpen = now >= a.dueAt; !a.isOpen || a.interval == 0 {
+	interval := a.getInterval()
+	if a.isOpen = interval == 0 || now >= a.dueAt; !a.isOpen || interval == 0 {
 		return
 	}
-	interval := a.interval
 	if isOverlapping {
 		interval = (interval + 1) / 2
 	}

@@ -18,6 +18,11 @@ import (
 func TestNoInputIsMissed(t *testing.T) {
 	t.Run("scheduler", func(t *testing.T) { checkNoInputIsMissed(t, newPollingLoop(t, false)) })
 	t.Run("kernel", func(t *testing.T) { checkNoInputIsMissed(t, newPollingLoop(t, true)) })
+	t.Run("polling", func(t *testing.T) {
+		loop := newPollingLoop(t, true)
+		loop.latency.preferredUntil.Store(int64(maxWait))
+		checkNoInputIsMissed(t, loop)
+	})
 }
 
 // newPollingLoop returns a Loop that has a poller.

@@ -23,6 +23,8 @@ func yieldThread() {}
 
 func (*poller) blockUntilEvent(time.Duration, bool) {}
 
+func (*poller) hasInput() bool { return false }
+
 func (*poller) wakeThread() {}
 
 func (*poller) setInterrupted(bool) {}

@@ -78,6 +78,7 @@ type Host struct {
 	router        router.Router
 	loop          *eventloop.Loop // That of a router.Client, or nil.
 	polling       pollingPolicy
+	concurrency   concurrencyMeter
 	origin        time.Time
 	stripes       []*stripe
 	isClosed      atomic.Bool

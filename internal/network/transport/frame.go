@@ -139,6 +139,8 @@ type frameReader struct {
 	retainedBuffer []byte
 	// peerPeriod is the payload of the last keepalive that had one.
 	peerPeriod cyclePeriod
+	// isPeerLatencyBound is the latencyBoundFlag of that keepalive.
+	isPeerLatencyBound bool
 	// peerState is zero, or the last payload of channelVersionState.
 	peerState version.State
 }
@@ -174,6 +176,7 @@ func (r *frameReader) readBatch() ([]Frame, error) {
 			r.frames = append(r.frames, Frame{Channel: channel, Payload: rest[headerBytes:end:end]})
 		case size > 0:
 			r.peerPeriod = cyclePeriod(rest[headerBytes])
+			r.isPeerLatencyBound = size > 1 && rest[headerBytes+1]&latencyBoundFlag != 0
 		}
 		r.parsedBytes += end
 	}

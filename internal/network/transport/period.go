@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/config/credentials"
+)
 
 // cyclePeriod is the time between two reads of a busy process, in periodUnits. Each process announces it in a
 // keepalive frame, and its peers write no more often, since further packets would only wait in its sockets.
@@ -18,9 +22,14 @@ const writeSpacingPercent = 75
 func (c *Connection) announcePeriod() {
 	c.writeTime = time.Now()
 	period := cyclePeriod(min(max(c.transport.loop.GetPeriod(), c.transport.loop.GetWritePeriod())/periodUnit, maxCyclePeriod))
-	if period != c.announcedPeriod && c.session.Load().lane != laneRaft {
+	var flags byte
+	if c.transport.config.Credentials.Identity.Role != credentials.RoleStorage && c.transport.loop.PrefersLatency() {
+		flags = latencyBoundFlag
+	}
+	if (period != c.announcedPeriod || flags != c.announcedFlags) && c.session.Load().lane != laneRaft {
 		queuedBytes := len(*c.queue)
-		c.announcedPeriod, *c.queue = period, append(*c.queue, 0, 0, 0, 1, byte(channelKeepalive), byte(period))
+		c.announcedPeriod, c.announcedFlags = period, flags
+		*c.queue = append(*c.queue, 0, 0, 0, 2, byte(channelKeepalive), byte(period), flags)
 		c.transport.accountQueue(queuedBytes, len(*c.queue))
 	}
 }

@@ -91,6 +91,7 @@ type Transport struct {
 	connectionCount      atomic.Int64
 	lastConnectionID     atomic.Uint64
 	loop                 *eventloop.Loop
+	demand               demandMeter
 	encoderPermits       chan struct{}
 	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 

@@ -1,0 +1,76 @@
+package eventloop
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// journal/latency-bound-callers.md has the measurements behind these values.
+const (
+	// latencyPreferenceDuration is how long PreferLatency applies.
+	latencyPreferenceDuration = 200 * time.Millisecond
+	// maxPollDuration is the time after a cycle for which the driver polls. It covers a round trip with a sync.
+	maxPollDuration = 600 * time.Microsecond
+	// A client's driver polls only from minClientPollUtilization. A caller that is alone polls by itself.
+	minClientPollUtilization = 0.25
+	// A poll that takes longer than maxPollGap has lost its core to another thread. From maxLostShare of the time
+	// in such polls, the driver stops polling, because a thread that sleeps gets its core back sooner.
+	maxPollGap         = 200 * time.Microsecond
+	maxLostShare       = 0.05
+	lostShareSmoothing = time.Second
+)
+
+// latencyMode spends idle cores on latency, while that bounds the throughput of the callers. The loop then
+// has no interval, and polls before it sleeps. A saturated loop has no idle time to spend, and batches as usual.
+type latencyMode struct {
+	// preferredUntil is a time.Duration since the origin of the Loop.
+	preferredUntil atomic.Int64
+	isActive       bool
+	// lostShare is a moving average of the share of the time for which polling has lost its core.
+	lostShare float64
+}
+
+// PreferLatency reports that most recent requests are of callers who wait for each result before their next call.
+func (l *Loop) PreferLatency() {
+	l.latency.preferredUntil.Store(int64(l.getElapsed() + latencyPreferenceDuration))
+}
+
+// PrefersLatency reports whether a call of PreferLatency applies.
+func (l *Loop) PrefersLatency() bool { return int64(l.getElapsed()) < l.latency.preferredUntil.Load() }
+
+// updateLatencyMode runs at the start of each cycle.
+func (l *Loop) updateLatencyMode(now time.Duration) {
+	m, maxUtilization := &l.latency, followUpUtilization
+	if l.pacing.packets.isSmallMachine {
+		maxUtilization = overlapUtilization
+	}
+	m.lostShare *= float64(lostShareSmoothing) / float64(lostShareSmoothing+now-l.pacing.cycleStartedAt)
+	m.isActive = int64(now) < m.preferredUntil.Load() && l.pacing.utilization <= maxUtilization
+	l.admission.isSuspended = m.isActive
+}
+
+// getPollDuration returns how much longer the driver polls for work.
+func (l *Loop) getPollDuration(now time.Duration) time.Duration {
+	hasCore := l.mayBlockThread && l.hasSecondCore || l.spareCoreCount > 0 && l.pacing.utilization >= minClientPollUtilization
+	if !l.latency.isActive || !hasCore || l.poller == nil || l.latency.lostShare > maxLostShare {
+		return 0
+	}
+	return l.pacing.cycleEndedAt + maxPollDuration - now
+}
+
+// pollForEvent releases the mutex until there is input or a call of wakeBefore, and for at most timeout.
+func (l *Loop) pollForEvent(now, timeout time.Duration) {
+	p, lostTime := l.poller, time.Duration(0)
+	l.isThreadBlocked = true
+	l.mutex.Unlock()
+	l.yieldGoroutine(now)
+	for deadline := now + timeout; now < deadline && !p.hasInput(); {
+		yieldThread()
+		previous := now
+		if now = l.getElapsed(); now-previous > maxPollGap {
+			lostTime += now - previous
+		}
+	}
+	l.mutex.Lock()
+	l.latency.lostShare += float64(min(lostTime, stallTimeout)) / float64(lostShareSmoothing)
+}

@@ -1,0 +1,62 @@
+# Callers whose throughput latency bounds
+
+## Problem
+
+With 32 callers in a closed loop, Jubilee did 0.55 of PostgreSQL's transactions, and 5% fewer than 8b23ec4e. The nodes made those callers wait for the [admission interval](paced-admission.md) while most cores were idle.
+Their rate is above the 750/s per node at which the interval pays, so no threshold on a node separates the two loads.
+
+## Timelines
+
+Every process traced its events with one clock, and a script followed each call's last reply backward. `boards` on six nodes, an idle 32-core VM. Cells are means in µs over 0.5 s.
+A round has five shards on average and waits for the slowest, so its time in the node exceeds the mean of one append or check.
+
+| Step | One caller | 32 callers, no interval | 32 callers, also polling | 4,500/s, interval of 2 ms |
+|---|---|---|---|---|
+| Prepare: to the node; in it; back | 293; 1,025; 52 | 456; 2,777; 380 | 400; 2,057; 281 | 1,192; 2,074; 243 |
+| Commit: the same | 68; 602; 56 | 286; 1,950; 309 | 208; 1,515; 235 | 964; 1,564; 226 |
+| Waking the caller | 35 | 147 | 215 | 75 |
+| **A commit** | 2,147 | 6,318 | 4,923 | 6,355 |
+| An append: to the follower; its log; back | 202; 450; 136 | 424; 886; 313 | 311; 708; 242 | 334; 672; 231 |
+| One write of a log | 355 | 503 | 406 | 439 |
+| Read: to the node; in it; back | 195; 315; 49 | 484; 1,503; 371 | 411; 1,228; 264 | 1,204; 1,151; 248 |
+| An ownership round | 220 | 780 | 628 | 632 |
+| **A read** | 582 | 2,530 | 2,137 | 2,739 |
+| Utilization of a node's loop | 26% | 76% | 82% | 46% |
+
+**The floor.** A commit has eight hops and two syncs, and a read four hops. A hop between polling threads takes about 25 µs, and six writers on this disk get 0.42 ms per sync. That is 1.0 and 0.1 ms.
+But 32 callers load the loops, and then a hop takes 250 to 400 µs: it waits for the rest of the sender's cycle and of the receiver's. A transaction takes about 600 µs of the six loops, so they saturate near 10,000/s with batches of this size.
+PostgreSQL's 11,400/s are therefore above the floor of one loop per node.
+
+## Design
+
+**The client finds out.** The number of calls in progress has a variance equal to its mean if arrivals are independent, whatever the latency. For a fixed set of callers, variance over mean is the share of their time between calls.
+One minus that share is the elasticity of their throughput to latency. Below 0.25 in one of the last two windows, the client sets a flag in its keepalive frames. 0.4.0 ignores that byte.
+This also covers the callers of a coordinator. The time between a result and the next call, which I considered first, does not: it includes their network, and is always short at a high rate.
+
+**The node follows the majority.** If three quarters of its frames come from such clients, its loop has no interval for 200 ms, and polls for 600 µs after each cycle. Relayed requests do not count as flagged.
+
+- A saturated loop has no idle time to spend, and keeps its intervals.
+- Polling ends while it loses more than 5% of the time to other threads, because a thread that sleeps gets its core back sooner.
+- An open loop with evenly spaced arrivals also has a low variance. It gets the lower latency, and costs the CPU of an unpaced loop.
+
+## Each change by itself
+
+Switches in one running cluster, three rounds of 1 s. Cells are medians. CPU is µs per transaction on the nodes and in the client.
+
+| 32 callers | Transactions/s | CPU | Commit; read p50, ms |
+|---|---|---|---|
+| Before | 5,966 | 557 + 213 | 7.4; 3.0 |
+| An interval of 1 ms | 6,433 | 648 + 215 | 6.7; 2.8 |
+| No interval | 6,716 | 719 + 207 | 6.3; 2.4 |
+| Also: nodes poll | 7,556 | 745 + 208 | 5.6; 2.2 |
+| Also: the client polls | **8,237** | 766 + 288 | 5.1; 2.0 |
+| No interval, and the client waits in the kernel | 6,570 | 726 + 214 | 6.4; 2.5 |
+| No interval, and all cycles overlap | 7,983 | 1,355 + 249 | 5.8; 1.9 |
+
+| One caller | Transactions/s | CPU | Commit; read p50, ms |
+|---|---|---|---|
+| Before | 708 | 2,571 + 1,104 | 2.08; 0.58 |
+| Nodes poll for 300 µs | 1,020 | 4,176 + 852 | 1.52; 0.33 |
+| For 1 ms | 1,105 | 5,113 + 844 | 1.45; 0.28 |
+
+8b23ec4e took 5,400 µs on the nodes for that caller. [Two earlier attempts](cycle-pacing.md#what-did-not-help) at polling had gained nothing. I did not find out why.
