@@ -27,3 +27,8 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 |---|---|
 | [References](referenced-keys.md), R8 | Sound, also after a restart for an old snapshot, and beside buffered writes. The error for an invalid reference quoted a field's name from a state that the conditions might not permit. |
 | [Omitted values](bug-whole-items-exceed-load-budget.md), L4 | Sound, also if a put, a spill or a reload comes between the second read of a record and its use. Every fold marks its key as dirty. |
+| The session token in R8 | **I missed this bug**, which its author then found: a closure that followed an index twice missed its session's write. The fix is sound. |
+| L5 | It only lengthens timeouts, by a mechanism that existed. |
+| [Immediate elections, and io_uring](immediate-elections.md) | Sound. A pre-vote changes no state, and the lock precedes the replay. After a kill, the ring keeps the file system busy for a moment. |
+| [Continuous backup](continuous-backup.md), B1 to B8 | Sound within the fault model, also with two leaders, and a loss between a probe and its barrier. After all disks had been put back from copies, a restarted backup published a mix of both histories. |
+| [Service credentials](service-credentials.md), A1 to A5 | Sound. A denial of a delegated attempt asks for its abort, and a revocation then leaves the outcome unknown. A feed's ID admits only the actions of its pins. |
