@@ -32,3 +32,5 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 | [Immediate elections, and io_uring](immediate-elections.md) | Sound. A pre-vote changes no state, and the lock precedes the replay. After a kill, the ring keeps the file system busy for a moment. |
 | [Continuous backup](continuous-backup.md), B1 to B8 | Sound within the fault model, also with two leaders, and a loss between a probe and its barrier. After all disks had been put back from copies, a restarted backup published a mix of both histories. |
 | [Service credentials](service-credentials.md), A1 to A5 | Sound. A denial of a delegated attempt asks for its abort, and a revocation then leaves the outcome unknown. A feed's ID admits only the actions of its pins. |
+| [Installed rounds](bug-slow-rebuild-never-ends.md) | Sound, also if the log advances between two rounds, or the first is one chunk. |
+| [Key scans](key-scan.md), S13 | Sound. A record that a late CAS recreates has only a version, so a read decides it. |
