@@ -13,4 +13,4 @@ State: fixed.
 - **Test.** `TestOverwritesDoNotFillTheDiskWhileAMergeIsPostponed`. On three processes, one run each with 170 and 150 MiB free had no disk failure in 120 s of overwrites,
   and 0 of 3 puts failed. The engine ended at 357 to 363 MiB, where it had grown to 465.
 - **Cost.** A shard with a postponed merge can merge after every flush. The latency of that was not measured. The merged runs keep fewer base states, so a catch-up may send more.
-- **Limit.** Replaced values in a newer run that is too large for the free space stay until space is added. Overwrites of more live data [still fill the disk](bug-larger-overwrite-set-fills-disk.md).
+- **Limit.** Replaced values in a newer run that is too large for the free space stayed until space was added, so overwrites of more live data [filled the disk](bug-larger-overwrite-set-fills-disk.md).

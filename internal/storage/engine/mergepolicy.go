@@ -94,7 +94,7 @@ func (c mergeCandidate) mergeRuns(job *backgroundJob) error {
 		return isPurgeLate(job) || float64(job.readBytes) < speedFactor*float64(e.flushedBytes.Load()-initialFlushedBytes)
 	}
 	if !c.isFull && len(c.shard.getManifest().runs) <= maxRunCount {
-		return c.shard.mergeNewestRuns(job)
+		return c.shard.shrinkNewerRuns(job)
 	} else if !c.isFull {
 		return c.shard.mergeLargestLevel(job)
 	}
@@ -151,7 +151,7 @@ func (e *Engine) selectMerge(postponed *postponedMerges) (selected mergeCandidat
 		countScore := float64(len(runs)) / maxRunCount
 		if postponed.containsMerge(shard, true) {
 			sizeScore = 0
-			if len(e.selectNewestRuns(runs)) > 0 {
+			if len(e.selectNewestRuns(runs)) > 0 || shard.isTrimDue() {
 				countScore = max(countScore, newestRunsScore)
 			}
 		}

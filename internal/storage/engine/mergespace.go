@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -55,7 +56,7 @@ func (j *backgroundJob) isSpaceShort() bool {
 	return options.Space.MeasureMergeBytes() < shortSpaceFileCount*options.fileBytes
 }
 
-// mergeAllRuns is flushAndMergeRuns, with a second attempt if trimOldestRun has made room for it.
+// mergeAllRuns is flushAndMergeRuns, with a second attempt if a trim of the oldest run has made room for it.
 func (s *Shard) mergeAllRuns(job *backgroundJob) error {
 	for isRetry := false; ; isRetry = true {
 		initialBytes := s.getOldestRunBytes()
@@ -63,8 +64,10 @@ func (s *Shard) mergeAllRuns(job *backgroundJob) error {
 		if !errors.Is(mergeErr, ErrInsufficientSpace) {
 			return mergeErr
 		}
-		if err := s.trimOldestRun(job); err != nil {
-			return err
+		if runs := s.getManifest().runs; len(runs) > 1 {
+			if err := s.trimRun(job, runs[len(runs)-1]); err != nil {
+				return err
+			}
 		}
 		if isRetry || s.getOldestRunBytes() >= initialBytes {
 			return mergeErr
@@ -84,7 +87,16 @@ func (e *Engine) selectNewestRuns(runs []*sortedRun) (inputs []*sortedRun) {
 	return inputs
 }
 
-// mergeNewestRuns frees the values that the newest runs replace in each other, while the merge of all is postponed.
+// shrinkNewerRuns frees the values that the newer runs replace in each other, while the merge of all is postponed.
+// It merges those that fit the free space, and trims the others.
+func (s *Shard) shrinkNewerRuns(job *backgroundJob) error {
+	err := s.mergeNewestRuns(job)
+	if (err == nil || errors.Is(err, ErrInsufficientSpace)) && s.isTrimDue() {
+		return cmp.Or(s.trimNewerRuns(job), err)
+	}
+	return err
+}
+
 func (s *Shard) mergeNewestRuns(job *backgroundJob) error {
 	files := s.acquireFiles()
 	defer files.releaseFiles()
@@ -98,91 +110,6 @@ func (s *Shard) mergeNewestRuns(job *backgroundJob) error {
 func (s *Shard) getOldestRunBytes() int64 {
 	runs := s.getManifest().runs
 	return sumRunBytes(runs[max(len(runs)-1, 0):])
-}
-
-// trimOldestRun drops the records of the oldest run whose keys are in a newer run, so the contents stay the same. It
-// needs the space of one file, frees that of deleted and replaced values, and removes the copies of an unfinished fullMerge.
-func (s *Shard) trimOldestRun(job *backgroundJob) error {
-	runs := s.getManifest().runs
-	if len(runs) < 2 {
-		return nil
-	}
-	t := runTrimmer{Shard: s, job: job, oldest: runs[len(runs)-1]}
-	for newer := runs[:len(runs)-1]; len(newer) > 0 && t.oldest != nil; newer = newer[:len(newer)-len(t.newer)] {
-		if err := t.runWithFiles(func() (err error) { t.newer, err = selectMergeInputs(newer); return err }); err != nil || t.oldest == nil {
-			return err
-		}
-		for _, file := range t.oldest.files {
-			if err := t.runWithFiles(func() error { return t.trimFile(file) }); err != nil && !errors.Is(err, ErrInsufficientSpace) {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// runTrimmer is the state of trimOldestRun.
-type runTrimmer struct {
-	*Shard
-	job *backgroundJob
-	// oldest is nil once the manifest lacks it. newer is a group of the other runs that one merge may read.
-	oldest *sortedRun
-	newer  []*sortedRun
-}
-
-// runWithFiles calls step with a reference to the files, unless the oldest run has been removed.
-func (t *runTrimmer) runWithFiles(step func() error) error {
-	files := t.acquireFiles()
-	defer files.releaseFiles()
-	if !slices.Contains(files.runs, t.oldest) {
-		t.oldest = nil
-		return nil
-	}
-	t.job.startSlice()
-	return step()
-}
-
-// trimFile reads file first, to write nothing if it has no record to drop.
-func (t *runTrimmer) trimFile(file *tableFile) error {
-	droppedCount, err := t.visitCurrentRecords(file, func(Record) error { return nil })
-	if droppedCount == 0 || err != nil {
-		return err
-	}
-	index := slices.Index(t.oldest.files, file)
-	writer := &runWriter{shard: t.Shard, job: t.job, isOldest: true, files: slices.Clone(t.oldest.files[:index])}
-	defer writer.discardFiles()
-	if _, err := t.visitCurrentRecords(file, writer.addRecord); err != nil {
-		return err
-	}
-	if err := writer.finishFile(); err != nil {
-		return err
-	}
-	writer.files = append(writer.files, t.oldest.files[index+1:]...)
-	_, err = t.commitMerge([]*sortedRun{t.oldest}, writer, time.Time{})
-	t.oldest = writer.run
-	return err
-}
-
-// visitCurrentRecords visits the records of file whose keys are not in t.newer, and counts the others.
-func (t *runTrimmer) visitCurrentRecords(file *tableFile, visit func(Record) error) (droppedCount int, err error) {
-	newer := newMergingIterator(t.newer, file.firstKey, "", t.job)
-	defer newer.closeFiles()
-	oldest := &runIterator{files: []*tableFile{file}, job: t.job, consumedBytes: maxReadBytes}
-	defer oldest.closeFile()
-	for newer.err == nil {
-		if err := oldest.advanceTo(""); oldest.record == nil {
-			return droppedCount, err
-		}
-		for newer.record != nil && newer.record.GetKey() < oldest.key {
-			newer.advanceToNextKey()
-		}
-		if newer.record != nil && newer.record.GetKey() == oldest.key {
-			droppedCount++
-		} else if err := visit(oldest.record); err != nil {
-			return 0, err
-		}
-	}
-	return 0, newer.err
 }
 
 // postponedMerges is a queue of the merges that have ended with ErrInsufficientSpace. They are retried in turn, and

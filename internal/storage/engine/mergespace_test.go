@@ -11,7 +11,6 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/space"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -153,20 +152,23 @@ func TestOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
 	})
 }
 
-// The overwritten values take a quarter of the free space, so their merged run would fit beside two inputs.
+// The overwritten values take a quarter or a third of the free space, so two runs of them cannot be merged.
 func TestLargerOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
-	var freeBytes int64
-	runWithLimitedShard(t, func(_ *testing.T, m limitedShard) {
-		m.flushRange("n", testKeyCount/2, 1, 1<<10)
-		m.setFreeBytes(8 * testFileBytes)
-		for range 3 {
-			m.flushRange("hot", 32, 1, 1<<10)
-			time.Sleep(time.Hour)
-		}
-		synctest.Wait()
-		freeBytes = m.engine.options.Space.MeasureFreeBytes()
-	})
-	knownbug.ExpectFailure(t, "larger-overwrite-set-fills-disk", func(t require.TestingT) { require.Greater(t, freeBytes, int64(testMarginBytes)) })
+	for _, test := range []struct {
+		prefix           string
+		keyCount, stride int
+	}{{"hot", 32, 1}, {"hot", 44, 1}, {"n", testKeyCount / 2, 10}} {
+		runWithLimitedShard(t, func(t *testing.T, m limitedShard) {
+			m.flushRange("n", testKeyCount/2, 1, 1<<10)
+			m.setFreeBytes(8 * testFileBytes)
+			for round := range 20 {
+				m.flushRange(test.prefix, test.keyCount-round%3, test.stride, 1<<10)
+				m.flushRange("m", round+1, 1, 0)
+				time.Sleep(time.Second)
+				require.Greater(t, m.engine.options.Space.MeasureFreeBytes(), int64(testMarginBytes), test)
+			}
+		})
+	}
 }
 
 func TestCrashesOfMergesWithLittleSpaceKeepTheContents(t *testing.T) {
@@ -190,4 +192,30 @@ func TestCrashesOfMergesWithLittleSpaceKeepTheContents(t *testing.T) {
 			require.NoError(t, m.disk.Crash(faultfs.CrashMode(m.random.IntN(int(faultfs.CrashModeCount))), nil))
 		}
 	})
+}
+
+func TestCrashesOfTrimsKeepTheContentsAndTheBaseStates(t *testing.T) {
+	m := limitedShard{newModelShard(t, nil, 1), faultfs.NewDisk(1)}
+	for range 30 {
+		engine, err := openEngine(m.disk.GetFS(), func(options *Options) { options.fileBytes = targetBlockBytes })
+		require.NoError(t, err)
+		m.Shard = engine.OpenShard(1, 0)
+		m.requireContents(m.Shard)
+		_ = m.runMerge(t.Context(), func(job *backgroundJob) error { // The permit keeps the merger waiting.
+			for range 3 {
+				m.writeKeys(60, m.random.IntN(100), 1+m.random.IntN(200))
+				require.NoError(t, m.Flush())
+			}
+			m.disk.SetFaults(faultfs.Faults{FailingOperation: 1 + m.random.IntN(600)})
+			return m.trimNewerRuns(job)
+		})
+		runs := m.getManifest().runs
+		for _, run := range runs[:2] {
+			require.NotNil(t, run.baseState)
+		}
+		require.NotErrorIs(t, engine.getFailure(), ErrCorrupt)
+		require.NoError(t, engine.Close())
+		m.disk.SetFaults(faultfs.Faults{})
+		require.NoError(t, m.disk.Crash(faultfs.CrashMode(m.random.IntN(int(faultfs.CrashModeCount))), nil))
+	}
 }

@@ -14,9 +14,10 @@ type Shard struct {
 	engine *Engine
 	number uint32
 
-	// The buffers belong to the caller of Apply, and mergeRatio to the engine's merger.
+	// The buffers belong to the caller of Apply, and the others to the engine's merger.
 	baseBuffer, writeBuffer RecordBuffer
 	mergeRatio              float64
+	lastTrim                trimState
 
 	// filePermit has an element while a goroutine changes the files. See lockFiles.
 	filePermit chan struct{}

@@ -11,6 +11,7 @@ import (
 const (
 	adminPackage      = "./internal/cluster/admin"
 	backupPackage     = "./internal/tools/backup"
+	enginePackage     = "./internal/storage/engine"
 	etcdPackage       = "./kv/etcd"
 	itemPackage       = "./internal/protocol/item"
 	leasePackage      = "./internal/cluster/lease"

@@ -12,6 +12,7 @@ var logMutations = []mutation{
 	{name: "appender.lock", detector: "TestDirectoryStaysLockedUntilTheRingIsDestroyed", testPackage: directIOPackage},
 	{name: "ring.lock", detector: "TestDirectoryStaysLockedUntilTheRingIsDestroyed", testPackage: directIOPackage},
 	{name: "appender.length", detector: "TestShortAppendIsNotDurable", testPackage: directIOPackage},
+	{name: "engine.trimNewerRuns", detector: "TestLargerOverwritesDoNotFillTheDiskWhileAMergeIsPostponed", testPackage: enginePackage},
 	{name: "asyncWrite.order", detector: "TestStartedWritesMixWithAllOtherOperations", testPackage: raftLogPackage},
 	{name: "asyncWrite.position", detector: "TestWriteDoesNotStartAfterUnsyncedWrite", testPackage: raftLogPackage},
 }
