@@ -15,19 +15,25 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [audit-of-0.5.md](audit-of-0.5.md) | History check and review of recovery, storage and versions after 0.4.0 |
 | [blocking-snapshots.md](blocking-snapshots.md) | The copy that a shard waits for after `accept-loss` |
 | [callers-run-cycles.md](callers-run-cycles.md) | Callers run the cycles of an idle client |
+| [catch-up-rate.md](catch-up-rate.md) | The rate of a catch-up, and of returning leaders |
 | [change-feed.md](change-feed.md) | Change feed |
 | [client-cache-misses.md](client-cache-misses.md) | Cache misses in a saturated client |
+| [continuous-backup.md](continuous-backup.md) | Continuous backup |
 | [coordinator-rebalancing.md](coordinator-rebalancing.md) | Coordinators behind a load balancer |
 | [cycle-pacing.md](cycle-pacing.md) | Fewer and cheaper cycles |
 | [embedded-begin.md](embedded-begin.md) | Begin inside the home shard's Prepare |
 | [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
 | [five-replicas.md](five-replicas.md) | Five replicas |
 | [hot-key-ceiling.md](hot-key-ceiling.md) | The ceiling of one key |
+| [immediate-elections.md](immediate-elections.md) | The failover after a killed process |
 | [import-from-standard-input.md](import-from-standard-input.md) | Import from standard input |
 | [item-full-error.md](item-full-error.md) | An error for a full item |
+| [key-scan.md](key-scan.md) | Key scans |
+| [latency-bound-callers.md](latency-bound-callers.md) | Callers whose throughput latency bounds |
 | [lazy-follower-batches.md](lazy-follower-batches.md) | Batches for the lazy follower |
 | [link-quality.md](link-quality.md) | Leaders leave a node whose links lose packets |
 | [live-board.md](live-board.md) | Live updates of the example board |
+| [load-machines.md](load-machines.md) | Do the load machines limit 1,000 clients? |
 | [memory-pool.md](memory-pool.md) | One memory pool per node |
 | [mutation-directives.md](mutation-directives.md) | Mutations that move with the code |
 | [offline-export.md](offline-export.md) | Exporting given-up data directories offline |
@@ -36,17 +42,21 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [ownership-round.md](ownership-round.md) | The ownership round of a read |
 | [paced-admission.md](paced-admission.md) | Pacing the admission, not every cycle |
 | [packet-cost.md](packet-cost.md) | The cost of a packet, and of a small client |
+| [packet-pacing.md](packet-pacing.md) | Fewer packets on a small machine with many connections |
 | [parallel-restore.md](parallel-restore.md) | A restore by many processes, without transactions |
 | [partial-items.md](partial-items.md) | A wide request keeps only the entries that it uses |
 | [quiescent-shards.md](quiescent-shards.md) | Quiescent shards |
 | [recovery-decision.md](recovery-decision.md) | One decision function for recovery |
+| [referenced-keys.md](referenced-keys.md) | Opening a large board in one snapshot |
 | [remove-undo.md](remove-undo.md) | Removing `node undo` and rule G13 |
 | [reordered-replication.md](reordered-replication.md) | Replication over a network that reorders frames |
 | [review-of-0.5-safety-fixes.md](review-of-0.5-safety-fixes.md) | Review of the safety fixes of 0.5.0 |
+| [review-of-backups-and-references.md](review-of-backups-and-references.md) | Review and history check of continuous backups, references and the changes beside them |
 | [review-of-five-replicas-and-feeds.md](review-of-five-replicas-and-feeds.md) | Review and history check of five replicas, feeds and the changes beside them |
 | [review-of-tickets-and-watches.md](review-of-tickets-and-watches.md) | Review of tickets, hot keys and watches |
 | [rolling-upgrades.md](rolling-upgrades.md) | Rolling upgrades: fence every node, then permit new formats |
 | [selective-recovery.md](selective-recovery.md) | Recovering some keys from a backup |
+| [service-credentials.md](service-credentials.md) | Service credentials |
 | [space-allocation.md](space-allocation.md) | One allocator for disk space, and a planner that knows sizes |
 | [sync-service-time.md](sync-service-time.md) | A slow sync is not a queue |
 | [test-changes-0.5.md](test-changes-0.5.md) | Released tests that changed after 0.4.0 |
