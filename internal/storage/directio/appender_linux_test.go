@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,10 @@ func checkAppends(t *testing.T, adjustAppender func(*Appender)) {
 		require.NoError(t, err)
 		require.True(t, hasEnded)
 		expected = append(expected, data...)
+		require.Eventually(t, func() bool {
+			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(appender.GetDescriptor()), Events: unix.POLLIN}}, 0)
+			return readyCount == 1
+		}, 10*time.Second, time.Millisecond, "the event outlasts the result")
 	}
 	require.False(t, appender.StartAppend([]byte{1}))
 	actual, err := os.ReadFile(path)

@@ -13,6 +13,7 @@ import (
 const (
 	ringOpcodeWrite       = 23        // IORING_OP_WRITE
 	ringRegisterFiles     = 2         // IORING_REGISTER_FILES
+	ringRegisterEventFD   = 4         // IORING_REGISTER_EVENTFD
 	ringEnterGetEvents    = 1         // IORING_ENTER_GETEVENTS
 	ringSubmissionsOffset = 0x1 << 28 // IORING_OFF_SQES
 	// ringNativeWorkers is IORING_FEAT_NATIVE_WORKERS, of Linux 5.12. It implies that one mapping holds both queues.
@@ -52,6 +53,8 @@ type ringCompletion struct {
 // the closing of a killed node's sockets. journal/immediate-elections.md has the measurements.
 type ringWriter struct {
 	descriptor int
+	// completions is an eventfd. The ring's own event would vanish if another thread took the result first.
+	completions int32
 	// offsets locates the fields of queues.
 	offsets             ringParameters
 	queues, submissions []byte
@@ -71,7 +74,10 @@ func newRingWriter(lockDescriptor int32) (asyncWriter, error) {
 	w.submissions, submissionsErr = unix.Mmap(w.descriptor, ringSubmissionsOffset, alignmentBytes, protection, unix.MAP_SHARED)
 	//mutation:ring.lock skip
 	_, _, errno = unix.Syscall6(unix.SYS_IO_URING_REGISTER, descriptor, ringRegisterFiles, uintptr(unsafe.Pointer(&lockDescriptor)), 1, 0, 0)
-	if queuesErr != nil || submissionsErr != nil || errno != 0 || w.offsets.features&ringNativeWorkers == 0 {
+	completions, _ := unix.Eventfd(0, unix.EFD_CLOEXEC) // After an error, the registration of -1 fails.
+	w.completions = int32(completions)
+	_, _, eventErrno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, descriptor, ringRegisterEventFD, uintptr(unsafe.Pointer(&w.completions)), 1, 0, 0)
+	if queuesErr != nil || submissionsErr != nil || errno != 0 || eventErrno != 0 || w.offsets.features&ringNativeWorkers == 0 {
 		w.closeWriter()
 		return nil, errors.ErrUnsupported
 	}
@@ -82,7 +88,7 @@ func (w *ringWriter) getField(offset uint32) *atomic.Uint32 {
 	return (*atomic.Uint32)(unsafe.Pointer(&w.queues[offset]))
 }
 
-func (w *ringWriter) getDescriptor() int { return w.descriptor }
+func (w *ringWriter) getDescriptor() int { return int(w.completions) }
 
 // startWrite uses the only submission entry, which the initial zeros of the index array select.
 func (w *ringWriter) startWrite(descriptor uintptr, data []byte, offset int64) bool {
@@ -120,4 +126,5 @@ func (w *ringWriter) takeResult(shouldWait bool) (result int64, hasEnded bool, e
 func (w *ringWriter) closeWriter() {
 	_, _ = unix.Munmap(w.queues), unix.Munmap(w.submissions) // They fail only without a mapping.
 	unix.Close(w.descriptor)
+	unix.Close(int(w.completions))
 }
