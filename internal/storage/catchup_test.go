@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/internal/verify/testtier"
@@ -119,4 +120,18 @@ func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestBacklogInMemoryIsLimitedToo(t *testing.T) {
+	const lastIndex = 10 * recentEntryCount
+	l := &replicaLog{catchUp: catchUpLimiter{isEnabled: true}, applied: position{Index: lastIndex}, last: position{Index: lastIndex}}
+	l.tail = slices.Repeat([]*raftpb.Entry{{}}, lastIndex)
+	countEntries := func(low uint64) int {
+		entries, err := l.Entries(low, lastIndex+1, maxAppendBytes)
+		require.NoError(t, err)
+		return len(entries)
+	}
+	require.Equal(t, maxCatchUpEntries, countEntries(1))
+	require.Zero(t, countEntries(1+maxCatchUpEntries), "the credit is used up")
+	require.Equal(t, recentEntryCount, countEntries(lastIndex-recentEntryCount+1))
 }

@@ -133,23 +133,31 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if low <= l.truncated.Index {
 		return nil, raft.ErrCompacted
 	}
+	isOnDisk := low < l.getFirstTailIndex()
+	// At a low rate per shard, the tails hold the whole backlog of a node that has been away for many seconds.
+	//mutation:catchUp.tail replace recentEntryCount => l.last.Index
+	isBacklog := low <= l.applied.Index && (isOnDisk || low+recentEntryCount <= l.last.Index)
+	if !isBacklog {
+		return l.getEntries(low, high, maxBytes), nil
+	}
+	if isOnDisk && l.hasReadForFollower || !l.catchUp.admitRead() { // Raft asks again at the follower's next response.
+		return nil, nil
+	}
+	l.hasReadForFollower = l.hasReadForFollower || isOnDisk
+	entries := l.getEntries(low, min(high, low+maxCatchUpEntries), min(maxBytes, maxCatchUpBytes))
+	l.catchUp.countRead(getEntriesBytes(entries))
+	return entries, nil
+}
+
+// getEntries returns at least one of the entries in [low, high), either from the disk or from the tail.
+func (l *replicaLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
 	firstTailIndex := l.getFirstTailIndex()
 	if low < firstTailIndex {
-		isForFollower := low <= l.applied.Index
-		if isForFollower {
-			if l.hasReadForFollower || !l.catchUp.admitRead() { // Raft asks again at the follower's next response.
-				return nil, nil
-			}
-			l.hasReadForFollower, high, maxBytes = true, min(high, low+maxCatchUpEntries), min(maxBytes, maxCatchUpBytes)
-		}
 		entries, err := l.readEntries(low, min(high, firstTailIndex), maxBytes)
 		if err != nil {
 			panic(logReadError{err})
 		}
-		if isForFollower {
-			l.catchUp.countRead(getEntriesBytes(entries))
-		}
-		return entries, nil
+		return entries
 	}
 	entries := l.tail[low-firstTailIndex : high-firstTailIndex]
 	var totalBytes uint64
@@ -159,7 +167,7 @@ func (l *replicaLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 			break
 		}
 	}
-	return slices.Clone(entries), nil
+	return slices.Clone(entries)
 }
 
 // readEntries returns only a placeholder if the first entry is large. A later one must fit maxBytes.

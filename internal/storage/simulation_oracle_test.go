@@ -153,7 +153,7 @@ func (s *simulation) checkInvariants(node *simulatedNode) {
 	}
 	h.latest = selectLatest(h.latest, r.configuration)
 	// The survivors of a forced configuration may reuse the indexes of the disks that it gave up.
-	if r.configuration.Generation+recovery.MinHistoryStep/2 < h.latest.Generation {
+	if r.configuration.HistoryId < h.latest.HistoryId || r.configuration.Generation+recovery.MinHistoryStep/2 < h.latest.Generation {
 		return
 	}
 	if expected := loadOrStore(h.configurations, r.configuration.Generation, r.configuration); !proto.Equal(expected, r.configuration) {

@@ -15,7 +15,8 @@ const (
 	// maxLogRate bounds the entries that a node reads from its log for followers, beyond what it appends.
 	maxLogRate = 32 << 20
 	// A byte of the log costs logCostFactor times as much as one of a snapshot, because the Raft loop handles each entry.
-	logCostFactor = 2
+	// The log gets only the part above minRate, since a follower that is sent twice the appends catches up anyway.
+	logCostFactor = 4
 
 	// The rate is halved by a latency above maxLatencyRatio times the baseline plus latencyMargin, and otherwise grows by growthFactor.
 	maxLatencyRatio, latencyMargin = 1.25, 500 * time.Microsecond
@@ -50,7 +51,7 @@ type Pacer struct {
 
 // NewPacer returns the Pacer of an idle node, whose snapshots are limited to maxSnapshotRate.
 func NewPacer(maxSnapshotRate int64) *Pacer {
-	maxRate := max(maxSnapshotRate, logCostFactor*maxLogRate)
+	maxRate := max(maxSnapshotRate, minRate+logCostFactor*maxLogRate)
 	return &Pacer{maxSnapshotRate: maxSnapshotRate, maxRate: maxRate, rate: maxRate}
 }
 
@@ -99,5 +100,5 @@ func (p *Pacer) TakeLogRate() int64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.logReadTime = time.Now()
-	return min(p.rate/logCostFactor, maxLogRate)
+	return min((p.rate-minRate)/logCostFactor, maxLogRate)
 }

@@ -14,6 +14,7 @@ var placementMutations = []mutation{
 	{name: "blocking.onlyWithoutMajority", detector: "TestSnapshotThatBlocksCommitsHasNoRateLimit", testPackage: storagePackage},
 	{name: "snapshot.repeatedChunk", detector: "TestEachRoundOfASlowTransferIsInstalled", testPackage: storagePackage},
 	{name: "snapshot.earlierRound", detector: "TestEachRoundOfASlowTransferIsInstalled", testPackage: storagePackage},
+	{name: "catchUp.tail", detector: "TestBacklogInMemoryIsLimitedToo", testPackage: storagePackage},
 	{name: "blocking.priority", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
 	{name: "blocking.firstChunk", detector: "TestSnapshotThatBlocksCommitsWaitsForNoOther", testPackage: storagePackage},
 	{name: "space.plannedMoves", detector: "TestNoMoveStartsWithoutDiskSpace", testPackage: "./internal/cluster/placement"},
