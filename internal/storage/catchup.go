@@ -102,7 +102,7 @@ func (r *replica) offerChangedKeys() (isPending bool) {
 		case r.log.disk.CountLaterSegments(r.log.group, progress.Match+1)*inc.config.LogSegmentBytes <= inc.config.LogRetentionBytes/farBacklogDivisor:
 			peer.wasOfferedChanges = false
 		case !peer.wasOfferedChanges && progress.Match+maxSuccessorLag < r.log.applied.Index:
-			if isPending = true; inc.snapshotSender.activeCount < maxOptionalTransfers {
+			if isPending = true; inc.snapshotSender.activeCount < min(maxOptionalTransfers, inc.node.catchUpPacer.GetTransferCount()) {
 				peer.wasOfferedChanges = true
 				inc.snapshotSender.runTransfer(r, peer, r.leadership.term, true)
 			}

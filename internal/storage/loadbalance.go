@@ -102,6 +102,8 @@ func (b *loadBalancer) handleTick() {
 		b.isEligible = b.isEligible && r.stableSinceTick <= inc.tickCount // Otherwise its disk has stalled.
 	}
 	delay, peers := b.sampleDelay()
+	isCatchingUp := inc.node.catchUpPacer.IsActive()
+	b.hasReturnedPeer = slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.hasJustReturned && (peer.isEligible || isCatchingUp) })
 	b.addSample(loadPoint{b.sampleRequestRate(time.Now()), delay}, peers)
 	b.isSlow.Store(b.slowPoint.delay != 0 || !b.isEligible)
 	//mutation:leaders.evacuation skip

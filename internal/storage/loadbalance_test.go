@@ -157,6 +157,9 @@ func TestLeadersReturnInSpacedStepsToAPeerThatHasJustCaughtUp(t *testing.T) {
 	require.Equal(t, []int{5, 5}, []int{returnCount, moveCount})
 	returnCount, moveCount = countSteps()
 	require.Greater(t, min(returnCount, moveCount), returnIntervalSamples/2)
+	policy.hasReturnedPeer = true
+	returnCount, moveCount = countSteps()
+	require.Zero(t, returnCount+moveCount, "another peer has just returned")
 }
 
 func TestBacklogOfAFailoverMovesNoLeader(t *testing.T) {

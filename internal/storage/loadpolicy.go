@@ -95,6 +95,8 @@ type loadPolicy struct {
 	// hasDisplacedShard restricts the evacuation of this sample to such shards. They may be why the node is slow,
 	// and its own would pass the overload on to further nodes.
 	hasDisplacedShard bool
+	// hasReturnedPeer means that a peer with hasJustReturned is eligible, or that one is catching up from this node.
+	hasReturnedPeer bool
 	// moveSample is the sample of the last handover, and expirySample that at which slowPoint ends or ended.
 	moveSample, expirySample, backoffSamples uint64
 	// rateSpikeSample is the last one with a jump of the rate. A new leader first receives a burst of retransmissions.
@@ -183,9 +185,13 @@ func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
 		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move) && p.isStepDue(move)
 }
 
-// isStepDue limits the moves to a node that has just returned to one sample of each returnIntervalSamples, which differs between senders.
+// isStepDue limits the moves to a node that has just returned to one sample of each returnIntervalSamples, which differs
+// between senders. Moves to another node wait, because those steps would reverse them.
 func (p *loadPolicy) isStepDue(move leaderMove) bool {
-	return !move.recipient.hasJustReturned || (p.sampleCount+p.jitter)%returnIntervalSamples == 0
+	if move.recipient.hasJustReturned {
+		return (p.sampleCount+p.jitter)%returnIntervalSamples == 0
+	}
+	return !p.hasReturnedPeer
 }
 
 // takeMove returns the index of the move to start, or -1. After each sample the caller repeats it, without the

@@ -12,6 +12,8 @@ import (
 const (
 	// A node with requests starts a catch-up at initialRate, and never falls below minRate.
 	minRate, initialRate = 4 << 20, 6 << 20
+	// ratePerTransfer is about what one transfer achieves, since it waits for the acknowledgment of each chunk.
+	ratePerTransfer = 24 << 20
 	// maxLogRate bounds the entries that a node reads from its log for followers, beyond what it appends.
 	maxLogRate = 32 << 20
 	// A byte of the log costs logCostFactor times as much as one of a snapshot, because the Raft loop handles each entry.
@@ -59,7 +61,7 @@ func NewPacer(maxSnapshotRate int64) *Pacer {
 func (p *Pacer) AddSample(latency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isActive := min(time.Since(p.endTimes[Outgoing]), time.Since(p.endTimes[Incoming]), time.Since(p.logReadTime)) < idleTimeout
+	isActive := p.hasRecentTraffic()
 	p.baseline = cmp.Or(p.baseline, latency)
 	if latency != 0 && (!isActive || p.rate == minRate) {
 		p.baseline += (latency - p.baseline) / baselineSampleCount
@@ -74,6 +76,17 @@ func (p *Pacer) AddSample(latency time.Duration) {
 	default:
 		p.rate = min(int64(growthFactor*float64(p.rate)), p.maxRate)
 	}
+}
+
+func (p *Pacer) hasRecentTraffic() bool {
+	return min(time.Since(p.endTimes[Outgoing]), time.Since(p.endTimes[Incoming]), time.Since(p.logReadTime)) < idleTimeout
+}
+
+// IsActive reports whether a catch-up is in progress.
+func (p *Pacer) IsActive() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.hasRecentTraffic()
 }
 
 // ReserveBytes returns the delays until the start and the end of the interval that a snapshot chunk of sizeBytes
@@ -93,6 +106,13 @@ func (p *Pacer) IsLimiting() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.rate < p.maxRate
+}
+
+// GetTransferCount returns the number of concurrent transfers that the present rate needs. Each starts with a flush, which has no limit.
+func (p *Pacer) GetTransferCount() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return uint64(1 + p.rate/ratePerTransfer)
 }
 
 // TakeLogRate records that followers catch up from the log, and returns their total rate.

@@ -58,6 +58,7 @@ func TestHarmlessCatchUpReachesTheConfiguredRate(t *testing.T) {
 			require.InEpsilon(t, maxRate, transferBytes(p, time.Second, getConstantLatency(normalLatency)), 0.02)
 			require.EqualValues(t, maxLogRate, p.TakeLogRate())
 			require.False(t, p.IsLimiting())
+			require.GreaterOrEqual(t, p.GetTransferCount(), uint64(4))
 		})
 	}
 }
@@ -66,6 +67,7 @@ func TestEachCatchUpStartsSlowlyUnlessTheNodeIsIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newBusyPacer(testMaxRate)
 		for range 2 {
+			require.EqualValues(t, 1, p.GetTransferCount())
 			require.InEpsilon(t, initialRate, transferBytes(p, sampleInterval, getConstantLatency(normalLatency)), 0.05)
 			transferBytes(p, 4*time.Second, getConstantLatency(normalLatency))
 			time.Sleep(idleTimeout)
