@@ -41,3 +41,32 @@ A node now gives leaders to a peer that has just caught up in one random sample 
 ## One machine
 
 Nine nodes on four shared cores, 1,500/s, an absence of 30 s; one run each. The p99 of the first three seconds of the return fell from 107, 543 and 737 ms to 124, 108 and 78 ms, with the rates of the second row.
+
+## 99 processes, and the entries in memory
+
+`benchmarks/zones.sh` ran 99 nodes and 24 clients at 10,500/s on one 32-core VM, with faults of 20 s. With the pacer alone, the returns after a kill, a pause and a cut still failed 9.4%, 2.9% and 0.12% of the calls of 35 s, nearly all in their first 5 s.
+
+I blamed the least rate, and lowered that of the log to zero beyond twice the appends. That changed nothing on 12 processes. A trace showed a backlog of 9,000 entries vanish in 0.75 s, while the leader read 90 KB per sample from its disk.
+A leader keeps up to 1 MiB per shard in memory, which had no limit, and at this rate was the whole backlog. Entries before the last 128 now count too.
+
+| 12 nodes on four shared cores, 1,500/s, a pause of 15 s; one run each | p50/p99 of the first three seconds of the return, ms |
+|---|---|
+| Pacer | 83/455, 173/858, 29/68 |
+| A lower rate of the log | 83/389, 263/658, 26/540 |
+| **Entries in memory too** | 82/207, 33/193, 33/88 |
+
+## Second run on 30 machines
+
+Other VMs ran the same load with all of the above and the fixes of [the loss](zone-failover.md#the-tail-on-separate-machines). Four of them lost about one core each to their hosts. The p99 of a quiet second was 220 to 450 ms, and in some seconds without any fault over 1 s.
+I gave the machines back before the checker had printed its verdict.
+
+| Fault | Failed | p99 of its first seconds, ms | Failed in the return | Worst p99 of the return, ms |
+|---|---|---|---|---|
+| Power loss, 60 s | 0 | 561, 1,648, 2,469, 2,744, 1,961, 300 | 2,230 | 2,490; above 700 for 14 s |
+| Cut, 20 s | 4 | 1,467, 1,762, 2,613, 3,233, 1,380, 332 | 0 | 713 |
+| Pause, 20 s | 0 | 856, 1,650, 2,605, 3,160, 1,465, 245 | 0 | 615 |
+
+The bad return began with 157 ms of queueing on a slow sender, which later gave up all its leaders. Two changes followed, and neither has run on machines:
+
+- A sender starts with one transfer instead of four, since each begins with a flush that has no limit.
+- While a peer returns, no shard moves by load between the survivors. The log had 12 such moves in the first 7 s, and later ones that the spaced steps reversed.

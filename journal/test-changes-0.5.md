@@ -90,3 +90,11 @@ The test now waits until that node serves a shard, and then makes the same asser
 | `TestRestartedClosureEndsAlthoughItsPrefetchExceedsLoadBudget` | Single pages now fit, and cause no restart. A prefetch of whole items causes the one restart. |
 | `TestImportSplitsABatchWhoseExistingItemsExceedTheLoadBudget` | That batch now fits, so it became `TestImportOverwritesItemsThatExceedTheLoadBudget`. `TestLoaderSplitsAnOverloadedCommit` tests the split. |
 | `TestRefusedReadContinuesInParts` | The part after a small reply is twice as long. |
+
+## With [installed rounds](bug-slow-rebuild-never-ends.md)
+
+| Test | Change |
+|---|---|
+| `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | It is expected to pass, and writes for 15 s instead of 10. It fails without the fix. |
+| `TestSnapshotRoundsCarryTheChangesAcrossMerges`, `TestSnapshotRoundReadsABoundedNumberOfFlushes`, and the engine's crash test | They install each round, since a writer has only one. |
+| The oracle of the store's simulation | It also recognizes a given-up disk by its history ID. Seed 266 starts two histories within 0.5 s, closer than the distance of generations by which it told them apart. |
