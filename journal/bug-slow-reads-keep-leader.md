@@ -1,6 +1,6 @@
 # A node with slow disk reads keeps its shards
 
-State: open after an attempt.
+State: fixed.
 
 Found by a model testing slow disks on real processes. Each read of a table file on one leader took 0.3 to 1 s, and that node had 5 cache misses per second.
 Nearly all of them timed out, while the other two replicas were idle and `status` showed the node as `ok`. With 4 s per read the node hands over, and no read failed. No data is lost.
@@ -19,4 +19,30 @@ Two new fields of a frame carried these results. The failed reads of 900, about 
 
 It was not kept: with all disks slow, leaders moved in one of two runs, although no peer should have qualified. The host was overloaded, and the cause was not found.
 
-**Test.** `TestLeaderWithSlowReadsHandsOverUntilTheyAreFast` is expected to fail. A fix must also keep the leaders if all disks are slow, or if the load saturates a healthy disk.
+## Fix
+
+| Step | Rule | Reason |
+|---|---|---|
+| Backlog | A batch of cache misses takes 0.5 s, and 20 ms per key. | A saturated healthy disk completes more reads. A comparison of latencies would move the leaders of every busy node to an idle one. |
+| Probes | The node and all its peers then read one byte of a random table file, again and again. A probe is slow from 50 ms. | A follower reads almost nothing, so it knows nothing of its disk. Permanent probes would add noise to healthy clusters. |
+| Report | Frames say so after two slow probes, until none has been slow for 10 s. | |
+| Handover | After five slow probes and 3 s of backlog, at a further slow probe, to peers without that report | An equally slow peer needs less than half of that time. |
+| Return | The node asks for no shard, and is avoided as a relay, until its report ends. | |
+
+The prober also replaced the probes that followed a stalled read. The two flags need cluster version 5. Safety is not involved: the rule only starts ordinary handovers.
+
+## Measurements
+
+Three nodes with 9 shards and caches of 12 MiB, checked load of 30 transactions/s for 70 s, one run each. A seccomp filter delayed each `pread` by 300 ms.
+
+| Slow nodes | Build | Duration of the fault | Failed calls | Leaders |
+|---|---|---|---|---|
+| One | Before | To the end of the load | 1,351 of 2,095 | Stayed |
+| One | After | 41 s | 110 of 2,183, all in the first 12 s | Left after 10 s, and were back within 24 s of the end of the fault |
+| All | After | To the end of the load | 1,968 of 2,100 | Stayed |
+
+**That last run found a flaw.** When the fault ended, the reports expired at different times, and two nodes counted as unfit for 0.5 s. A handover now needs a new slow probe.
+
+**Limits.** A disk with reads under 50 ms keeps its leaders. The node logs the handover, but `status` still shows it as `ok`.
+
+**Tests.** `TestLeaderWithSlowReadsHandsOverUntilTheyAreFast`, `TestLeaderStaysIfAllDisksHaveSlowReads` and `TestShardOfANodeWithSlowReadsMovesToTheOnlyFastDisk`, with the mutations `slowReads.*`.

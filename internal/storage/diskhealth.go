@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -22,8 +21,6 @@ const (
 type hangDetector struct {
 	node              *Node
 	healthyCheckCount int
-	// probedIncarnation is the one that runs probeReads, or nil.
-	probedIncarnation atomic.Pointer[incarnation]
 }
 
 // checkDisk sets and clears Node.hangError. Meanwhile the node drops all messages, which the network may do too. Its
@@ -32,7 +29,9 @@ func (d *hangDetector) checkDisk() {
 	n := d.node
 	n.trackedFS.Reads.CheckProgress()
 	n.trackedFS.Others.CheckProgress()
-	d.startReadProbes()
+	if inc := n.current.Load(); inc != nil && n.trackedFS.Reads.GetStalledCheckCount() >= handoverCheckCount {
+		inc.readProber.requestProbes()
+	}
 	stalledCheckCount := max(n.trackedFS.Reads.GetStalledCheckCount(), n.trackedFS.Others.GetStalledCheckCount())
 	if d.healthyCheckCount++; stalledCheckCount > 0 {
 		d.healthyCheckCount = 0
@@ -48,35 +47,6 @@ func (d *hangDetector) checkDisk() {
 		n.hangError.Store(nil)
 		n.config.Logger.Info("disk resumed")
 	}
-}
-
-// startReadProbes follows a stalled read. A node that has handed over reads nothing else, and would ask to lead again
-// although the fault persists.
-func (d *hangDetector) startReadProbes() {
-	inc := d.node.current.Load()
-	if inc == nil || d.node.trackedFS.Reads.GetStalledCheckCount() < handoverCheckCount || d.probedIncarnation.Swap(inc) == inc {
-		return
-	}
-	inc.events.pushItem(func() {
-		inc.startWorker(func() error {
-			defer d.probedIncarnation.CompareAndSwap(inc, nil)
-			return inc.probeReads()
-		})
-	})
-}
-
-// probeReads reads table files until no read has stalled for stallPenaltyTicks.
-func (inc *incarnation) probeReads() error {
-	for stallTime := time.Now(); time.Since(stallTime) < stallPenaltyTicks*inc.config.TickInterval && inc.awaitDelay(inc.config.TickInterval); {
-		startTime := time.Now()
-		if err := inc.engine.ReadRandomBlock(); err != nil {
-			return err
-		}
-		if time.Since(startTime) > inc.config.RequestTimeout*handoverCheckCount/checksPerTimeout {
-			stallTime = time.Now()
-		}
-	}
-	return nil
 }
 
 func (n *Node) isDiskHung() bool { return n.hangError.Load() != nil }

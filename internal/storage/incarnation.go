@@ -79,6 +79,7 @@ type incarnation struct {
 	meter       rateMeter
 	tasks       nodeTasks
 	balancer    loadBalancer
+	readProber  readProber
 	syncTimer   syncTimer
 	// admissionInterval is that of the event loop.
 	admissionInterval time.Duration
@@ -117,6 +118,7 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), suspensions: make([]suspension, len(node.shards)),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
+		readProber:    readProber{requests: make(chan struct{}, 1)},
 		inboxBytes:    memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.ReceivedFrames)},
 		unsyncedBytes: memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.UnsyncedEntries)},
 		links:         linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},

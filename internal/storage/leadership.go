@@ -234,7 +234,7 @@ func isStableFollower(r *replica) bool {
 	if leader := r.findPeer(r.leader); leader != nil && leader.session.link.HasRepeatedStalls() {
 		minTicks = lossyStableTicks
 	}
-	return !inc.links.IsDegraded() && inc.tickCount >= max(r.stableSinceTick+minTicks, inc.catchUpTick+stableTicks)
+	return !inc.links.IsDegraded() && !inc.balancer.readHealth.isUnfit && inc.tickCount >= max(r.stableSinceTick+minTicks, inc.catchUpTick+stableTicks)
 }
 
 // abandonUnstableLeader precedes a vote request of candidate, which no longer hears the leader. If the link of r to the

@@ -31,6 +31,7 @@ type loadBalancer struct {
 	startTime, sampleTime time.Time
 	// isDegraded is linkquality.Monitor.IsDegraded at the last sample.
 	isDegraded bool
+	readHealth readHealth
 	// isSlow is safe for concurrent use.
 	isSlow atomic.Bool
 }
@@ -51,6 +52,7 @@ func (s *peerSession) reportLoad(frame *storagepb.Frame) {
 	if s.incarnation.config.VersionGate.PermitsFeature(syncTimeFeature) {
 		frame.SyncTimeUs = uint32(s.incarnation.syncTimer.getServiceTime(b.delay).Microseconds())
 	}
+	frame.HasReadBacklog, frame.HasSlowReads = b.readHealth.hasBacklog, b.readHealth.hasSlowReads
 	header := s.link.NewHeader(b.getTimestamp())
 	frame.SendTimeUs, frame.EchoTimeUs = header.SendTimeUs, header.EchoTimeUs
 	frame.IsLinkUnstable = header.IsUnstable && s.incarnation.config.VersionGate.PermitsFeature(unstableLinkFeature)
@@ -63,6 +65,10 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 		isEligible: frame.IsEligible, acceptsLeaders: frame.AcceptsLeaders,
 	}
 	s.peerSyncTime = time.Duration(frame.SyncTimeUs) * time.Microsecond
+	//mutation:slowReads.peerProbes false
+	if s.peerHasSlowReads = frame.HasSlowReads; frame.HasReadBacklog {
+		s.incarnation.readProber.requestProbes()
+	}
 	if !frame.IsEligible {
 		s.refusalTick = s.incarnation.tickCount
 	}
@@ -97,7 +103,8 @@ func (b *loadBalancer) handleTick() {
 	}
 	b.minRate, b.jitter = inc.config.MinBalancedRate, inc.id
 	b.followLinkQuality()
-	b.isEligible = !b.isDegraded && inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks
+	b.readHealth.takeSample(inc)
+	b.isEligible = !b.isUnfit() && inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks
 	for _, r := range inc.replicas {
 		b.isEligible = b.isEligible && r.stableSinceTick <= inc.tickCount // Otherwise its disk has stalled.
 	}
@@ -111,6 +118,9 @@ func (b *loadBalancer) handleTick() {
 	for b.requestRate > 0 && b.moveLeader() { //nolint:revive // The condition does the work.
 	}
 }
+
+// isUnfit reports whether the node gives up all its shards, and asks for none.
+func (b *loadBalancer) isUnfit() bool { return b.isDegraded || b.readHealth.isUnfit }
 
 func (b *loadBalancer) followLinkQuality() {
 	if countSegments := b.incarnation.config.CountSegments; countSegments != nil {
@@ -161,20 +171,23 @@ func (b *loadBalancer) sampleRequestRate(now time.Time) (requestRate float64) {
 	return requestRate
 }
 
-// evacuateAvoidedLeaders plans a handover of each shard that avoids this node, or of all if it is degraded, whatever the load.
+// evacuateAvoidedLeaders plans a handover of each shard that avoids this node, or of all if it is unfit, whatever the load.
 func (b *loadBalancer) evacuateAvoidedLeaders() {
 	for _, r := range b.incarnation.checkpointOrder {
 		//mutation:leaders.degradedNode true 2 of 2
-		if !r.preference.isAvoided(b.incarnation.config.NodeID) && !b.isDegraded {
+		if !r.preference.isAvoided(b.incarnation.config.NodeID) && !b.isUnfit() {
 			continue
 		}
 		// A node that is leaving may have given up the leadership to unblock its move.
 		isLeaving := func(s *peerSession) bool { return !slices.Contains(r.getAssignedNodes(), s.peer) }
 		recipients := slices.DeleteFunc(listLeaderRecipients(r), isLeaving)
+		if b.readHealth.isUnfit {
+			recipients = slices.DeleteFunc(recipients, func(s *peerSession) bool { return s.peerHasSlowReads })
+		}
 		if len(recipients) > 0 {
 			recipient := chooseRecipient(recipients, r.preference.preferred)
 			recipient.peerLoad.addedRate += r.leadership.requestRate + 1 // Idle shards are spread too.
-			if b.isDegraded {
+			if b.isUnfit() {
 				r.startHandover(recipient.peer)
 			} else {
 				r.planHandover(recipient.peer)

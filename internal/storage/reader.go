@@ -80,6 +80,7 @@ func (r *replica) queueDiskRead(waiting *request) {
 }
 
 func (inc *incarnation) startReaders() {
+	inc.startWorker(func() error { return inc.readProber.runProbes(inc) })
 	for range (cores.GetCount() + coresPerLoader - 1) / coresPerLoader {
 		inc.startWorker(inc.runLoader)
 	}
@@ -169,6 +170,7 @@ func (inc *incarnation) runLoader() error {
 			keyCount += len(read.request.operations)
 		}
 		err := inc.loadKeys(reads, direct)
+		inc.readProber.observeBatch(time.Since(startTime), keyCount)
 		time.Sleep(time.Until(startTime.Add(pacing.countBatch(startTime, keyCount))))
 		return err
 	})

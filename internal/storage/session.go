@@ -55,10 +55,11 @@ type peerSession struct {
 	// mutex guards the remaining fields outside the control task.
 	mutex sync.Mutex
 	// peerEpoch is the latest known epoch of peerIncarnation.
-	peerEpoch    uint64
-	peerLoad     nodeLoad
-	peerSyncTime time.Duration
-	link         linkquality.Link
+	peerEpoch        uint64
+	peerLoad         nodeLoad
+	peerSyncTime     time.Duration
+	peerHasSlowReads bool
+	link             linkquality.Link
 	// receiveTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
 	receiveTick, refusalTick uint64
 	// frame collects the output of the current loop iteration. It is nil if there is none.

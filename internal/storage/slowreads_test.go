@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -42,8 +41,9 @@ func (c *cluster) throttleTableReads(id NodeID, readDuration time.Duration) {
 	}))
 }
 
-// readUncachedKeys sends the leader a read per interval. It returns the number of failed reads, and of elections.
-func (c *cluster) readUncachedKeys(interval, duration time.Duration) (failureCount int, electionCount uint64) {
+// readUncachedKeys sends the leader 50 reads per second for a minute. It returns the number of failed reads, and of elections.
+func (c *cluster) readUncachedKeys() (failureCount int, electionCount uint64) {
+	const interval, duration = 20 * time.Millisecond, time.Minute
 	initialTerm := c.machines[nodeB].getShardStatus(0).Term
 	var completions []<-chan outcome
 	for index := range int(duration / interval) {
@@ -65,16 +65,56 @@ func TestLeaderWithSlowReadsHandsOverUntilTheyAreFast(t *testing.T) {
 		c := startUncachedCluster(t)
 		require.Equal(t, nodeA, c.getNode(nodeB).GetLeader(0))
 		c.throttleTableReads(nodeA, 250*time.Millisecond)
-		_, initialElectionCount := c.readUncachedKeys(20*time.Millisecond, time.Minute)
-		failureCount, laterElectionCount := c.readUncachedKeys(20*time.Millisecond, time.Minute)
-		knownbug.ExpectFailure(t, "slow-reads-keep-leader", func(t require.TestingT) {
-			require.Zero(t, failureCount)
-			require.EqualValues(t, 1, initialElectionCount)
-			require.Zero(t, laterElectionCount)
-		})
+		_, initialElectionCount := c.readUncachedKeys()
+		failureCount, laterElectionCount := c.readUncachedKeys()
+		require.Zero(t, failureCount)
+		require.EqualValues(t, 1, initialElectionCount)
+		require.Zero(t, laterElectionCount)
 
 		c.machines[nodeA].diskHook.Store(nil)
 		advanceClock(t, 30*time.Second)
 		require.Equal(t, nodeA, c.getNode(nodeB).GetLeader(0))
 	})
+}
+
+func TestLeaderStaysIfAllDisksHaveSlowReads(t *testing.T) {
+	for _, readDuration := range []time.Duration{60 * time.Millisecond, 250 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(readDuration.String(), func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startUncachedCluster(t)
+				for _, id := range c.ids {
+					c.throttleTableReads(id, readDuration)
+				}
+				failureCount, electionCount := c.readUncachedKeys()
+				require.Positive(t, failureCount)
+				require.Zero(t, electionCount)
+
+				for _, id := range []NodeID{nodeB, nodeC, nodeA} {
+					c.machines[id].diskHook.Store(nil)
+					time.Sleep(time.Second)
+				}
+				_, electionCount = c.readUncachedKeys()
+				require.Zero(t, electionCount, "after the fault")
+			})
+		})
+	}
+}
+
+func TestShardOfANodeWithSlowReadsMovesToTheOnlyFastDisk(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startUncachedCluster(t)
+		c.throttleTableReads(nodeA, 250*time.Millisecond)
+		c.throttleTableReads(nodeB, 250*time.Millisecond)
+		_, electionCount := c.readUncachedKeys()
+		require.EqualValues(t, 1, electionCount)
+		require.Equal(t, nodeC, c.getNode(nodeB).GetLeader(0))
+	})
+}
+
+func TestSaturatedHealthyDiskHasNoReadBacklog(t *testing.T) {
+	var prober readProber
+	prober.observeBatch(time.Second, 400)
+	require.Zero(t, prober.backlogCount.Load())
+	prober.observeBatch(time.Second, 4)
+	require.EqualValues(t, 1, prober.backlogCount.Load())
 }

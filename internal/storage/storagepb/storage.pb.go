@@ -482,6 +482,9 @@ type Frame struct {
 	SyncTimeUs uint32 `protobuf:"varint,26,opt,name=sync_time_us,json=syncTimeUs,proto3" json:"sync_time_us,omitempty"`
 	// The sender finds that this link stalls much more often than another of its links, from cluster version 5.
 	IsLinkUnstable bool `protobuf:"varint,27,opt,name=is_link_unstable,json=isLinkUnstable,proto3" json:"is_link_unstable,omitempty"`
+	// The sender asks the recipient to probe its disk, and reports the result of its own probes, from cluster version 5. See slowreads.go.
+	HasReadBacklog bool `protobuf:"varint,28,opt,name=has_read_backlog,json=hasReadBacklog,proto3" json:"has_read_backlog,omitempty"`
+	HasSlowReads   bool `protobuf:"varint,29,opt,name=has_slow_reads,json=hasSlowReads,proto3" json:"has_slow_reads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -687,6 +690,20 @@ func (x *Frame) GetSyncTimeUs() uint32 {
 func (x *Frame) GetIsLinkUnstable() bool {
 	if x != nil {
 		return x.IsLinkUnstable
+	}
+	return false
+}
+
+func (x *Frame) GetHasReadBacklog() bool {
+	if x != nil {
+		return x.HasReadBacklog
+	}
+	return false
+}
+
+func (x *Frame) GetHasSlowReads() bool {
+	if x != nil {
+		return x.HasSlowReads
 	}
 	return false
 }
@@ -1845,7 +1862,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
 	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
 	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\x12.\n" +
-	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\x96\t\n" +
+	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\xe6\t\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1876,7 +1893,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x10arrival_clock_us\x18\x19 \x01(\x03R\x0earrivalClockUs\x12 \n" +
 	"\fsync_time_us\x18\x1a \x01(\rR\n" +
 	"syncTimeUs\x12(\n" +
-	"\x10is_link_unstable\x18\x1b \x01(\bR\x0eisLinkUnstable\"x\n" +
+	"\x10is_link_unstable\x18\x1b \x01(\bR\x0eisLinkUnstable\x12(\n" +
+	"\x10has_read_backlog\x18\x1c \x01(\bR\x0ehasReadBacklog\x12$\n" +
+	"\x0ehas_slow_reads\x18\x1d \x01(\bR\fhasSlowReads\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

@@ -13,5 +13,10 @@ var linkMutations = []mutation{
 	{name: "sendWindow.peerRestart", detector: "TestWaitingAppendsDoNotReachARestartedPeer", testPackage: storagePackage},
 	{name: "sendWindow.earlyAcknowledgment", detector: "TestHalfAWindowIsAcknowledgedBeforeItsSync", testPackage: storagePackage},
 	{name: "leaders.unstableLeader", detector: "TestFollowerAbandonsALeaderOnlyIfItsOwnLinkIsUnstableToo", testPackage: storagePackage},
+	{name: "slowReads.saturation", detector: "TestSaturatedHealthyDiskHasNoReadBacklog", testPackage: storagePackage},
+	{name: "slowReads.newProbe", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
+	{name: "slowReads.fastPeer", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
+	{name: "slowReads.peerProbes", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
+	{name: "slowReads.continuedProbes", detector: "TestLeaderWithSlowReadsHandsOverUntilTheyAreFast", testPackage: storagePackage},
 	{name: "leaders.degradedNode", detector: "TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter", testPackage: storagePackage},
 }
