@@ -58,6 +58,17 @@ type Operation struct {
 	// Headroom is optional. It is the len(Key) + HeaderBytes bytes directly before Value, and has the capacity
 	// for Value. The store may overwrite it, to keep Value without a copy. Only one Submit may receive it.
 	Headroom []byte
+	// SourceKeys is an optional hint that most of Value repeats parts of the current values of those keys, which were
+	// written recently. It is a pointer so that other operations stay small.
+	SourceKeys *[]string
+}
+
+// GetSourceKeys returns the keys of the hint SourceKeys, if there is one.
+func (o *Operation) GetSourceKeys() []string {
+	if o.SourceKeys == nil {
+		return nil
+	}
+	return *o.SourceKeys
 }
 
 // HeaderBytes is the size of Operation.Headroom beyond that of the key.

@@ -1,6 +1,9 @@
 package kv
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Validate returns an error that matches ErrInvalidRequest if the batch is malformed or exceeds a limit.
 func (b Batch) Validate() error {
@@ -18,6 +21,8 @@ func (b Batch) Validate() error {
 			return fmt.Errorf("%w: operation %d: unknown kind %d", ErrInvalidRequest, index, operation.Kind)
 		case operation.Key == "" || len(operation.Key) > MaxKeyBytes:
 			return fmt.Errorf("%w: operation %d: key size %d bytes is outside 1 to MaxKeyBytes %d", ErrInvalidRequest, index, len(operation.Key), MaxKeyBytes)
+		case slices.Contains(operation.GetSourceKeys(), ""):
+			return fmt.Errorf("%w: operation %d: a source key is empty", ErrInvalidRequest, index)
 		case len(operation.Value) > MaxValueBytes:
 			return fmt.Errorf("%w: operation %d: value size %d bytes exceeds MaxValueBytes %d", ErrInvalidRequest, index, len(operation.Value), MaxValueBytes)
 		}

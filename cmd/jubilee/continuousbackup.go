@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/feedadmin"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -62,6 +63,7 @@ func (c *backupCommand) runContinuously(
 		return err
 	}
 	defer stopMonitor()
+	defer memlimit.AllocateBallast(loadBallastBytes)()
 	process, err := cluster.OpenContinuousBackup(ctx, c.Directory, shards, backup.ContinuousOptions{
 		SnapshotOptions: options, CreateFeed: func(ctx context.Context) error { return c.createFeed(ctx, config) },
 		PointInterval: c.PointInterval, BaseInterval: c.BaseInterval, Retention: c.Retention,

@@ -15,7 +15,7 @@ import (
 const (
 	defaultRatePerShard = 1000
 	maxLease            = 7 * 24 * time.Hour
-	// loadBallastBytes keeps the small heap of an import or restore from being collected constantly.
+	// loadBallastBytes keeps the small heap of an import, restore or continuous backup from being collected constantly.
 	loadBallastBytes = 128 << 20
 )
 

@@ -20,9 +20,11 @@ const (
 	writeValue    // value
 	writeDelta    // version of the key before this entry, length of the value, delta against the value of that version
 	writeCopy     // length of the value, delta against the bytes of the command before this write
+	// number of sources, the key and the version before this entry of each, length of the value, delta against their concatenated values
+	writeExcerpt
 )
 
-// writeCopyFeature gates writeCopy, which a replica of an earlier version cannot apply.
+// writeCopyFeature gates writeCopy and writeExcerpt, which a replica of an earlier version cannot apply.
 var writeCopyFeature = version.Feature{Name: "a copy within a Raft entry", Version: 5}
 
 const (
@@ -47,9 +49,12 @@ func appendString[S string | []byte](buffer []byte, data S) []byte {
 // commandEncoder builds one command at a time in reusable buffers.
 type commandEncoder struct {
 	command, deltaBuffer []byte
-	deltas               delta.Encoder
-	bases                engine.RecordBuffer
-	permitsCopies        bool
+	// sources holds the records for appendExcerpt, and sourceBuffer their values.
+	sources       []engine.Record
+	sourceBuffer  []byte
+	deltas        delta.Encoder
+	bases         engine.RecordBuffer
+	permitsCopies bool
 }
 
 func (e *commandEncoder) startCommand() { e.command = append(e.command[:0], commandVersion) }
@@ -90,11 +95,32 @@ func (e *commandEncoder) appendCopy(record engine.Record, minOffset int) {
 	e.appendWrite(record, nil, 0)
 }
 
+// appendExcerpt encodes record as a delta against the values of sources, if that is permitted and shorter.
+func (e *commandEncoder) appendExcerpt(record engine.Record) {
+	value, start := record.GetResult().Value, len(e.command)
+	defer func() { clear(e.sources); e.sources = e.sources[:0] }()
+	//mutation:F4.excerptGate true
+	if e.permitsCopies {
+		e.command = binary.AppendUvarint(appendString(append(e.command, writeExcerpt), record.GetKey()), uint64(len(e.sources)))
+		e.sourceBuffer = e.sourceBuffer[:0]
+		for _, source := range e.sources {
+			e.command = binary.AppendUvarint(appendString(e.command, source.GetKey()), uint64(source.GetVersion()))
+			e.sourceBuffer = append(e.sourceBuffer, source.GetResult().Value...)
+		}
+		e.deltaBuffer = e.deltas.AppendDenseDelta(e.deltaBuffer[:0], e.sourceBuffer, value)
+		if e.command = appendString(binary.AppendUvarint(e.command, uint64(len(value))), e.deltaBuffer); len(e.command)-start < len(value)/2 {
+			return
+		}
+	}
+	e.command = e.command[:start]
+	e.appendWrite(record, nil, 0)
+}
+
 // finishCommand returns the command, which is valid until startCommand.
 func (e *commandEncoder) finishCommand() []byte {
 	command := e.command
-	if cap(e.command)+cap(e.deltaBuffer) > 4*maxAppendBytes {
-		e.command, e.deltaBuffer = nil, nil
+	if cap(e.command)+cap(e.deltaBuffer)+cap(e.sourceBuffer) > 4*maxAppendBytes {
+		e.command, e.deltaBuffer, e.sourceBuffer = nil, nil, nil
 	}
 	return command
 }
@@ -105,8 +131,14 @@ type commandWrite struct {
 	key                     string
 	baseVersion, valueBytes uint64
 	payload                 []byte
-	// precedingBytes is the base of a writeCopy.
-	precedingBytes []byte
+	// copiedBytes is the base of a writeCopy, and after joinSources that of a writeExcerpt.
+	copiedBytes []byte
+	sources     []writeSource
+}
+
+type writeSource struct {
+	key     string
+	version uint64
 }
 
 // commandDecoder reads the fields of a command. After the first error every read returns a zero value.
@@ -134,6 +166,12 @@ func (d *commandDecoder) readBytes() (value []byte) {
 	return value
 }
 
+func (d *commandDecoder) readKey() string {
+	key := d.readBytes()
+	d.isInvalid = d.isInvalid || len(key) == 0 || len(key) > kv.MaxKeyBytes
+	return unsafe.String(unsafe.SliceData(key), len(key))
+}
+
 // decodeCommand appends the writes of data, which must be immutable. The first entry of a term has no data.
 func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 	if len(data) == 0 {
@@ -143,10 +181,9 @@ func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 		return nil, fmt.Errorf("command has format version %d, expected %d", data[0], commandVersion)
 	}
 	for decoder := (commandDecoder{data: data[1:]}); len(decoder.data) > 0; {
-		write := commandWrite{kind: decoder.data[0], precedingBytes: data[:len(data)-len(decoder.data)]}
+		write := commandWrite{kind: decoder.data[0], copiedBytes: data[:len(data)-len(decoder.data)]}
 		decoder.data = decoder.data[1:]
-		key := decoder.readBytes()
-		write.key = unsafe.String(unsafe.SliceData(key), len(key))
+		write.key = decoder.readKey()
 		switch write.kind {
 		case writeDeletion:
 		case writeValue:
@@ -154,17 +191,43 @@ func decodeCommand(writes []commandWrite, data []byte) ([]commandWrite, error) {
 		case writeDelta:
 			write.baseVersion, write.valueBytes = decoder.readInteger(), decoder.readInteger()
 			write.payload = decoder.readBytes()
+		case writeExcerpt:
+			for count := decoder.readInteger(); count > 0 && !decoder.isInvalid; count-- {
+				write.sources = append(write.sources, writeSource{decoder.readKey(), decoder.readInteger()})
+			}
+			fallthrough
 		case writeCopy:
 			write.valueBytes, write.payload = decoder.readInteger(), decoder.readBytes()
 		default:
 			return nil, fmt.Errorf("%w: write %d has kind %d", errMalformedCommand, len(writes), write.kind)
 		}
-		if decoder.isInvalid || len(key) == 0 || len(key) > kv.MaxKeyBytes || write.valueBytes > kv.MaxValueBytes || len(writes) == maxEntryMutations {
+		if decoder.isInvalid || write.valueBytes > kv.MaxValueBytes || len(writes) == maxEntryMutations {
 			return nil, fmt.Errorf("%w: write %d is truncated or exceeds a limit", errMalformedCommand, len(writes))
 		}
 		writes = append(writes, write)
 	}
 	return writes, nil
+}
+
+// joinSources prepares a writeExcerpt for buildRecord, in buffer. It fails if one of the lookups of its sources needs Load.
+func (w *commandWrite) joinSources(lookups []engine.Lookup, buffer *[]byte) error {
+	*buffer = (*buffer)[:0]
+	for index, source := range w.sources {
+		switch record := lookups[index].Record; {
+		case record == nil || record.IsPatch():
+			return errWouldBlock
+		case uint64(record.GetVersion()) != source.version:
+			return newVersionError(source.version, record)
+		default:
+			*buffer = append(*buffer, record.GetResult().Value...)
+		}
+	}
+	w.copiedBytes = *buffer
+	return nil
+}
+
+func newVersionError(expected uint64, actual engine.Record) error {
+	return fmt.Errorf("%w: delta needs version %d of its key, but the replica has version %d", engine.ErrCorrupt, expected, actual.GetVersion())
 }
 
 // buildRecord returns the record that w stores. base is the current record of the key if w is a delta.
@@ -174,11 +237,11 @@ func (w *commandWrite) buildRecord(version kv.Version, base engine.Record, newRe
 		return newRecord(w.key, 0, 0), nil
 	case writeValue:
 		return append(newRecord(w.key, version, len(w.payload)), w.payload...), nil
-	case writeCopy:
-		return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), w.precedingBytes, 0, w.payload, int(w.valueBytes))
+	case writeCopy, writeExcerpt:
+		return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), w.copiedBytes, 0, w.payload, int(w.valueBytes))
 	}
 	if uint64(base.GetVersion()) != w.baseVersion {
-		return nil, fmt.Errorf("%w: delta needs version %d of its key, but the replica has version %d", engine.ErrCorrupt, w.baseVersion, base.GetVersion())
+		return nil, newVersionError(w.baseVersion, base)
 	}
 	suffix, offset := base.GetKnownSuffix()
 	return delta.AppendTarget(newRecord(w.key, version, int(w.valueBytes)), suffix, offset, w.payload, int(w.valueBytes))

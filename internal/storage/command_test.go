@@ -39,10 +39,14 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(encodeTestCommand(newTestRecord(0, nil), nil), value)
 	f.Add(encodeTestCommand(newTestRecord(2, value), newTestRecord(1, value)), value)
 	f.Add(append(encodeTestCommand(newTestRecord(2, value), nil), writeCopy, 1, 'k', 4, 3, 0, 4, 7), value)
+	f.Add([]byte{commandVersion, writeExcerpt, 1, 'k', 1, 1, 's', 1, 4, 3, 0, 4, 7}, value)
 	f.Fuzz(func(t *testing.T, data, baseValue []byte) {
 		base := newTestRecord(1, baseValue)
 		writes, _ := decodeCommand(nil, data)
 		for _, write := range writes {
+			if write.kind == writeExcerpt {
+				_ = write.joinSources(slices.Repeat([]engine.Lookup{{Record: base}}, len(write.sources)), new([]byte))
+			}
 			if record, err := write.buildRecord(2, base, engine.NewRecord); err == nil {
 				require.Equal(t, write.key, record.GetKey())
 			}

@@ -112,7 +112,7 @@ func (r *replica) startLargeProposal(batch *request) {
 	p := l.newProposal(r.log.last.Index)
 	l.isEvaluating = true
 	inc.startWorker(func() error {
-		encoder := &commandEncoder{}
+		encoder := &commandEncoder{permitsCopies: inc.config.VersionGate.PermitsFeature(writeCopyFeature)}
 		encoder.startCommand()
 		new(pipeline).evaluateBatch(p, batch, encoder)
 		inc.events.pushItem(func() {

@@ -266,14 +266,18 @@ func (n *Node) expireRequests() {
 func (n *Node) Submit(shard int, batch kv.Batch, done func([]kv.Result, error)) {
 	r := &request{operations: batch.Operations, onBatchDone: done, sizeBytes: operationOverheadBytes}
 	r.keys.Lookups = slices.Grow(r.inlineLookups[:0], len(batch.Operations))
-	isRelaxed := true
+	isRelaxed, hasSources := true, false
 	for _, operation := range batch.Operations {
 		r.keys.AddKey(operation.Key)
 		r.sizeBytes += operationOverheadBytes + len(operation.Key) + len(operation.Value)
 		isRelaxed = isRelaxed && operation.Kind == kv.GetRelaxed
+		hasSources = hasSources || operation.SourceKeys != nil
 		if isMutation(operation) {
 			r.mutationCount++
 		}
+	}
+	if hasSources {
+		r.addSourceLookups()
 	}
 	r.keys.IsForWrite = r.mutationCount > 0
 	switch target := n.admitRequest(shard, r, batch.Validate()); {

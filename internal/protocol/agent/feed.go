@@ -48,8 +48,10 @@ func (e feedEnvironment) ReplaceRecord(storeKey string, expected kv.Version, blo
 	e.agent.queueOwnRecord(e.selectQueue(isBulk), write, done)
 }
 
-func (e feedEnvironment) CreateRecord(storeKey string, block *record.ChangeBlock, isBulk bool, done func()) {
-	e.selectQueue(isBulk).addOperation(encodeCAS(storeKey, 0, block), completion{done: func(kv.Result) { done() }})
+func (e feedEnvironment) CreateRecord(storeKey string, block *record.ChangeBlock, sourceKeys []string, isBulk bool, done func()) {
+	write := encodeCAS(storeKey, 0, block)
+	write.SourceKeys = &sourceKeys
+	e.selectQueue(isBulk).addOperation(write, completion{done: func(kv.Result) { done() }})
 }
 
 func (e feedEnvironment) DeleteRecord(storeKey string, expected kv.Version, done func()) {

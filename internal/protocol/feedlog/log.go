@@ -15,7 +15,7 @@ import (
 
 // Config holds the parameters of a Log. Safety depends on none of them.
 type Config struct {
-	// SealDelay is how long a committed change waits for others to share its segment.
+	// SealDelay is how long a committed change waits for others to share its segment, unless they half fill one.
 	SealDelay time.Duration
 	// TrimInterval is the pause between two passes of F7. IdleTrimInterval replaces it once all feeds are deleted.
 	TrimInterval, IdleTrimInterval time.Duration
@@ -50,8 +50,8 @@ type Environment interface {
 	// ReplaceRecord writes a record that no other agent writes. isBulk selects the queue of large records, which
 	// delays other writes by at most one batch.
 	ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version))
-	// CreateRecord and DeleteRecord ignore a mismatch.
-	CreateRecord(storeKey string, block *record.ChangeBlock, isBulk bool, done func())
+	// CreateRecord and DeleteRecord ignore a mismatch. sourceKeys is the hint kv.Operation.SourceKeys.
+	CreateRecord(storeKey string, block *record.ChangeBlock, sourceKeys []string, isBulk bool, done func())
 	DeleteRecord(storeKey string, expected kv.Version, done func())
 	ScanPage(request kv.ScanRequest, done func(kv.ScanResult))
 	// StopAgent ends the agent, which must not guess the content of a malformed record.

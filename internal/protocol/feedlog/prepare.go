@@ -46,6 +46,10 @@ type entry struct {
 type prepareRecord struct {
 	storeKey     string
 	storeVersion kv.Version
+	// sizeBytes is about that of the last write.
+	sizeBytes int
+	// lastSegmentNumber identifies the last segment that has listed the record as a source.
+	lastSegmentNumber uint64
 	// useCount counts the unfinished entries, and a write in flight.
 	useCount int
 	// firstTs is at or below each prepareTs that the store may have in the record.
@@ -175,6 +179,7 @@ func (l *Log) WriteOpenRecord() {
 
 func (l *Log) writeRecord(isBulk bool) {
 	written, block := l.openRecord, &l.scratchBlock
+	written.sizeBytes = l.openBytes
 	for _, e := range written.unwritten {
 		block.Changes = append(block.Changes, &e.change)
 	}
@@ -249,6 +254,7 @@ func (l *Log) recoverEntries() {
 func (l *Log) recoverRecord(stored kv.Entry, block *record.ChangeBlock) {
 	container := l.addRecord(&prepareRecord{
 		storeKey: stored.Key, storeVersion: stored.Version, useCount: 1, firstTs: block.Changes[0].Timestamp, isInherited: true,
+		sizeBytes: len(stored.Value),
 	})
 	for _, change := range block.Changes {
 		//mutation:F5.recoverEntries false

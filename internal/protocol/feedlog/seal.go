@@ -10,7 +10,11 @@ import (
 
 // sealer copies the committed entries to the segments of their feeds (F4), in one round of writes at a time.
 type sealer struct {
-	committed []*entry
+	committed      []*entry
+	committedBytes int
+	// sealTimerNumber identifies the only timer that may start a round. isSealDue reports that it has no delay, or has fired.
+	sealTimerNumber uint64
+	isSealDue       bool
 	// isSealing reports that a round is scheduled or in progress.
 	isSealing bool
 	// segmentCount counts the writes in flight.
@@ -24,25 +28,31 @@ type sealer struct {
 const maxBulkRecords = 256
 
 func (l *Log) addCommittedEntry(e *entry) {
-	l.committed = append(l.committed, e)
+	l.committed, l.committedBytes = append(l.committed, e), l.committedBytes+e.sizeBytes
 	l.scheduleSeal()
 }
 
 func (l *Log) scheduleSeal() {
-	if !l.isSealing && len(l.committed) > 0 {
-		l.isSealing = true
-		l.environment.ScheduleAfter(l.config.SealDelay, l.sealEntries)
+	isDue, delay := l.committedBytes >= l.config.TargetRecordBytes/2, l.config.SealDelay
+	if len(l.committed) == 0 || l.isSealing && (l.isSealDue || !isDue) {
+		return
 	}
+	if isDue { // Small rounds delay other writes less, and free the prepare records sooner.
+		delay = 0
+	}
+	l.isSealing, l.isSealDue, l.sealTimerNumber = true, isDue, l.sealTimerNumber+1
+	number := l.sealTimerNumber
+	l.environment.ScheduleAfter(delay, func() {
+		if number == l.sealTimerNumber {
+			l.sealEntries()
+		}
+	})
 }
 
 func (l *Log) sealEntries() {
-	sealed := l.committed
-	l.committed, l.segmentCount = make([]*entry, 0, len(sealed)), 1
+	sealed, sizeBytes := l.committed, l.committedBytes
+	l.committed, l.committedBytes, l.segmentCount, l.isSealDue = make([]*entry, 0, len(sealed)), 0, 1, true
 	slices.SortFunc(sealed, func(x, y *entry) int { return cmp.Compare(x.commitTs, y.commitTs) })
-	sizeBytes := 0
-	for _, e := range sealed {
-		sizeBytes += e.sizeBytes
-	}
 	l.isBulk = sizeBytes > l.config.TargetRecordBytes && sizeBytes < maxBulkRecords*l.config.TargetRecordBytes
 	countSegment := func() {
 		l.segmentCount--
@@ -69,6 +79,7 @@ func (l *Log) finishSeal(sealed []*entry) {
 // writeSegments calls done once for each segment that it adds to segmentCount.
 func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
 	changes, block, sizeBytes := make([]record.Change, len(sealed)), &record.ChangeBlock{}, 0
+	var sources []*prepareRecord
 	for index, e := range sealed {
 		change := &changes[index]
 		change.Timestamp, change.Writes = e.commitTs, selectWrites(e.change.Writes, feed.KeyPrefix)
@@ -80,13 +91,13 @@ func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
 		change.Attempt = record.Attempt{ID: e.change.Attempt.Decode().ID}.Encode()
 		//mutation:F4.span false 2 of 3
 		if sizeBytes > 0 && (e.commitTs-block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes+e.sizeBytes > l.config.TargetRecordBytes) {
-			l.writeSegment(feed.Id, block, done)
-			block.Changes, sizeBytes = block.Changes[:0], 0
+			l.writeSegment(feed.Id, block, sources, done)
+			block.Changes, sources, sizeBytes = block.Changes[:0], sources[:0], 0
 		}
-		block.Changes, sizeBytes = append(block.Changes, change), sizeBytes+e.sizeBytes
+		block.Changes, sources, sizeBytes = append(block.Changes, change), append(sources, e.container), sizeBytes+e.sizeBytes
 	}
 	if sizeBytes > 0 {
-		l.writeSegment(feed.Id, block, done)
+		l.writeSegment(feed.Id, block, sources, done)
 	}
 }
 
@@ -98,12 +109,30 @@ func selectWrites(writes []*record.KeyWrite, keyPrefix string) []*record.KeyWrit
 	return slices.DeleteFunc(slices.Clone(writes), isOutside)
 }
 
-func (l *Log) writeSegment(feedID uint64, block *record.ChangeBlock, done func()) {
+func (l *Log) writeSegment(feedID uint64, block *record.ChangeBlock, sources []*prepareRecord, done func()) {
 	_, log := findFeed(l.proposed, feedID)
 	l.recordCount++
 	storeKey := segmentKey{feedID, block.Changes[0].Timestamp, l.epoch, l.recordCount, getLastTs(block), log.GetEndOffset()}.formatStoreKey()
-	l.proposeLog(feedID, false, func(log *record.FeedLog) { log.EndOffset += uint64(len(storeKey) + 1 + block.SizeVT()) })
+	sizeBytes := block.SizeVT()
+	l.proposeLog(feedID, false, func(log *record.FeedLog) { log.EndOffset += uint64(len(storeKey) + 1 + sizeBytes) })
+	sourceKeys := l.listSourceKeys(sources, sizeBytes)
 	l.segmentCount++
 	//mutation:F4.durable before l.environment.ScheduleAfter(0, done); done = func() {}
-	l.environment.CreateRecord(storeKey, block, l.isBulk, done) // The key is unique, so after a mismatch a duplicate has applied.
+	l.environment.CreateRecord(storeKey, block, sourceKeys, l.isBulk, done) // The key is unique, so after a mismatch a duplicate has applied.
+}
+
+// listSourceKeys returns the distinct keys of the prepare records from which the latest segment is copied. It returns
+// nil if reading them would cost the store's replicas more than receiving the segment.
+func (l *Log) listSourceKeys(sources []*prepareRecord, segmentBytes int) (keys []string) {
+	const minSegmentBytes, maxSourceFactor = 1 << 10, 4
+	sourceBytes := 0
+	for _, source := range sources {
+		if source.lastSegmentNumber != l.recordCount {
+			source.lastSegmentNumber, keys, sourceBytes = l.recordCount, append(keys, source.storeKey), sourceBytes+source.sizeBytes
+		}
+	}
+	if segmentBytes < minSegmentBytes || sourceBytes > maxSourceFactor*segmentBytes {
+		return nil
+	}
+	return keys
 }

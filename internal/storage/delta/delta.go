@@ -17,7 +17,8 @@ var ErrMalformed = errors.New("malformed delta")
 
 const (
 	wordBytes = 8
-	tableBits = 12
+	// The table has 1<<tableBits offsets for AppendDelta, and 1<<denseTableBits for AppendDenseDelta.
+	tableBits, denseTableBits = 12, 15
 	// The base is indexed at multiples of a power of two, and the target is probed at an odd stride. The
 	// two meet in any common range that is longer than their product.
 	minProbeStride = 3
@@ -30,15 +31,26 @@ const (
 type Encoder struct {
 	// offsets maps the hash of a word to its offset in the base. It is never cleared, because each
 	// candidate is compared with the base.
-	offsets [1 << tableBits]uint32
+	offsets [1 << denseTableBits]uint32
 }
 
-func hashWord(word uint64) uint64 { return word * 0x9E3779B97F4A7C15 >> (64 - tableBits) }
+func hashWord(word uint64, bitCount uint) uint64 {
+	return word * 0x9E3779B97F4A7C15 >> ((64 - bitCount) & 63) & (1<<denseTableBits - 1)
+}
 
 func loadWord(data []byte, offset int) uint64 { return binary.LittleEndian.Uint64(data[offset:]) }
 
 // AppendDelta appends the delta from base to target, which uses only base[minOffset:]. Both must be shorter than 4 GiB.
 func (e *Encoder) AppendDelta(buffer, base, target []byte, minOffset int) []byte {
+	return e.appendDelta(buffer, base, target, minOffset, tableBits)
+}
+
+// AppendDenseDelta is slower than AppendDelta for a large base, but also finds its ranges of some hundred bytes.
+func (e *Encoder) AppendDenseDelta(buffer, base, target []byte) []byte {
+	return e.appendDelta(buffer, base, target, 0, denseTableBits)
+}
+
+func (e *Encoder) appendDelta(buffer, base, target []byte, minOffset int, bitCount uint) []byte {
 	if base = base[minOffset:]; len(base) < wordBytes {
 		return append(appendLiteral(buffer, target), 0)
 	}
@@ -46,17 +58,17 @@ func (e *Encoder) AppendDelta(buffer, base, target []byte, minOffset int) []byte
 		buffer = binary.AppendUvarint(binary.AppendUvarint(appendLiteral(buffer, nil), uint64(len(base))), uint64(minOffset))
 		return append(appendLiteral(buffer, target[len(base):]), 0)
 	}
-	indexStride := wordBytes << bits.Len(uint(len(base)/(wordBytes*len(e.offsets)/2)))
+	indexStride := wordBytes << bits.Len(uint(len(base)/(wordBytes<<bitCount/2)))
 	if len(base) > maxDenseBaseBytes {
 		indexStride = max(indexStride, 2*wordBytes)
 	}
 	for offset := 0; offset+wordBytes <= len(base); offset += indexStride {
-		e.offsets[hashWord(loadWord(base, offset))] = uint32(offset)
+		e.offsets[hashWord(loadWord(base, offset), bitCount)] = uint32(offset)
 	}
 	literalStart := 0
 	for position := 0; position+wordBytes <= len(target); {
 		word := loadWord(target, position)
-		source := min(int(e.offsets[hashWord(word)]), len(base)-wordBytes)
+		source := min(int(e.offsets[hashWord(word, bitCount)]), len(base)-wordBytes)
 		if loadWord(base, source) != word {
 			// The stride grows within a long literal.
 			position += min(minProbeStride+(position-literalStart)/64*4, maxProbeStride)

@@ -13,6 +13,8 @@ var feedMutations = []mutation{
 	{name: "F3.overwrite", detector: "feeds"},
 	{name: "F3.stored", detector: "feeds"},
 	{name: "F4.durable", detector: "feeds"},
+	{name: "F4.excerptGate", detector: "TestExcerptIsSentAsADeltaOnlyInAFinalizedCluster", testPackage: storagePackage},
+	{name: "F4.proposedSource", detector: "TestExcerptUsesTheSourcesBeforeItsEntry", testPackage: storagePackage},
 	{name: "F4.span", detector: "feeds"},
 	{name: "F4.tracked", detector: "feeds"},
 	{name: "F5.ceiling", detector: "feeds"},
