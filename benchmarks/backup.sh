@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures import, export, backup and restore, each case on a new cluster of 6 nodes and 30 shards.
-# Usage: benchmarks/backup.sh JUBILEE_BINARY CASE... It needs jq.
+# Usage: benchmarks/backup.sh JUBILEE_BINARY CASE... It needs jq and perl.
 #   commits                                 the closed-loop rate of commits of one key, and of 5 keys
 #   restore-cost                            the time and CPU of a restore of items with 600 random bytes, into each of TARGETS
 #   peak, peak-feed, peak-continuous        the peak of boards alone, with an unread feed, and with a continuous backup
@@ -60,8 +60,10 @@ import_items() {
   rm "$directory/items.jsonl"
 }
 
-# hash_items prints a checksum of the cluster's keys and values, and their size.
-hash_items() { "$binary" export - | cut -d '"' -f 4,8 | LC_ALL=C sort --buffer-size=25% | cksum; }
+# hash_items prints the number of the cluster's items, and a checksum that does not depend on their order.
+hash_items() {
+  "$binary" export - | perl -MDigest::MD5=md5 -ne 's/,"id_horizon":"[^"]*"// if $. == 1; $sum ^= md5($_); END { print "$. ", unpack("H*", $sum) }'
+}
 
 # The backup has 30 shards. It is continuous, and a twentieth of its items have changed after the base.
 # Each element of TARGETS is NODES:SHARDS:PROCESSES. Each node gets two cores, and the commands get the other cores.
