@@ -54,6 +54,7 @@ Let point N name base B, and let S(i) be the timestamp of mark i.
 - The first design created a missing feed again. After a disaster, a supervised process would then have backed up the new, empty cluster as the latest point, and its retention would have deleted the real ones.
 - `node purge` trims feeds after 10 s, so with points every 20 s most purges would have caused a gap, and hours without a point. It now waits a minute if the feed `backup` exists. That is why the feed's name is fixed.
 - Each barrier moves the clocks ahead by about 0.25 s, or 2 hours in a week. That exceeds the margin of 1 hour by which a restore estimates the source's clock (S7), so the estimate now counts the age one and a half times.
+- After an outage of an hour, one log of 2,000 shards would exceed the 80 GB of an S3 object, and each failure would repeat all of it. An interval of over a minute therefore gets one log per 32 shards.
 - A test that restarts the leader at every step found that it loaded an abandoned base as unfinished, and so never started the next one.
 
 ## Review

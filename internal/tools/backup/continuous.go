@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/feed"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/tools/objectstore"
 )
@@ -179,22 +180,41 @@ func (b *ContinuousBackup) copyIntervals(ctx context.Context) error {
 	return err
 }
 
-// copyInterval implements B2 and B3. previous is nil in the first interval.
+// copyInterval divides a long interval, as follows an outage, into several logs. That bounds their size, and what an
+// interruption loses. previous is nil in the first interval.
 func (b *ContinuousBackup) copyInterval(ctx context.Context, previous, current *mark) error {
 	covered, err := b.readCoverage(ctx, current.number)
-	if err != nil || covered[b.shards.First:b.shards.Last+1].findMissingShard() < 0 {
+	if err != nil {
 		return err
 	}
+	shardsPerLog := b.ShardCount
+	if previous != nil && hlc.SubtractTimestamps(current.Timestamp, previous.Timestamp) > MaxPointAge {
+		shardsPerLog = longLogShardCount
+	}
+	for shards := range slices.Chunk(b.shards.listShards(), shardsPerLog) {
+		part := ShardRange{shards[0], shards[len(shards)-1]}
+		if covered[part.First:part.Last+1].findMissingShard() < 0 {
+			continue
+		}
+		if err := b.storeLogOrGap(ctx, part, previous, current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storeLogOrGap implements B2 and B3.
+func (b *ContinuousBackup) storeLogOrGap(ctx context.Context, shards ShardRange, previous, current *mark) (err error) {
 	directory := getIntervalDirectory(current.number)
 	if previous != nil && previous.Timestamp < current.Timestamp {
 		w := &logWriter{
 			logHeader: logHeader{previous.Timestamp, current.Timestamp}, archive: b.archive, options: b.options.Options,
-			name: directory + logName{ShardRange: b.shards}.formatName(),
+			name: directory + logName{ShardRange: shards}.formatName(),
 		}
 		//mutation:B3.logHistory replace previous.HistoryIDs => current.HistoryIDs
 		w.cluster = b.cluster.requireHistories(previous.HistoryIDs)
-		if w.previousIndexes, err = b.readLogIndexes(ctx, previous.number, b.shards); err == nil {
-			err = w.writeFile(ctx, b.shards)
+		if w.previousIndexes, err = b.readLogIndexes(ctx, previous.number, shards); err == nil {
+			err = w.writeFile(ctx, shards)
 		} else if errors.Is(err, ErrInvalidInput) {
 			err = fmt.Errorf("%w: %s", errGap, err.Error())
 		}
@@ -203,7 +223,7 @@ func (b *ContinuousBackup) copyInterval(ctx context.Context, previous, current *
 		}
 		b.options.Logger.Warn("the next restore point needs a new base", "interval", current.number, "error", err)
 	}
-	return b.createEmptyObject(ctx, directory+logName{b.shards, true}.formatName())
+	return b.createEmptyObject(ctx, directory+logName{shards, true}.formatName())
 }
 
 // copyBases copies the own shards of the latest base, until that has an outcome.

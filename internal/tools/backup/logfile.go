@@ -24,6 +24,8 @@ const (
 	logTrailerBytes = 4
 	// logConcurrency bounds the pages in progress. They have no rate limit, since the copy must keep up with the commits.
 	logConcurrency = 8
+	// longLogShardCount shards with the default size of a feed fit one S3 object.
+	longLogShardCount = 32
 )
 
 // logHeader gives the interval: the file has the commits above AfterTs and up to ThroughTs.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -220,6 +221,23 @@ func TestAcceptedLossIsAGap(t *testing.T) {
 		s.addInterval()
 		s.copyBase()
 		s.requirePoints("2/2", "6/6")
+	})
+}
+
+func TestLongIntervalIsDividedIntoSeveralLogs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newContinuousRig(startCluster(t, longLogShardCount+1))
+		stop := r.startProcess(r.getAllShards())
+		r.waitForPoint()
+		stop()
+		r.importLines(generateLines(200))
+		time.Sleep(MaxPointAge)
+		r.startProcess(r.getAllShards())
+		r.requirePoint(r.waitForPoint(), generateLines(200))
+		paths, err := filepath.Glob(filepath.Join(r.path, intervalsDirectory, "*", logName{ShardRange: ShardRange{32, 32}}.formatName()))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
 	})
 }
 
