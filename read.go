@@ -29,12 +29,16 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPa
 		defer func() { endReadSpan(span, len(request.Keys), result.RoundCount, err) }()
 	}
 	host := s.client.getHost()
-	read, err := writer.NewRead(host.GetShardCount(), &s.state, convertKeyReads(request.Keys, ignoresPageVersions), convertConditions(request.Conditions))
+	selections := convertKeyReads(request.Keys, ignoresPageVersions)
+	read, err := writer.NewRead(host.GetShardCount(), &s.state, selections, convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
 	}
 	if err == nil {
 		err = followReferences(read, request.Keys)
+	}
+	if err == nil {
+		err = host.RequireReadFeatures(ctx, selections)
 	}
 	if err == nil {
 		err = s.runOperation(ctx, host, read)
@@ -45,7 +49,7 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPa
 	return read.Result, read.Err
 }
 
-// ScanEntries iterates over the entries of key above pages.StartAfter, in name order. It reads
+// ScanEntries iterates over the entries of key after pages.StartAfter, in the order of pages. It reads
 // pages.Limit entries at a time, and ends after yielding an error.
 //
 // Each page is a Read of its own, with conditions evaluated in its snapshot. An entry that exists
@@ -58,6 +62,9 @@ func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange,
 			if err != nil {
 				yield(Entry{}, s.wrapError("scan entries", err))
 				return
+			}
+			if page.IsDescending {
+				slices.Reverse(result.States[0].Entries)
 			}
 			for _, entry := range result.States[0].Entries {
 				if !yield(Entry{entry.Name, entry.HasField, entry.Field, entry.HasCounter, entry.Counter}, nil) {
@@ -80,12 +87,14 @@ func convertKeyReads(reads []KeyRead, ignoresPageVersions bool) []*message.KeyRe
 		}
 		if page := read.FieldRange; page != nil {
 			selection.Selection, selection.StartAfter = message.KeyRead_RANGE, page.StartAfter
-			selection.IgnoresVersion = ignoresPageVersions
+			selection.IgnoresVersion, selection.IsDescending = ignoresPageVersions, page.IsDescending
 			selection.Limit = uint32(min(max(cmp.Or(page.Limit, defaultPageSize), 0), record.MaxItemEntries))
 		}
 	}
 	return pointers
 }
+
+func (r KeyRead) isDescending() bool { return r.FieldRange != nil && r.FieldRange.IsDescending }
 
 func followReferences(read *writer.Read, reads []KeyRead) error {
 	for index := range reads {
@@ -103,6 +112,9 @@ func convertResult(reads []KeyRead, result writer.ReadResult) []Item {
 	items := make([]Item, len(result.States))
 	for index, state := range result.States {
 		items[index] = convertState(reads[index].Key, state)
+		if state.HasMore && reads[index].isDescending() {
+			items[index].NextStartAfter = state.Entries[0].Name
+		}
 		if reads[index].ReferencedKeyPrefix == "" {
 			continue
 		}
@@ -110,6 +122,9 @@ func convertResult(reads []KeyRead, result writer.ReadResult) []Item {
 		referenced := make([]Item, len(references.Keys))
 		for offset, key := range references.Keys {
 			referenced[offset] = convertState(key, references.States[offset])
+		}
+		if reads[index].isDescending() {
+			slices.Reverse(referenced)
 		}
 		items[index].ReferencedItems = referenced
 	}

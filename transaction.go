@@ -169,7 +169,7 @@ func (s *Snapshot) runClosure(closure func() error) error {
 // In a Transaction, a read of named Fields conflicts only with writes to those names, as long as one
 // of them exists. Otherwise Item.Exists depends on every write to the key; GetField avoids that.
 // A FieldRange conflicts with changes up to its last name, and with the deletion of the next entry.
-// The last page conflicts with changes of all later names.
+// The last page conflicts with changes of all later names, and a descending page with every write to the key.
 func (s *Snapshot) GetItems(ctx context.Context, reads ...KeyRead) ([]Item, error) {
 	return s.readItems(ctx, reads, true)
 }
@@ -199,9 +199,13 @@ func (s *Snapshot) readItems(ctx context.Context, reads []KeyRead, needsExistenc
 	if s.state == nil {
 		return nil, ErrTransactionFinished
 	}
-	read, err := s.state.NewRead(convertKeyReads(reads, !s.isReadOnly), needsExistence)
+	selections := convertKeyReads(reads, !s.isReadOnly)
+	read, err := s.state.NewRead(selections, needsExistence)
 	if err == nil {
 		err = followReferences(read, reads)
+	}
+	if err == nil {
+		err = s.state.RecordFailure(s.session.client.getHost().RequireReadFeatures(ctx, selections))
 	}
 	if err == nil {
 		_, span := s.session.startSpan(ctx, "GetItems")

@@ -88,6 +88,8 @@ type KeyRead struct {
 type FieldRange struct {
 	StartAfter string
 	Limit      int
+	// IsDescending selects the last Limit names below StartAfter instead, or of all names if StartAfter is empty.
+	IsDescending bool
 }
 
 // SelectKeys returns the reads of the whole items of keys.
@@ -112,7 +114,7 @@ type Item struct {
 	Counters map[string]int64
 	// NextStartAfter is the StartAfter of the next page of a FieldRange; empty on the last page.
 	NextStartAfter string
-	// ReferencedItems has one item per field, in name order, if the read had a ReferencedKeyPrefix.
+	// ReferencedItems has one item per field, in name order or that of its FieldRange, if the read had a ReferencedKeyPrefix.
 	ReferencedItems []Item
 }
 

@@ -194,16 +194,21 @@ func TestWatchAboveTheLimitOfAShardIsRefused(t *testing.T) {
 	})
 }
 
+func startUnfinalizedCluster(t *testing.T) *jubilee.Client {
+	agents := agenthost.NewInProcess(agenthost.Config{Store: memory.NewStore(1), ShardCount: 1, IDRetention: time.Minute})
+	t.Cleanup(agents.Close)
+	handle, err := writerhost.NewHandle(writerhost.Cluster{
+		ShardCount: 1, VersionGate: &version.Gate{}, Tokens: token.NewCodec([]byte("secret"), "cluster"),
+		Connect: func(receiver router.Receiver) (router.Router, error) { return agents.Connect(receiver), nil },
+	}, writerhost.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { handle.Close() })
+	return (*jubilee.Client)(handle)
+}
+
 func TestWatchRequiresAFinalizedCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		agents := agenthost.NewInProcess(agenthost.Config{Store: memory.NewStore(1), ShardCount: 1, IDRetention: time.Minute})
-		defer agents.Close()
-		handle, err := writerhost.NewHandle(writerhost.Cluster{
-			ShardCount: 1, VersionGate: &version.Gate{}, Tokens: token.NewCodec([]byte("secret"), "cluster"),
-			Connect: func(receiver router.Receiver) (router.Router, error) { return agents.Connect(receiver), nil },
-		}, writerhost.Options{})
-		require.NoError(t, err)
-		defer handle.Close()
+		handle := (*writerhost.Handle)(startUnfinalizedCluster(t))
 		results := startWatch(t.Context(), (*jubilee.Client)(handle), jubilee.ReadRequest{Keys: jubilee.SelectKeys("card")})
 		require.ErrorContains(t, requireFinalError(t, results, jubilee.ErrInvalidArgument), "upgrade finalize")
 

@@ -289,10 +289,12 @@ func (x *KeySelector) GetReferencesByValue() bool {
 // FieldRange selects one page of fields and counters, in byte order of their names.
 type FieldRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exclusive lower bound. Empty for the first page.
+	// Exclusive lower bound, or with `is_descending` upper bound. Empty for the first page.
 	StartAfter string `protobuf:"bytes,1,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// The largest number of names to return. 0 means 1,000.
-	Limit         int32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit int32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Pages from the highest name down. The next page starts after the lowest name of this one.
+	IsDescending  bool `protobuf:"varint,3,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *FieldRange) GetLimit() int32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *FieldRange) GetIsDescending() bool {
+	if x != nil {
+		return x.IsDescending
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -1003,7 +1012,7 @@ func (x *Item) GetReferenced() *ReferencedItems {
 	return nil
 }
 
-// ReferencedItems has one item per field of an index, in byte order of the field names, absent keys included.
+// ReferencedItems has one item per field of an index, in byte order of the field names or the order of its page, absent keys included.
 type ReferencedItems struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -2982,12 +2991,13 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\vfield_range\x18\x03 \x01(\v2\x16.jubilee.v1.FieldRangeR\n" +
 	"fieldRange\x122\n" +
 	"\x15referenced_key_prefix\x18\x04 \x01(\tR\x13referencedKeyPrefix\x12.\n" +
-	"\x13references_by_value\x18\x05 \x01(\bR\x11referencesByValue\"C\n" +
+	"\x13references_by_value\x18\x05 \x01(\bR\x11referencesByValue\"h\n" +
 	"\n" +
 	"FieldRange\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\"|\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12#\n" +
+	"\ris_descending\x18\x03 \x01(\bR\fisDescending\"|\n" +
 	"\fReadResponse\x12#\n" +
 	"\rsession_token\x18\x01 \x01(\tR\fsessionToken\x12&\n" +
 	"\x05items\x18\x02 \x03(\v2\x10.jubilee.v1.ItemR\x05items\x12\x1f\n" +

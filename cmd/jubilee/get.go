@@ -17,14 +17,22 @@ func init() { registerCommand[getCommand]("get", "Read keys in one snapshot.") }
 // selectionFlags are the flags that get and watch share.
 type selectionFlags struct {
 	sessionFlags
-	Keys   []string `arg:"" name:"key" sep:"none" help:"Keys to read."`
-	Fields []string `name:"field" sep:"none" placeholder:"NAME" help:"Read only this field and counter of each key. Repeatable."`
+	Keys       []string `arg:"" name:"key" sep:"none" help:"Keys to read."`
+	Fields     []string `name:"field" sep:"none" placeholder:"NAME" help:"Read only this field and counter of each key. Repeatable."`
+	Limit      *int     `env:"-" help:"Read only one page of this many fields and counters of each key (default: 1000 with the next two flags)."`
+	StartAfter *string  `env:"-" placeholder:"NAME" help:"Start the page after this name."`
+	Descending bool     `env:"-" help:"Page from the highest name down."`
 }
 
 func (f *selectionFlags) buildRequest() jubilee.ReadRequest {
 	request := jubilee.ReadRequest{Keys: jubilee.SelectKeys(f.Keys...)}
 	for index := range request.Keys {
 		request.Keys[index].Fields = f.Fields
+		if f.Limit != nil || f.StartAfter != nil || f.Descending {
+			request.Keys[index].FieldRange = &jubilee.FieldRange{
+				StartAfter: getFlagValue(f.StartAfter, ""), Limit: getFlagValue(f.Limit, 0), IsDescending: f.Descending,
+			}
+		}
 	}
 	return request
 }
@@ -48,6 +56,8 @@ type itemResult struct {
 	Value    []byte            `json:"value"`
 	Fields   map[string][]byte `json:"fields"`
 	Counters map[string]string `json:"counters"`
+	// NextStartAfter is set if a page has a successor.
+	NextStartAfter string `json:"next_start_after,omitempty"`
 	// ReferencedItems is nil without --referenced-key-prefix.
 	ReferencedItems []itemResult `json:"referenced_items,omitzero"`
 }
@@ -57,6 +67,9 @@ func (c *getCommand) Run(ctx context.Context, env *environment) error {
 		return withExitCode(exitUsage, errors.New("--raw takes one key, at most one --field, and neither --json nor --referenced-key-prefix"))
 	}
 	request := c.buildRequest()
+	if c.Raw && request.Keys[0].FieldRange != nil {
+		return withExitCode(exitUsage, errors.New("--raw cannot print a page"))
+	}
 	for index := range request.Keys {
 		request.Keys[index].ReferencedKeyPrefix, request.Keys[index].ReferencesByValue = c.ReferencedKeyPrefix, c.ReferencesByValue
 	}
@@ -101,7 +114,7 @@ func (c *getCommand) printRawValue(env *environment, item jubilee.Item) error {
 // newItemResult converts item. Empty values and maps are encoded as such, never as null.
 func newItemResult(item jubilee.Item) itemResult {
 	result := itemResult{
-		Key: item.Key, Exists: item.Exists, Version: item.Version.String(),
+		Key: item.Key, Exists: item.Exists, Version: item.Version.String(), NextStartAfter: item.NextStartAfter,
 		Value: append([]byte{}, item.Value...), Fields: map[string][]byte{}, Counters: map[string]string{},
 	}
 	for name, value := range item.Fields {
@@ -133,6 +146,9 @@ func formatItem(item jubilee.Item) []string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(item.Counters)) {
 		lines = append(lines, fmt.Sprintf("  counter %q = %d", name, item.Counters[name]))
+	}
+	if item.NextStartAfter != "" {
+		lines = append(lines, fmt.Sprintf("  more names follow after %q", item.NextStartAfter))
 	}
 	return lines
 }

@@ -85,6 +85,13 @@ func TestCommandsReportWhatTheyCommitted(t *testing.T) {
 		output := up.runClient(t, exitSuccess, "", "get", "members", "--referenced-key-prefix=user/", "--json")
 		require.Regexp(t, `"referenced_items":\s*\[\s*{\s*"key":\s*"user/ana"[^]]*"QW5h"`, output.stdout)
 	})
+	t.Run("descending page", func(t *testing.T) {
+		for _, name := range []string{"a", "b", "c"} {
+			up.runClient(t, exitSuccess, "", "put", "log", "", "--field", name)
+		}
+		output := up.runClient(t, exitSuccess, "", "get", "log", "--descending", "--start-after=c", "--limit=1")
+		require.Regexp(t, `version \w+\n  field "b" = ""\n  more names follow after "b"\n$`, output.stdout)
+	})
 	t.Run("repeated flags", func(t *testing.T) {
 		for _, name := range []string{"ana", "carl", "dave"} {
 			up.runClient(t, exitSuccess, "", "put", "acl", "", "--field", name)

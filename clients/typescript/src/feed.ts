@@ -80,7 +80,7 @@ function convertWrite({ key, kind }: api.Write): Change {
 
 function convertBatch({ items, isSnapshotComplete, transactions, cursor }: api.ChangeBatch): ChangeBatch {
   return {
-    items: items.map(convertItem), isSnapshotComplete, cursor,
+    items: items.map((item) => convertItem(item)), isSnapshotComplete, cursor,
     transactions: transactions.map(({ transactionId, version, writes, cursor }) => ({ transactionId, version, changes: writes.map(convertWrite), cursor })),
   };
 }

@@ -1,6 +1,6 @@
 import type * as api from "./generated/jubilee/v1/transaction_pb.js";
 
-/** The selected part of a key's item. The maps iterate in the order of the UTF-8 bytes of their names. */
+/** The selected part of a key's item. The maps iterate in the order of the UTF-8 bytes of their names, reversed for a descending page. */
 export interface Item {
   readonly key: string;
   readonly exists: boolean;
@@ -44,12 +44,18 @@ function sortNames(names: string[]): string[] {
 }
 
 /** Returns maps, because in a plain object a user named "constructor" would be in every access list. */
-export function convertItem(item: api.Item): Item {
-  const [fieldNames, counterNames] = [sortNames(Object.keys(item.fields)), sortNames(Object.keys(item.counters))];
+export function convertItem(item: api.Item, isDescending = false): Item {
+  const orderNames = (names: string[]) => (isDescending ? sortNames(names).reverse() : sortNames(names));
+  const [fieldNames, counterNames] = [orderNames(Object.keys(item.fields)), orderNames(Object.keys(item.counters))];
   const [fields, counters] = [newSerializableMap<Buffer>(), newSerializableMap<bigint>()];
   for (const name of fieldNames) fields.set(name, copyBytes(item.fields[name] as Uint8Array));
   for (const name of counterNames) counters.set(name, item.counters[name] as bigint);
-  const nextStartAfter = item.hasMore ? sortNames([...fieldNames.slice(-1), ...counterNames.slice(-1)]).at(-1) : undefined;
+  const nextStartAfter = item.hasMore ? orderNames([...fieldNames.slice(-1), ...counterNames.slice(-1)]).at(-1) : undefined;
   const converted = { key: item.key, exists: item.exists, version: item.version, value: copyBytes(item.value), fields, counters, nextStartAfter };
-  return item.referenced === undefined ? converted : { ...converted, referencedItems: item.referenced.items.map(convertItem) };
+  return item.referenced === undefined ? converted : { ...converted, referencedItems: item.referenced.items.map((referenced) => convertItem(referenced)) };
+}
+
+/** `reads` selected `items`. */
+export function convertItems(items: readonly api.Item[], reads: readonly { fieldRange?: { isDescending?: boolean } | undefined }[]): Item[] {
+  return items.map((item, index) => convertItem(item, reads[index]?.fieldRange?.isDescending));
 }

@@ -18,7 +18,7 @@ export type KeyRead =
   | string
   | ({ readonly key: string } & References)
   | ({ readonly key: string; readonly fields: readonly string[] } & Partial<References>)
-  | ({ readonly key: string; readonly fieldRange: { readonly startAfter?: string; readonly limit?: number } } & Partial<References>);
+  | ({ readonly key: string; readonly fieldRange: { readonly startAfter?: string; readonly limit?: number; readonly isDescending?: boolean } } & Partial<References>);
 
 type NamedValues<T> = ReadonlyMap<string, T> | Readonly<Record<string, T>>;
 
@@ -107,9 +107,9 @@ export function convertKeyRead(read: KeyRead): MessageInitShape<typeof api.KeySe
   if (!("fieldRange" in read) || typeof read.fieldRange !== "object" || read.fieldRange === null) {
     throw new JubileeError("invalid_argument", "key read has neither fields nor fieldRange; a string selects the whole item");
   }
-  checkProperties("fieldRange", read.fieldRange, ["startAfter", "limit"]);
-  checkName(read.fieldRange.startAfter ?? "");
-  return { ...selector, fieldRange: read.fieldRange };
+  checkProperties("fieldRange", read.fieldRange, ["startAfter", "limit", "isDescending"]);
+  const { startAfter, limit, isDescending } = read.fieldRange;
+  return { ...selector, fieldRange: { startAfter: checkName(startAfter ?? ""), limit: limit ?? 0, isDescending: isDescending ?? false } };
 }
 
 function newWrite(key: string, kind: NonNullable<MessageInitShape<typeof api.WriteSchema>["kind"]>): Write {

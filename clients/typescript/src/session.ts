@@ -1,7 +1,7 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import { checkProperties, type ErrorCode, JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
-import { convertItem, type Item } from "./item.js";
+import { convertItems, type Item } from "./item.js";
 import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { TokenSet } from "./token.js";
@@ -104,13 +104,13 @@ export class Session {
   }
 
   async #readItems(request: ReadRequest, callContext: CallContext): Promise<Item[]> {
+    const keys = request.keys.map(convertKeyRead);
     const encoded = encodeRequest(api.ReadRequestSchema, {
-      conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead),
-      reserveForTransactionId: request.reserveForTransactionId ?? "",
+      conditions: [...(request.conditions ?? [])], keys, reserveForTransactionId: request.reserveForTransactionId ?? "",
     });
     const { items } = await this.#tokens.runRequest(callContext, (sessionToken, context) =>
       this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
-    return items.map(convertItem);
+    return convertItems(items, keys);
   }
 
   /**
@@ -122,11 +122,12 @@ export class Session {
   ): AsyncGenerator<{ -readonly [Index in keyof Keys]: Item }, void> {
     checkProperties("watch request", request, ["conditions", "keys"]);
     checkProperties("watch options", options, ["signal", "onInterruption"]);
-    const encoded = encodeRequest(api.ReadRequestSchema, { conditions: [...(request.conditions ?? [])], keys: request.keys.map(convertKeyRead) });
+    const keys = request.keys.map(convertKeyRead);
+    const encoded = encodeRequest(api.ReadRequestSchema, { conditions: [...(request.conditions ?? [])], keys });
     const snapshots = this.#watches.iterateLatest<api.Item[]>(options.signal, (onSnapshot, signal) =>
       this.#tokens.runRequest(this.#pool.newContext({ signal }), (sessionToken, { onToken }) =>
         this.#watches.runWatch({ ...fromBinary(api.ReadRequestSchema, encoded), sessionToken }, { ...options, signal, onToken, onSnapshot })));
-    for await (const items of snapshots) yield items.map(convertItem) as { -readonly [Index in keyof Keys]: Item };
+    for await (const items of snapshots) yield convertItems(items, keys) as { -readonly [Index in keyof Keys]: Item };
   }
 
   /**

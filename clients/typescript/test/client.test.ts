@@ -300,3 +300,16 @@ test("partitions of a key scan have each key once", async () => {
   await assert.rejects(client.scanKeys({ prefix: "", cursor: "x" }).next(), { code: "invalid_argument" });
   await assert.rejects(client.scanKeys({} as jubilee.ScanKeysRequest).next(), { code: "invalid_argument" });
 });
+
+test("descending pages have each name once, from the highest", async () => {
+  const session = client.newSession();
+  await session.commit({ writes: [jubilee.putItem("log", { fields: { a: "", b: "", d: "", e: "" }, counters: { c: 1n } })] });
+  const pages = [];
+  for (let startAfter: string | undefined = ""; startAfter !== undefined; ) {
+    const read = { key: "log", fieldRange: { startAfter: startAfter as string, limit: 3, isDescending: true } };
+    const page: jubilee.Item = (await session.read({ keys: [read] }))[0];
+    pages.push([...page.fields.keys(), ...page.counters.keys()].join(""));
+    startAfter = page.nextStartAfter;
+  }
+  assert.deepEqual(pages, ["edc", "ba"]);
+});

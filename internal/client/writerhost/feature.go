@@ -7,6 +7,8 @@ import (
 
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -36,6 +38,17 @@ func (h *Host) RequireFeature(ctx context.Context, feature version.Feature, shar
 	}
 	if err := h.GetVersionGate().CheckFeature(feature); err != nil {
 		return fmt.Errorf("%w: %w", writer.ErrInvalidArgument, err)
+	}
+	return nil
+}
+
+// RequireReadFeatures is RequireFeature for the kinds of selection that an earlier release would misread.
+func (h *Host) RequireReadFeatures(ctx context.Context, selections []*message.KeyRead) error {
+	for _, selection := range selections {
+		//mutation:U1.descendingPage false
+		if selection.IsDescending {
+			return h.RequireFeature(ctx, writer.DescendingPageFeature, record.GetKeyShard(selection.Key, h.cluster.ShardCount))
+		}
 	}
 	return nil
 }

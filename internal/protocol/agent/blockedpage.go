@@ -18,8 +18,10 @@ func (r *readRequest) selectIrrelevantVersions(k *keyState, read *message.KeyRea
 	state := k.getStateAt(r.refreshTs, &wholeFootprint)
 	var selected item.Footprint
 	if isPage {
-		_, end := state.Item.ListRange(read.StartAfter, int(read.Limit)+k.countDeletableEntries(state.Item))
-		selected = item.NewRangeFootprint(read.StartAfter, end)
+		page := getPage(read)
+		page.Limit += k.countDeletableEntries(state.Item)
+		_, end := state.Item.ListPage(page)
+		selected = page.GetFootprint(end)
 	}
 	if read.IgnoresVersion {
 		//mutation:R1.namesWithoutVersion true 2 of 2

@@ -14,7 +14,7 @@ const maxDifferenceEntries = record.MaxItemBytes / 2 / record.MaxNameBytes
 
 // selectDifference selects the entries of state, which holds at snapshotTs, that the reader's copy may lack (V2). It reports whether it could.
 func (k *keyState) selectDifference(selected *message.KeyState, state item.State, read *message.KeyRead, footprint *item.Footprint, snapshotTs hlc.Timestamp) bool {
-	if read.KnownTs == 0 {
+	if read.KnownTs == 0 || read.IsDescending {
 		return false
 	}
 	names, isKnown := k.base.ListWrittenNames(read.KnownTs, snapshotTs, appendWrites(nil, k.committed), footprint)

@@ -34,7 +34,7 @@ func (r *readRequest) selectEntries(pinIndex int, subset *item.Subset) {
 			}
 		}
 	case message.KeyRead_RANGE:
-		subset.AddPage(read.StartAfter, int(read.Limit))
+		subset.AddPage(getPage(read))
 	default:
 		if !expectsDifference {
 			subset.AddAll()

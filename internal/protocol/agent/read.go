@@ -333,6 +333,10 @@ func (r *readRequest) buildReply() *message.Message {
 	return &parts.message
 }
 
+func getPage(read *message.KeyRead) item.Page {
+	return item.Page{StartAfter: read.StartAfter, Limit: int(read.Limit), IsDescending: read.IsDescending}
+}
+
 func selectState(selected *message.KeyState, state item.State, read *message.KeyRead, footprint *item.Footprint) {
 	selected.Exists, selected.Version = state.Item != nil, state.Version
 	switch read.Selection {
@@ -345,7 +349,7 @@ func selectState(selected *message.KeyState, state item.State, read *message.Key
 			}
 		}
 	case message.KeyRead_RANGE:
-		selected.Entries, selected.NextName = state.Item.ListRange(read.StartAfter, int(read.Limit))
+		selected.Entries, selected.NextName = state.Item.ListPage(getPage(read))
 		selected.HasMore = selected.NextName != ""
 	}
 }

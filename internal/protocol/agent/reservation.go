@@ -152,7 +152,7 @@ func (k *keyState) isBeingWritten(footprint *item.Footprint) bool {
 // updateRange makes the lock of a page cover the entries that the page has now, and the next one.
 func (t *lockTable) updateRange(l *readLock) {
 	page := l.selection
-	if page.Selection != message.KeyRead_RANGE {
+	if page.Selection != message.KeyRead_RANGE || page.IsDescending { // The latter depends on the whole item (R6).
 		return
 	}
 	unbounded := item.NewRangeFootprint(page.StartAfter, "")

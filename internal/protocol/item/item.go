@@ -116,6 +116,44 @@ func (i *Item) ListRange(startAfter string, limit int) (entries []*record.Entry,
 	return entries, ""
 }
 
+// Page selects the Limit entries that follow StartAfter in its direction. An empty StartAfter precedes all names in both.
+type Page struct {
+	StartAfter   string
+	Limit        int
+	IsDescending bool
+}
+
+// ListPage returns the entries of page in ascending order, and the name that follows them in its direction, or "".
+func (i *Item) ListPage(page Page) (entries []*record.Entry, nextName string) {
+	if !page.IsDescending || i.CountEntries() == 0 {
+		return i.ListRange(page.StartAfter, page.Limit)
+	}
+	addEntry := func(name string, entry *record.Entry) bool {
+		if name != page.StartAfter && len(entries) == page.Limit {
+			nextName = name
+		} else if name != page.StartAfter {
+			entries = append(entries, entry)
+		}
+		return nextName == ""
+	}
+	if page.StartAfter == "" {
+		i.entries.Reverse(addEntry)
+	} else {
+		i.entries.Descend(page.StartAfter, addEntry)
+	}
+	slices.Reverse(entries)
+	return entries, nextName
+}
+
+// GetFootprint covers the names from the start of p to nextName, a result of ListPage.
+func (p Page) GetFootprint(nextName string) Footprint {
+	if p.IsDescending { // A range excludes its lower bound, and a prefix of nextName is below that.
+		//mutation:R1.descendingFootprint replace nextName[:max(len(nextName)-1, 0)] => p.StartAfter
+		return NewRangeFootprint(nextName[:max(len(nextName)-1, 0)], p.StartAfter)
+	}
+	return NewRangeFootprint(p.StartAfter, nextName)
+}
+
 func (i *Item) iterateRange(names nameRange) iter.Seq[*record.Entry] {
 	return func(yield func(*record.Entry) bool) {
 		if i.CountEntries() > 0 {

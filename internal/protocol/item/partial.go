@@ -14,12 +14,7 @@ type Subset struct {
 	// names holds every name that may be written. The other entries of a partial item never change.
 	names  map[string]bool
 	ranges []nameRange
-	pages  []page
-}
-
-type page struct {
-	startAfter string
-	limit      int
+	pages  []Page
 }
 
 // AddAll selects the value and every entry.
@@ -38,10 +33,8 @@ func (s *Subset) AddNames(names ...string) {
 	}
 }
 
-// AddPage selects what ListRange(startAfter, limit) returns.
-func (s *Subset) AddPage(startAfter string, limit int) {
-	s.pages = append(s.pages, page{startAfter, limit})
-}
+// AddPage selects what ListPage returns.
+func (s *Subset) AddPage(page Page) { s.pages = append(s.pages, page) }
 
 // AddCondition selects the entries on which condition depends.
 func (s *Subset) AddCondition(condition *record.Condition) {
@@ -61,7 +54,7 @@ func (s *Subset) containsSubset(other *Subset) bool {
 		}
 	}
 	lacksRange := func(r nameRange) bool { return !slices.Contains(s.ranges, r) }
-	lacksPage := func(p page) bool { return !slices.Contains(s.pages, p) }
+	lacksPage := func(p Page) bool { return !slices.Contains(s.pages, p) }
 	return !other.isWhole && !slices.ContainsFunc(other.ranges, lacksRange) && !slices.ContainsFunc(other.pages, lacksPage)
 }
 
@@ -112,8 +105,8 @@ func (b *Base) OmitContent(subset *Subset, omitsValue bool) {
 	}
 	for _, p := range subset.pages {
 		// A page includes the next name, and the deletion of each writable name can extend it by one entry.
-		//mutation:L4.pageDeletions replace p.limit+1+len(subset.names) => p.limit+1
-		entries, _ := whole.ListRange(p.startAfter, p.limit+1+len(subset.names))
+		//mutation:L4.pageDeletions replace p.Limit+1+len(subset.names) => p.Limit+1
+		entries, _ := whole.ListPage(Page{p.StartAfter, p.Limit + 1 + len(subset.names), p.IsDescending})
 		for _, entry := range entries {
 			part.SetEntry(entry)
 		}

@@ -54,7 +54,7 @@ func TestItemWithoutUnusedEntriesStaysComplete(t *testing.T) {
 
 func TestPageOfPartialItemSurvivesDeletions(t *testing.T) {
 	subset := newNameSubset("a")
-	subset.AddPage("", 1)
+	subset.AddPage(Page{StartAfter: "", Limit: 1})
 	base := newPartialBase(subset)
 	foldOperation(base, record.Operation_DELETE_FIELD, "a")
 	entries, nextName := base.GetItem().ListRange("", 1)

@@ -510,12 +510,12 @@ type Message struct {
 	Clock uint64 `protobuf:"fixed64,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// In a reply: the request waited for a conflicting transaction or another shard, so its latency is no sign of overload.
 	HasWaited bool `protobuf:"varint,15,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`
+	// In the reply to a request that is not FOREGROUND: a FOREGROUND Read or Prepare arrived within the last second.
+	HasForegroundLoad bool `protobuf:"varint,41,opt,name=has_foreground_load,json=hasForegroundLoad,proto3" json:"has_foreground_load,omitempty"`
 	// In a request.
 	TrafficClass TrafficClass `protobuf:"varint,40,opt,name=traffic_class,json=trafficClass,proto3,enum=jubilee.message.v1.TrafficClass" json:"traffic_class,omitempty"`
 	// In a request: the credential whose rights apply, or 0 for all rights. That of the origin's certificate replaces it (A2).
 	CredentialId uint64 `protobuf:"fixed64,110,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
-	// In the reply to a request that is not FOREGROUND: a FOREGROUND Read or Prepare arrived within the last second.
-	HasForegroundLoad bool `protobuf:"varint,41,opt,name=has_foreground_load,json=hasForegroundLoad,proto3" json:"has_foreground_load,omitempty"`
 	// In a reply: the agent's clock, within its ceiling. Every write to the shard with an originTs at or
 	// below it has its origin before this reply (V1).
 	WatermarkTs uint64 `protobuf:"fixed64,42,opt,name=watermark_ts,json=watermarkTs,proto3" json:"watermark_ts,omitempty"`
@@ -627,6 +627,13 @@ func (x *Message) GetHasWaited() bool {
 	return false
 }
 
+func (x *Message) GetHasForegroundLoad() bool {
+	if x != nil {
+		return x.HasForegroundLoad
+	}
+	return false
+}
+
 func (x *Message) GetTrafficClass() TrafficClass {
 	if x != nil {
 		return x.TrafficClass
@@ -639,13 +646,6 @@ func (x *Message) GetCredentialId() uint64 {
 		return x.CredentialId
 	}
 	return 0
-}
-
-func (x *Message) GetHasForegroundLoad() bool {
-	if x != nil {
-		return x.HasForegroundLoad
-	}
-	return false
 }
 
 func (x *Message) GetWatermarkTs() uint64 {
@@ -1149,8 +1149,10 @@ type KeyRead struct {
 	KnownTs uint64 `protobuf:"fixed64,7,opt,name=known_ts,json=knownTs,proto3" json:"known_ts,omitempty"`
 	// For NAMES and RANGE: the version in the reply may omit writes to other names (R1).
 	IgnoresVersion bool `protobuf:"varint,9,opt,name=ignores_version,json=ignoresVersion,proto3" json:"ignores_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For RANGE: the last `limit` entries below `start_after`, or of all if that is empty. The reply is never a difference.
+	IsDescending  bool `protobuf:"varint,20,opt,name=is_descending,json=isDescending,proto3" json:"is_descending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRead) Reset() {
@@ -1235,6 +1237,13 @@ func (x *KeyRead) GetKnownTs() uint64 {
 func (x *KeyRead) GetIgnoresVersion() bool {
 	if x != nil {
 		return x.IgnoresVersion
+	}
+	return false
+}
+
+func (x *KeyRead) GetIsDescending() bool {
+	if x != nil {
+		return x.IsDescending
 	}
 	return false
 }
@@ -1838,9 +1847,9 @@ type KeyState struct {
 	Value   []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// In name order. Names that do not exist are omitted.
 	Entries []*record.Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// For RANGE: entries remain after the last one.
+	// For RANGE: entries remain after the last one, or with is_descending before the first.
 	HasMore bool `protobuf:"varint,5,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// With has_more: the name of the first of them.
+	// With has_more: the name of the nearest of them.
 	NextName string `protobuf:"bytes,6,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
 	// The value and the other entries are those at known_ts. An entry with no field and no counter is deleted.
 	// With has_more, the entries from next_name on are no longer in the page.
@@ -4141,10 +4150,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x06R\trequestId\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"has_waited\x18\x0f \x01(\bR\thasWaited\x12E\n" +
+	"has_waited\x18\x0f \x01(\bR\thasWaited\x12.\n" +
+	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12E\n" +
 	"\rtraffic_class\x18( \x01(\x0e2 .jubilee.message.v1.TrafficClassR\ftrafficClass\x12#\n" +
-	"\rcredential_id\x18n \x01(\x06R\fcredentialId\x12.\n" +
-	"\x13has_foreground_load\x18) \x01(\bR\x11hasForegroundLoad\x12!\n" +
+	"\rcredential_id\x18n \x01(\x06R\fcredentialId\x12!\n" +
 	"\fwatermark_ts\x18* \x01(\x06R\vwatermarkTs\x12\x14\n" +
 	"\x05owner\x182 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vqueueing_ms\x18- \x01(\rR\n" +
@@ -4193,7 +4202,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"feed_reply\x18[ \x01(\v2\x1d.jubilee.message.v1.FeedReplyH\x00R\tfeedReply\x12?\n" +
 	"\bkey_scan\x18o \x01(\v2\".jubilee.message.v1.KeyScanRequestH\x00R\akeyScan\x12H\n" +
 	"\x0ekey_scan_reply\x18p \x01(\v2 .jubilee.message.v1.KeyScanReplyH\x00R\fkeyScanReplyB\x06\n" +
-	"\x04body\"\xa2\x03\n" +
+	"\x04body\"\xc7\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
 	"\tselection\x18\x02 \x01(\x0e2%.jubilee.message.v1.KeyRead.SelectionR\tselection\x12\x14\n" +
@@ -4203,7 +4212,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12A\n" +
 	"\tlock_mode\x18\x06 \x01(\x0e2$.jubilee.message.v1.KeyRead.LockModeR\blockMode\x12\x19\n" +
 	"\bknown_ts\x18\a \x01(\x06R\aknownTs\x12'\n" +
-	"\x0fignores_version\x18\t \x01(\bR\x0eignoresVersion\"8\n" +
+	"\x0fignores_version\x18\t \x01(\bR\x0eignoresVersion\x12#\n" +
+	"\ris_descending\x18\x14 \x01(\bR\fisDescending\"8\n" +
 	"\tSelection\x12\a\n" +
 	"\x03ALL\x10\x00\x12\t\n" +
 	"\x05NAMES\x10\x01\x12\t\n" +

@@ -893,6 +893,18 @@ func (m *KeyRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDescending {
+		i--
+		if m.IsDescending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IgnoresVersion {
 		i--
 		if m.IgnoresVersion {
@@ -4324,6 +4336,9 @@ func (m *KeyRead) SizeVT() (n int) {
 	if m.IgnoresVersion {
 		n += 2
 	}
+	if m.IsDescending {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7093,6 +7108,26 @@ func (m *KeyRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresVersion = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDescending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDescending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,9 +7,13 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
+
+// DescendingPageFeature gates KeyRead.IsDescending. An agent of release 0.4.0 would return an ascending page.
+var DescendingPageFeature = version.Feature{Name: "a descending page", Version: 5}
 
 // elementBytes is what each write, condition, entry and selected name adds to the size of a
 // request, besides its key, name and value. It bounds the encoded size of many small elements.

@@ -46,10 +46,24 @@ func (s *snapshot) derivePage(index int) {
 		return
 	}
 	source := &s.lookups[sourceIndex]
-	start, _ := findEntry(source.state, page.selection.StartAfter+"\x00")
-	state := &message.KeyState{Exists: source.state.Exists, Version: source.state.Version, Entries: source.state.Entries[start:]}
-	if limit := int(page.selection.Limit); len(state.Entries) > limit {
-		state.Entries, state.HasMore, state.NextName = state.Entries[:limit], true, state.Entries[limit].Name
+	page.state = selectPage(source.state, page.selection)
+	page.validUntilTs, page.hasView, page.viewIndex = source.validUntilTs, true, source.viewIndex
+}
+
+func selectPage(whole *message.KeyState, page *message.KeyRead) *message.KeyState {
+	start, _ := findEntry(whole, page.StartAfter+"\x00")
+	end := start + int(page.Limit)
+	nextIndex := end
+	if page.IsDescending {
+		if end, _ = findEntry(whole, page.StartAfter); page.StartAfter == "" {
+			end = len(whole.Entries)
+		}
+		start = end - int(page.Limit)
+		nextIndex = start - 1
 	}
-	page.state, page.validUntilTs, page.hasView, page.viewIndex = state, source.validUntilTs, true, source.viewIndex
+	state := &message.KeyState{Exists: whole.Exists, Version: whole.Version, Entries: whole.Entries[max(start, 0):min(end, len(whole.Entries))]}
+	if nextIndex >= 0 && nextIndex < len(whole.Entries) {
+		state.HasMore, state.NextName = true, whole.Entries[nextIndex].Name
+	}
+	return state
 }

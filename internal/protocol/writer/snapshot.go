@@ -71,7 +71,7 @@ func sortNames(selection *message.KeyRead) {
 
 func isSameSelection(a, b *message.KeyRead) bool {
 	return a.Key == b.Key && a.Selection == b.Selection && a.StartAfter == b.StartAfter && a.Limit == b.Limit &&
-		a.IgnoresVersion == b.IgnoresVersion && slices.Equal(a.Names, b.Names)
+		a.IgnoresVersion == b.IgnoresVersion && a.IsDescending == b.IsDescending && slices.Equal(a.Names, b.Names)
 }
 
 // addLookup returns the index of a new lookup. It sorts the names of selection.
@@ -171,7 +171,7 @@ func (s *snapshot) findOrAddView(shard int) int {
 
 // getRequestedSelection permits a difference as the reply to a further read (V2).
 func (s *lookup) getRequestedSelection() *message.KeyRead {
-	if len(s.state.GetEntries()) == 0 && len(s.state.GetValue()) < minDifferenceValueBytes {
+	if s.selection.IsDescending || len(s.state.GetEntries()) == 0 && len(s.state.GetValue()) < minDifferenceValueBytes {
 		return s.selection
 	}
 	requested := copySelection(s.selection)
@@ -182,7 +182,7 @@ func (s *lookup) getRequestedSelection() *message.KeyRead {
 func copySelection(selection *message.KeyRead) *message.KeyRead {
 	return &message.KeyRead{
 		Key: selection.Key, Selection: selection.Selection, Names: selection.Names, StartAfter: selection.StartAfter, Limit: selection.Limit,
-		IgnoresVersion: selection.IgnoresVersion,
+		IgnoresVersion: selection.IgnoresVersion, IsDescending: selection.IsDescending,
 	}
 }
 
@@ -213,7 +213,7 @@ func (s *lookup) applyDifference(received *message.KeyState) *message.KeyState {
 
 // isUnchanged reports whether a closure that saw the lookup's state could equally have seen state.
 func (s *lookup) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
-	if kind := s.selection.Selection; kind != message.KeyRead_NAMES && (kind != message.KeyRead_RANGE || isReadOnly) {
+	if kind := s.selection.Selection; kind != message.KeyRead_NAMES && (kind != message.KeyRead_RANGE || isReadOnly || s.selection.IsDescending) {
 		//mutation:R5.version true
 		return state.Version == s.state.Version
 	}
@@ -230,8 +230,9 @@ func (s *lookup) isUnchanged(state *message.KeyState, isReadOnly bool) bool {
 // appendConditions appends the conditions that hold exactly while the lookup is unchanged (R6).
 func (s *lookup) appendConditions(conditions []Condition) []Condition {
 	key := s.selection.Key
-	//mutation:R6.pageOnly false 2 of 2
-	if s.selection.Selection == message.KeyRead_RANGE && s.state.Exists {
+	//mutation:R6.pageOnly false 2 of 3
+	//mutation:R6.descendingPage true 3 of 3
+	if s.selection.Selection == message.KeyRead_RANGE && s.state.Exists && !s.selection.IsDescending {
 		return s.appendPageConditions(conditions)
 	}
 	if s.selection.Selection != message.KeyRead_NAMES {

@@ -101,6 +101,12 @@ func (t *Transaction) NewSettlement() *Commit {
 // Err returns the first error of a read or write in this run, which may be ErrRestart.
 func (t *Transaction) Err() error { return t.err }
 
+// RecordFailure makes err the error of this run, as that of a read would be, and returns the first such error.
+func (t *Transaction) RecordFailure(err error) error {
+	t.err = cmp.Or(t.err, err)
+	return t.err
+}
+
 // Restart discards the states and the buffered writes. The first read of the next run also
 // fetches every key that this run requested (R5).
 func (t *Transaction) Restart() {

@@ -78,7 +78,9 @@ func convertReadRequest(message *jubileev1.ReadRequest) (request jubilee.ReadReq
 			ReferencedKeyPrefix: selector.GetReferencedKeyPrefix(), ReferencesByValue: selector.GetReferencesByValue(),
 		}
 		if page := selector.GetFieldRange(); page != nil {
-			request.Keys[index].FieldRange = &jubilee.FieldRange{StartAfter: page.GetStartAfter(), Limit: int(page.GetLimit())}
+			request.Keys[index].FieldRange = &jubilee.FieldRange{
+				StartAfter: page.GetStartAfter(), Limit: int(page.GetLimit()), IsDescending: page.GetIsDescending(),
+			}
 		}
 	}
 	if id := message.GetReserveForTransactionId(); id != "" {

@@ -67,8 +67,9 @@ type keySelector struct {
 }
 
 type fieldRange struct {
-	StartAfter string `json:"startAfter"`
-	Limit      int    `json:"limit"`
+	StartAfter   string `json:"startAfter"`
+	Limit        int    `json:"limit"`
+	IsDescending bool   `json:"isDescending,omitempty"`
 }
 
 type condition struct {

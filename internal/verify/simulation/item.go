@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -132,6 +133,18 @@ func (i *item) satisfiesCondition(condition *record.Condition) bool {
 	}
 }
 
+// iterateNames yields entryNames in the direction of page.
+func iterateNames(page *message.KeyRead) iter.Seq2[int, string] {
+	if page.IsDescending {
+		return slices.Backward(entryNames[:])
+	}
+	return slices.All(entryNames[:])
+}
+
+func followsPageStart(name string, page *message.KeyRead) bool {
+	return page.StartAfter == "" || name != page.StartAfter && name < page.StartAfter == page.IsDescending
+}
+
 // selectPart returns the part of the item that read selects, and whether entries remain after a range.
 func (i *item) selectPart(read *message.KeyRead) (part item, hasMore bool) {
 	part.exists, part.version = i.exists, i.version
@@ -139,12 +152,12 @@ func (i *item) selectPart(read *message.KeyRead) (part item, hasMore bool) {
 		return *i, false
 	}
 	count := uint32(0)
-	for index, name := range entryNames {
+	for index, name := range iterateNames(read) {
 		switch {
 		case i.entries[index] == entry{}:
 		case read.Selection == message.KeyRead_NAMES && slices.Contains(read.Names, name):
 			part.entries[index] = i.entries[index]
-		case read.Selection == message.KeyRead_RANGE && name > read.StartAfter:
+		case read.Selection == message.KeyRead_RANGE && followsPageStart(name, read):
 			if count++; count > read.Limit {
 				return part, true
 			}

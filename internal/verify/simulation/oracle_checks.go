@@ -30,8 +30,8 @@ func (r *observation) getNames() nameSet {
 // getPageNames returns the names that a page depends on: those up to its last, or all later ones if it is the last page.
 func (r *observation) getPageNames() nameSet {
 	var names, skippedNames nameSet
-	for index, name := range entryNames {
-		if name <= r.read.StartAfter {
+	for index, name := range iterateNames(r.read) {
+		if !followsPageStart(name, r.read) {
 			continue
 		}
 		if skippedNames |= getNameSet(name); !r.hasMore || r.state.entries[index] != (entry{}) {

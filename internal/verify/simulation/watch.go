@@ -84,6 +84,7 @@ func (w *watchClient) copyKeys() (keys []*message.KeyRead) {
 	for _, key := range w.keys {
 		keys = append(keys, &message.KeyRead{
 			Key: key.Key, Selection: key.Selection, Names: slices.Clone(key.Names), StartAfter: key.StartAfter, Limit: key.Limit,
+			IsDescending: key.IsDescending,
 		})
 	}
 	return keys

@@ -217,7 +217,7 @@ func (c *client) drawSteps(hasWrites bool) []closureStep {
 		steps[index] = closureStep{keys: c.drawReads(2), needsExistence: c.drawChance(0.5)}
 		for _, read := range steps[index].keys {
 			if hasEarlierWrite && read.Selection == message.KeyRead_RANGE { // The writer refuses that.
-				read.Selection, read.StartAfter, read.Limit = message.KeyRead_ALL, "", 0
+				read.Selection, read.StartAfter, read.Limit, read.IsDescending = message.KeyRead_ALL, "", 0, false
 			}
 			read.IgnoresVersion = hasWrites && read.Selection == message.KeyRead_RANGE
 		}
@@ -287,6 +287,7 @@ func (s *simulation) drawReads(maxCount int) (reads []*message.KeyRead) {
 			read.Selection, read.Names = message.KeyRead_NAMES, []string{"b", s.drawName()}
 		case 3:
 			read.Selection, read.StartAfter, read.Limit = message.KeyRead_RANGE, choose(s.scheduler, "", s.drawName()), choose[uint32](s.scheduler, 1, 2, 10)
+			read.IsDescending = s.drawChance(s.descendingRate)
 		case 4:
 			read.Selection = choose(s.scheduler, message.KeyRead_METADATA, message.KeyRead_ALL)
 		}
