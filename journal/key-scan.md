@@ -31,3 +31,15 @@ Since the agent uses none of its own state, a deposed one answers correctly too.
 
 A rare prefix costs one request per shard, and 2,000 sequential ones would take 10 s. So a page asks 1, 2, 4 and up to 64 shards at once while they have few keys, and one at a time while a shard has more.
 After a round whose replies report foreground load, the scan waits nine times as long as that round took. A slow shard therefore slows it further.
+
+## Measurements
+
+Three nodes and the clients shared four cores of a busy host, with 450,000 values of 600 B on 15 shards. Each time is that of the whole command.
+
+| Case | Result |
+|---|---|
+| 605 keys | 0.07 to 0.09 s |
+| All keys | 1.5 to 1.9 s |
+| All keys, while a node is paused for 4 s, or is killed | 450,000 keys, each once |
+| Beside `boards` at 3,000/s | 19,000 to 29,000 keys/s |
+| The commit median of that load, in alternating runs | 17.7, 17.5 and 11.5 ms without a scan; 18.1, 9.7 and 14.4 ms with one |

@@ -51,3 +51,8 @@ The claim: a holder of a credential learns nothing of an unreadable key's item, 
 
 The check is in the node, before the agent, so it also counts the load: four counters per credential, and a sample of one in 16 read keys for the hot ones. The agents are unchanged except for the feed's prefix.
 `BenchmarkAuthorizeRead` takes 63 to 70 ns per request on a busy host, with or without a credential.
+
+On an idle machine of 32 cores, `boards` at 60,000/s ran five times with and without the change. Two runs without it and one with it were overloaded by their host. The others made 2,647 to 2,705 transactions per core-second without it,
+and 2,552 to 2,656 with it: the medians differ by 2.2%, with overlapping ranges. A profile of a node had none of its 401 samples in the check. But the new field had moved `Message` from 176 bytes to the size class of 192, which a reordering of its fields has since undone.
+
+On real processes, a node was paused during `revoke`. The command took 3 s and named it, and six scans right after its return were all denied.

@@ -14,7 +14,8 @@ func AttachCredential(ctx context.Context, id uint64) context.Context {
 	return context.WithValue(ctx, credentialKey{}, id)
 }
 
-func getCredentialID(ctx context.Context) uint64 {
+// GetCredentialID returns the id of AttachCredential, or 0.
+func GetCredentialID(ctx context.Context) uint64 {
 	id, _ := ctx.Value(credentialKey{}).(uint64)
 	return id
 }

@@ -41,7 +41,7 @@ func (h *Host) newFeedLoop(ctx context.Context) (*feedLoop, error) {
 		return nil, err
 	}
 	return &feedLoop{
-		host: h, credentialID: getCredentialID(ctx), calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1),
+		host: h, credentialID: GetCredentialID(ctx), calls: map[*writer.FeedCall]time.Time{}, hasCallbacks: make(chan struct{}, 1),
 	}, nil
 }
 

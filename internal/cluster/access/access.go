@@ -95,6 +95,11 @@ func RemoveCredential(table *topologypb.Table, id uint64) {
 	table.Credentials = slices.DeleteFunc(table.Credentials, func(credential *topologypb.Credential) bool { return credential.Id == id })
 }
 
+// HasCredential reports whether table has the credential with id.
+func HasCredential(table *topologypb.Table, id uint64) bool {
+	return slices.ContainsFunc(table.GetCredentials(), func(credential *topologypb.Credential) bool { return credential.Id == id })
+}
+
 // IsServiceToken reports whether token has the form of those of NewCredential.
 func IsServiceToken(token string) bool { return strings.HasPrefix(token, tokenPrefix) }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -324,7 +323,7 @@ func (c *Controller) executeOperation(ctx context.Context, operation kv.Operatio
 // logCredentials logs the credentials of table that other lacks.
 func logCredentials(logger *slog.Logger, event string, table, other *topologypb.Table) {
 	for _, credential := range table.Credentials {
-		if !slices.ContainsFunc(other.Credentials, func(candidate *topologypb.Credential) bool { return candidate.Id == credential.Id }) {
+		if !access.HasCredential(other, credential.Id) {
 			logger.Info(event, "credential", credential.Name, "credential_id", fmt.Sprintf("%016x", credential.Id),
 				"read_prefixes", credential.ReadPrefixes, "write_prefixes", credential.WritePrefixes)
 		}

@@ -37,14 +37,14 @@ type admissionHandler struct {
 	budget  *budget
 	gate    *cpuGate
 
-	serviceTokens serviceTokens
+	serviceTokens *serviceTokens
 
 	callRefusal, byteRefusal, cpuRefusal *refusal
 }
 
 var errorWriter = connect.NewErrorWriter()
 
-func newAdmissionHandler(options Options, metrics *metrics, tokens serviceTokens) *admissionHandler {
+func newAdmissionHandler(options Options, metrics *metrics, tokens *serviceTokens) *admissionHandler {
 	limitMessage := fmt.Sprintf("coordinator is at its limit of %d calls or %d bytes in progress", options.MaxCalls, options.MaxBufferedBytes)
 	return &admissionHandler{
 		metrics: metrics, options: options, serviceTokens: tokens,

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,14 +23,28 @@ const (
 type serviceTokens struct {
 	handle  *writerhost.Handle
 	waiters *semaphore.Weighted
+	// lifetimes maps the ID of each credential with a watch to its *lifetime.
+	lifetimes sync.Map
 }
 
-func newServiceTokens(handle *writerhost.Handle) serviceTokens {
-	return serviceTokens{handle, semaphore.NewWeighted(maxTableWaiters)}
+type lifetime struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newServiceTokens(handle *writerhost.Handle) *serviceTokens {
+	return &serviceTokens{handle: handle, waiters: semaphore.NewWeighted(maxTableWaiters)}
+}
+
+// getLifetime returns a context that pollRevocations cancels once the table lacks the credential id.
+func (t *serviceTokens) getLifetime(id uint64) context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	stored, _ := t.lifetimes.LoadOrStore(id, &lifetime{ctx, cancel})
+	return stored.(*lifetime).ctx
 }
 
 // findCredential returns 0 if the current table does not have token.
-func (t serviceTokens) findCredential(token string) uint64 {
+func (t *serviceTokens) findCredential(token string) uint64 {
 	if !access.IsServiceToken(token) {
 		return 0
 	}
@@ -37,7 +52,7 @@ func (t serviceTokens) findCredential(token string) uint64 {
 }
 
 // waitForCredential is findCredential, but asks for a newer table if it does not find a service token.
-func (t serviceTokens) waitForCredential(token string) (id uint64) {
+func (t *serviceTokens) waitForCredential(token string) (id uint64) {
 	if id = t.findCredential(token); id != 0 || !access.IsServiceToken(token) || !t.waiters.TryAcquire(1) {
 		return id
 	}
@@ -52,9 +67,16 @@ func (t serviceTokens) waitForCredential(token string) (id uint64) {
 	return id
 }
 
-// pollRevocations requests a newer table if a token could be revoked.
-func (t serviceTokens) pollRevocations() {
-	if host := t.handle.GetHost(); len(host.GetTable().GetCredentials()) > 0 {
+// pollRevocations ends the lifetimes of revoked credentials, and requests a newer table if another could be revoked.
+func (t *serviceTokens) pollRevocations() {
+	host := t.handle.GetHost()
+	for id, stored := range t.lifetimes.Range {
+		if !access.HasCredential(host.GetTable(), id.(uint64)) {
+			t.lifetimes.Delete(id)
+			stored.(*lifetime).cancel()
+		}
+	}
+	if len(host.GetTable().GetCredentials()) > 0 {
 		host.RequestTable()
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
@@ -36,7 +37,10 @@ type watchStream struct {
 	call               context.Context
 	cancelDeadline     context.CancelFunc
 	stopShutdownWakeUp func() bool
-	finishReply        func()
+	// credentialLifetime ends when the caller's credential is revoked.
+	credentialLifetime   context.Context
+	stopRevocationWakeUp func() bool
+	finishReply          func()
 	// wakeCount counts the events that no poll has covered. Whoever raises it from 0 starts runPolls.
 	wakeCount atomic.Int64
 }
@@ -61,6 +65,11 @@ func (s *service) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	w.wakeCount.Store(1)
 	context.AfterFunc(w.call, w.wakeUp)
 	w.stopShutdownWakeUp = context.AfterFunc(s.watchLifetime, w.wakeUp)
+	w.credentialLifetime = context.Background()
+	if id := writerhost.GetCredentialID(w.call); id != 0 {
+		w.credentialLifetime = w.reservation.handler.serviceTokens.getLifetime(id)
+	}
+	w.stopRevocationWakeUp = context.AfterFunc(w.credentialLifetime, w.wakeUp)
 	s.workers.StartTask(w.runPolls)
 	waitForReply()
 }
@@ -119,6 +128,9 @@ func (w *watchStream) sendDueResults() error {
 		switch {
 		case w.service.watchLifetime.Err() != nil:
 			return errShuttingDown
+		//mutation:A4.idleWatch false
+		case w.credentialLifetime.Err() != nil:
+			return fmt.Errorf("%w: the credential is revoked", jubilee.ErrPermissionDenied)
 		case errors.Is(err, jubilee.ErrWatchInterrupted):
 			err = w.encoder.writeResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
 		case result != nil:
@@ -151,6 +163,7 @@ func (w *watchStream) sendSnapshot(result *jubilee.ReadResult) error {
 func (w *watchStream) endWatch(cause error) {
 	w.watch.Close()
 	w.stopShutdownWakeUp()
+	w.stopRevocationWakeUp()
 	w.cancelDeadline()
 	err := convertError(cause)
 	w.encoder.endStream(&jubileev1.WatchResponse{Error: newErrorResult(err, string(w.session.GetToken())).GetError()}, err)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -187,13 +188,17 @@ func TestCoordinatorActsWithTheRightsOfItsCaller(t *testing.T) {
 	defer stopServer()
 	serving.Go(func() { _ = server.Serve(ctx, listener) })
 
-	getStatusCode := func(method, body string) int {
+	startCall := func(method, body string) *http.Response {
 		url := "http://" + listener.Addr().String() + "/jubilee.v1.TransactionService/" + method
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header = http.Header{"Authorization": {"Bearer " + search.token}, "Content-Type": {"application/json"}}
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
+		return response
+	}
+	getStatusCode := func(method, body string) int {
+		response := startCall(method, body)
 		defer response.Body.Close()
 		return response.StatusCode
 	}
@@ -202,4 +207,12 @@ func TestCoordinatorActsWithTheRightsOfItsCaller(t *testing.T) {
 	for method, body := range map[string]string{"Read": `{"keys": [{"key": "acl/7"}]}`, "ScanKeys": `{}`, "ScanChanges": `{"feed": "all"}`} {
 		require.Equal(t, http.StatusForbidden, getStatusCode(method, body), method)
 	}
+
+	idleWatch := startCall("Watch", `{"keys": [{"key": "card/1"}]}`)
+	defer idleWatch.Body.Close()
+	_, err = c.admin.RevokeCredential(ctx, "search")
+	require.NoError(t, err)
+	lines, err := io.ReadAll(idleWatch.Body)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)"snapshot".*"permission_denied"`, string(lines))
 }

@@ -33,5 +33,6 @@ var accessMutations = []mutation{
 	{name: "A4.restart", detector: "TestOutdatedTableDecidesNoRequestOfAService", testPackage: authorizerPackage},
 	{name: "A4.newCredential", detector: "TestOutdatedTableDecidesNoRequestOfAService", testPackage: authorizerPackage},
 	{name: "A4.newTable", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
+	{name: "A4.idleWatch", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
 	{name: "A5.nonce", detector: "TestFeedIsReadableOnlyUnderItsOwnPrefix", testPackage: nodePackage},
 }
