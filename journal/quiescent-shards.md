@@ -38,7 +38,7 @@ Three nodes on four cores of a host with a load of 25 to 55, one run of 6 to 10 
 | Quiescent 6 ticks after the last request | 13.6% |
 | After 2 ticks, and a tick resizes at most 32 tables on average | 8.5% |
 
-Later, with the default `GOMAXPROCS`, one run gave 6.9%. Two clusters with a coordinator, side by side on the same cores for 30 s, gave 11% against 16% for 8b23ec4e. On an idle 32-core VM, from 5 to 9 s after the start, three runs gave 20 to 22% against 25 to 33%. I did not check whether those clusters had settled. **So the target is missed.**
+Later, with the default `GOMAXPROCS`, one run gave 6.9%. Two clusters with a coordinator, side by side on the same cores for 30 s, gave 11% against 16% for 8b23ec4e. On an idle 32-core VM, from 5 to 9 s after the start, three runs gave 20 to 22% against 25 to 33%. I did not check whether those clusters had settled. The target was missed until [the agents became idle too](#idle-agents).
 
 I had expected idle shards to stay suspended. But each agent writes its shard record every 2 s, so 1,000 shards commit 500 entries per second. Those are most of what remains, and they
 belong to the garbage collection of the protocol.
@@ -47,3 +47,23 @@ belong to the garbage collection of the protocol.
 
 A leader that is cut off steps down up to 7 ticks later. It serves nothing meanwhile. If a leader steps down and its revocation is lost, its followers learn of it from its campaign, or after 5.5 s.
 A shard with more than ten requests per second is rarely suspended, so a loaded cluster gains nothing.
+
+## Idle agents
+
+The rest was not Raft. A node with 1,000 idle shards still ran 178 cycles and 24 syncs per second, and each wake-up of a process costs about 25 polls of the runtime's monitor thread. A log of the writes showed three sources.
+
+| Source | Change |
+|---|---|
+| Each agent stored its shard record every 2 s. | An idle one does so once per `MaxSkippedCollections` + 1 periods. That is one more per 32 agents of the host, up to every 20 s, so a node with five shards is unchanged. |
+| Each coordinator probes a shard per second. That counted as a request, so the shard raised its ceiling three times per second for 10 s. | A status query without a timestamp needs no ceiling, and no longer counts. |
+| The scans of the intent records were spread over time. | On such a host, they start with a collection. |
+
+A shard is idle after 8 s without a request, if it has no active key, pin, feed, retained outcome or status record to delete. No rule depends on the period of G5 or G7: a skipped collection leaves
+resolvedTs and idHorizon lower, which only delays deletions, by up to 20 s. A request for an ID near the horizon raises that itself.
+
+Three nodes and a coordinator on four cores of a busy host, for 30 s:
+
+| Build | Share of a core |
+|---|---|
+| Before; with only the first change. Both ran under a profiler, one after the other. | 13.2%; 9.6% |
+| Before; with all three, side by side | 10.5%; **3.6%** |

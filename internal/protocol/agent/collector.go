@@ -9,6 +9,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
+// idleCollectionCount collections after the last request take resolvedTs past the commits of that request.
+const idleCollectionCount = 4
+
 // collector runs the garbage collection once per CollectInterval (G5 to G12), and proposes the resolved state.
 // resolvedTs never decreases, and advances only after the versions of earlier owners are loaded.
 type collector struct {
@@ -48,6 +51,9 @@ func (c *collector) startCollector() {
 func (c *collector) collectGarbage() {
 	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
 	c.scheduleAfter(c.config.CollectInterval-c.now%c.config.CollectInterval, c.collectGarbage)
+	if c.isIdle() && int(c.now/c.config.CollectInterval)%(c.config.MaxSkippedCollections+1) != 0 {
+		return
+	}
 	c.shard.isShardDirty = true // The shard record also stores the progress of the scans.
 	//mutation:F5.resolvedTs true 2 of 2
 	if c.isScanned() && c.feeds.IsRecovered() {
@@ -67,6 +73,14 @@ func (c *collector) collectGarbage() {
 	}
 	c.statuses.collectStatusRecords()
 	c.records.startPeriodicScans()
+}
+
+// isIdle reports whether a collection would probably only advance resolvedTs and idHorizon. Only the time of deletions depends on that.
+func (c *collector) isIdle() bool {
+	shard := c.shard.proposedShard
+	hasState := len(shard.SnapshotPins)+len(shard.ResolvedState.GetUnresolvedVersions()) > 0 || c.feeds.IsLogging() || c.cache.activeKeys.length > 0
+	hasGarbage := c.statuses.hasFoundStatus || c.intentLog.mayListDeletedKey() || c.preImages.hasSkippedPreImage || len(c.forwarder.recentOutcomes) > 0
+	return c.now-c.shard.lastRequestAt > idleCollectionCount*c.config.CollectInterval && c.isScanned() && !hasState && !hasGarbage
 }
 
 // proposeResolvedState implements G5.

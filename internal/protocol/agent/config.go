@@ -74,6 +74,8 @@ type Config struct {
 	OutcomeRetention time.Duration
 	// CollectInterval is the period of resolvedTs and idHorizon updates.
 	CollectInterval time.Duration
+	// MaxSkippedCollections is the number of consecutive periods in which an idle shard may omit them.
+	MaxSkippedCollections int
 	// ScanInterval is the least pause between two scans of the data records (G8).
 	ScanInterval time.Duration
 	// ScanPageInterval is the pause between two pages of ScanPageSize data records.

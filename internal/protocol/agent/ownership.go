@@ -35,6 +35,8 @@ type ownership struct {
 	writingShard *record.Shard
 	isShardDirty bool
 	shardWaiters []*task // Woken when storedShard changes.
+	// lastRequestAt excludes the renewals of watches, the polls of feeds, and status queries without a timestamp.
+	lastRequestAt time.Duration
 	// handoverEndsAt is the time until which handoverLookaheadDivisor applies.
 	handoverEndsAt time.Duration
 	// shardWriteDurations holds those of the last two writes.

@@ -56,7 +56,6 @@ type requestTable struct {
 	requests      hashTable[request]
 	requestsByAge ringList[request]
 	pendingBytes  Backlog
-	lastRequestAt time.Duration
 	// foregroundEndsAt is foregroundWindow after the last foreground Read or Prepare.
 	foregroundEndsAt time.Duration
 }
@@ -99,7 +98,8 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	a.requestsByAge.pushBack(&r.position, r)
 	a.requests.addValue(key.getHash(), r)
 	a.pendingBytes.AddItem(sizeBytes)
-	if m.GetWatch() == nil && m.GetFeed() == nil { // Renewals and polls must not keep an idle shard writing its ceiling.
+	// Renewals, polls and probes must not keep an idle shard writing its ceiling.
+	if isProbe := m.GetStatus() != nil && m.GetStatus().ReadTs == 0; m.GetWatch() == nil && m.GetFeed() == nil && !isProbe {
 		a.lastRequestAt = a.now
 	}
 	a.wakeTask(&r.task)

@@ -20,6 +20,9 @@ const (
 	maxReplacementDelay = 5 * time.Second
 )
 
+// On a host with many shards, the idle ones collect less often. journal/quiescent-shards.md has the measurements.
+const agentsPerSkippedCollection, maxSkippedCollections = 32, 9
+
 const noDeadline = time.Duration(math.MaxInt64)
 
 // supervisor holds the successive agents of one shard between StartAgent and StopAgent, and is their
@@ -56,6 +59,7 @@ func (s *supervisor) createAgent() {
 	s.createdAt, s.publishedVersion = s.elapsed, record.ResolvedStateVersion{}
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
+	agentConfig.MaxSkippedCollections = min(config.ExpectedAgentCount/agentsPerSkippedCollection, maxSkippedCollections)
 	agentConfig.LoadBudget, agentConfig.TicketLink = s.host.loadBudget, s.host.ticketLink
 	agentConfig.ReportRefusal = func(err error) { config.Logger.Error("store refused a record", "shard_id", s.shard, "error", err) }
 	s.agent = config.NewAgent(agentConfig, s)
