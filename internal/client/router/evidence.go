@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"jubilee.example/jubilee/internal/base/version"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/continuity"
@@ -12,6 +13,8 @@ import (
 
 // tableRequestInterval is the least time between two requests for the placement table that session tokens cause.
 const tableRequestInterval = 20 * time.Millisecond
+
+var relayedQueryFeature = version.Feature{Name: "a leader query through a relay", Version: 5}
 
 // GetEvidence returns what the client knows of the placement table and of shard, which may be out of range.
 func (c *Client) GetEvidence(shard int) continuity.Evidence {
@@ -55,8 +58,13 @@ func (c *Client) refusesReply(from topology.NodeID, reply *message.Message) bool
 	return c.positions.refusesReply(reply, func(query continuity.Query) { c.sendQuery(from, query) })
 }
 
+// sendQuery takes the path of the requests to node. Otherwise every client of a large cluster would dial each new leader.
 func (c *Client) sendQuery(node topology.NodeID, query continuity.Query) {
-	c.transport.Send(node, transport.ChannelLeaders, transport.Bytes(continuity.EncodeValue(query)), 0)
+	encoded := continuity.EncodeValue(query)
+	relayed := &message.Message{Body: &message.Message_LeaderQuery{LeaderQuery: encoded}}
+	if !c.versionGate.PermitsFeature(relayedQueryFeature) || !c.relays.TryRelay(node, relayed) {
+		c.transport.Send(node, transport.ChannelLeaders, transport.Bytes(encoded), 0)
+	}
 }
 
 // handleAnswer retransmits the requests whose replies were dropped during the lookup.

@@ -30,6 +30,8 @@ const (
 	// prefers the later one if its cost is lower by minCostGain.
 	meanReviewInterval = 2 * time.Second
 	minCostGain        = 5
+	// crowdedReviewInterval applies while the relay has many clients. A review can cost each of them a handshake.
+	crowdedReviewInterval = 20 * time.Second
 	// loadLifetime is how long a reported load is used.
 	loadLifetime = 10 * time.Second
 )
@@ -203,7 +205,11 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 }
 
 func (c *cell) scheduleReview(now time.Duration) {
-	c.reviewAt = now + meanReviewInterval/2 + rand.N(meanReviewInterval)
+	interval := meanReviewInterval
+	if c.relay.load.getBatchDelay() > 0 && !c.relay.load.isSlow() && c.standby != nil {
+		interval = crowdedReviewInterval
+	}
+	c.reviewAt = now + interval/2 + rand.N(interval)
 }
 
 func (c *cell) shouldReplace(current, other *member, now time.Duration) bool {

@@ -11,9 +11,8 @@ import (
 
 // journal/packet-cost.md has the measurements behind these values.
 const (
-	// A node is crowded while its replies report at least minCrowdClientCount clients and minCrowdQueueing.
-	minCrowdClientCount = 60
-	minCrowdQueueing    = 10 * time.Millisecond
+	// A node is crowded while its replies report at least message.ManyClientCount clients, and minCrowdQueueing.
+	minCrowdQueueing = 10 * time.Millisecond
 	// crowdDuration is how long one such reply keeps a client on relays.
 	crowdDuration = 2 * time.Second
 	// crowdCellSize is the least size of a cell in a cluster below tuning.Values.RelayMinNodes.
@@ -27,10 +26,12 @@ type crowdDetector struct {
 	crowdedUntil, largeUntil atomic.Int64
 	// replyCount covers the batches with a report of crowding since countedFrom.
 	replyCount, countedFrom atomic.Int64
+	// hasManyClients is set by such a report, even without a queue. In a large cluster, each of those clients would dial every node.
+	hasManyClients atomic.Bool
 }
 
 func reportsCrowding(reply *message.Message) bool {
-	return reply.ClientCount >= minCrowdClientCount && time.Duration(reply.QueueingMs)*time.Millisecond >= minCrowdQueueing
+	return reply.HasManyClients() && time.Duration(reply.QueueingMs)*time.Millisecond >= minCrowdQueueing
 }
 
 // addReplies records a batch with a report of crowding. A client that gets largeRate such replies per second is large.
@@ -51,6 +52,9 @@ func (d *crowdDetector) prefersRelays(now time.Duration) bool {
 
 // ObserveReplies must see each batch of replies to a client, direct or relayed.
 func (s *Sender) ObserveReplies(replies []*message.Message) {
+	if !s.crowding.hasManyClients.Load() && slices.ContainsFunc(replies, (*message.Message).HasManyClients) {
+		s.crowding.hasManyClients.Store(true)
+	}
 	if slices.ContainsFunc(replies, reportsCrowding) {
 		s.crowding.addReplies(len(replies), s.tuning.RelayStartRate, s.getElapsed())
 	}

@@ -27,7 +27,7 @@ func TestSmallClientOfSmallClusterRelaysOnlyWhileNodesAreCrowded(t *testing.T) {
 		client.sendRead(2, 1)
 		require.Equal(t, delivery{requestID: 1, isDirect: true}, transporttest.Receive(t, nodes[1].deliveries), reason)
 	}
-	crowded := &message.Message{ClientCount: minCrowdClientCount, QueueingMs: uint32(minCrowdQueueing.Milliseconds())}
+	crowded := &message.Message{ClientCount: message.ManyClientCount, QueueingMs: uint32(minCrowdQueueing.Milliseconds())}
 
 	expectDirect("no report")
 	client.ObserveReplies([]*message.Message{

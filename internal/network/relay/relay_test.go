@@ -188,15 +188,41 @@ func TestClientUsesRelaysOnlyWhileItSendsManyRequestsOrNodesAreBusy(t *testing.T
 		expected               bool
 	}{
 		{0.6, 0, false}, {0.9, 0, false}, {1, 0, true}, {0.8, 0, true}, {0.6, 0, false}, {0.8, 0, false},
-		{0.3, 0.9, false}, {0.05, 2, false}, {0.3, 1.1, true}, {0.3, 0.6, true}, {0.3, 0.4, false},
+		{0.3, 0.9, false}, {0.05, 2, true}, {0.05, 0, false}, {0.3, 1.1, true}, {0.3, 0.6, true}, {0.3, 0.4, false},
 	} {
-		now := time.Hour + time.Duration(index+1)*time.Second
+		now := time.Hour + time.Duration(index+1)*minRelayDuration
 		client.getElapsed = func() time.Duration { return now }
-		client.requestCount.Store(int64(step.rateShare * float64(client.tuning.RelayStartRate)))
+		client.requestCount.Store(int64(step.rateShare * float64(client.tuning.RelayStartRate) * minRelayDuration.Seconds()))
 		client.periodSum.Store(client.requestCount.Load() * int64(step.periodShare*float64(busyPeriod)))
 		client.countRequest(0)
 		require.Equal(t, step.expected, client.isActive.Load(), "step %d", index)
 	}
+}
+
+func TestSmallClientStaysOnRelaysWhileNodesHaveManyClients(t *testing.T) {
+	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
+	usesRelaysAfter := func(duration time.Duration, clientCount uint32) bool {
+		for range duration / time.Second {
+			client.elapsed.Add(int64(time.Second))
+			client.ObserveReplies([]*message.Message{{ClientCount: clientCount}})
+			client.countRequest(0)
+		}
+		return client.isActive.Load()
+	}
+	require.True(t, usesRelaysAfter(minRelayDuration, 0), "a new client")
+	require.True(t, usesRelaysAfter(3*minRelayDuration, message.ManyClientCount))
+	require.True(t, usesRelaysAfter(minRelayDuration-time.Second, message.ManyClientCount-1))
+	require.False(t, usesRelaysAfter(time.Second, message.ManyClientCount-1))
+}
+
+func TestTryRelayDialsNoDestination(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	startEndpoint(t, cluster, 1)
+	destination, client := startEndpoint(t, cluster, 2), startClient(t, cluster, 1)
+	require.True(t, client.TryRelay(2, &message.Message{RequestId: 1}))
+	require.True(t, IsReturnAddress(transporttest.Receive(t, destination.deliveries).returnAddress))
+	require.Equal(t, 1, client.transport.GetStatistics().ConnectionCount)
+	require.False(t, client.TryRelay(1, &message.Message{RequestId: 2}), "a direct request needs no handshake")
 }
 
 func TestReportsOfLostRelaysAreLimited(t *testing.T) {

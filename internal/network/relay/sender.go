@@ -21,11 +21,12 @@ const (
 	// Relays add hops, so a client uses them only from tuning.Values.RelayStartRate, at which its requests
 	// share packets. It stops below stopShare of that.
 	stopShare = 0.7
-	// Packets from many small clients saturate the slowest nodes. So from smallClientShare of that rate, a client also
-	// uses relays once the mean period of the nodes to which it writes reaches busyPeriod, and until it is below half of that.
-	smallClientShare = 0.1
+	// Packets from many small clients saturate the slowest nodes. So at any rate, a client also uses relays once
+	// the mean period of the nodes to which it writes reaches busyPeriod, and until it is below half of that.
 	busyPeriod       = 2 * time.Millisecond
 	rateSamplePeriod = 250 * time.Millisecond
+	// A client leaves the relays only after minRelayDuration without a reason for them, since it then dials every node.
+	minRelayDuration = 10 * time.Second
 
 	// OnRelayLoss is called at most lossReportBurst times in succession, and then once per lossReportInterval. All relays
 	// seem silent to a process that lacks CPU time, and retransmissions would add to its work.
@@ -54,6 +55,8 @@ type Sender struct {
 	isActive atomic.Bool
 	// requestCount and periodSum cover the time since sampledAt. The last two are time.Durations.
 	requestCount, periodSum, sampledAt atomic.Int64
+	// activeUntil is the time.Duration before which isActive stays set.
+	activeUntil atomic.Int64
 	// lossRefilledAt is the time.Duration at which lossReportBurst reports are permitted again.
 	lossRefilledAt atomic.Int64
 	detours        detourTable
@@ -136,6 +139,7 @@ func (s *Sender) countRequest(period time.Duration) {
 	now, sampledAt := s.getElapsed(), s.sampledAt.Load()
 	if elapsed := now - time.Duration(sampledAt); elapsed >= rateSamplePeriod && s.sampledAt.CompareAndSwap(sampledAt, int64(now)) {
 		if sampledAt == 0 {
+			s.activeUntil.Store(int64(now + minRelayDuration))
 			return
 		}
 		requestCount := max(s.requestCount.Swap(0), 1)
@@ -143,7 +147,10 @@ func (s *Sender) countRequest(period time.Duration) {
 		if s.isActive.Load() {
 			share, meanPeriod = share/stopShare, 2*meanPeriod
 		}
-		s.isActive.Store(share >= 1 || share >= smallClientShare && meanPeriod >= busyPeriod)
+		if share >= 1 || meanPeriod >= busyPeriod || s.crowding.hasManyClients.Swap(false) {
+			s.activeUntil.Store(int64(now + minRelayDuration))
+		}
+		s.isActive.Store(int64(now) < s.activeUntil.Load())
 	}
 }
 
@@ -176,6 +183,16 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	return network.Send(chosen.relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
+}
+
+// TryRelay sends request through a relay if node has a detour, or if a direct one would need a new connection,
+// and reports whether it did.
+func (s *Sender) TryRelay(node topology.NodeID, request *message.Message) bool {
+	network, relay := s.config.Transport, s.detours.getRelay(node)
+	if m := s.findMember(s.grid.Load(), node); relay == 0 && m != nil && !network.IsConnected(node) {
+		relay = m.cell.getRelay()
+	}
+	return relay != 0 && sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, 0)
 }
 
 func (s *Sender) takeLossReport() bool {

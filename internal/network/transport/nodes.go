@@ -38,6 +38,16 @@ func (t *Transport) Connect(node NodeID) (isConnected bool) {
 	return connection != nil && connection.session.Load() != nil
 }
 
+// IsConnected is Connect, except that it does not dial.
+func (t *Transport) IsConnected(node NodeID) bool {
+	destination := t.getDestination(node)
+	if destination == nil {
+		return false
+	}
+	connection := destination.links[laneProtocol].current.Load()
+	return connection != nil && connection.session.Load() != nil
+}
+
 // SetNodes replaces the storage nodes to which the Transport sends. It disconnects from a node whose address
 // has changed, since another process may answer there. Calls must be sequential.
 func (t *Transport) SetNodes(placement *topology.Placement) {

@@ -19,3 +19,9 @@ func ExpectsReply(m *Message) bool {
 	}
 	return true
 }
+
+// ManyClientCount is near the highest ClientCount. It takes about 200 clients.
+const ManyClientCount = 60
+
+// HasManyClients reports whether the node that has sent the reply m serves hundreds of clients.
+func (m *Message) HasManyClients() bool { return m.ClientCount >= ManyClientCount }

@@ -523,7 +523,7 @@ type Message struct {
 	Owner uint64 `protobuf:"fixed64,50,opt,name=owner,proto3" json:"owner,omitempty"`
 	// In a reply: the standing queueing delay of the shard's requests, from all clients.
 	QueueingMs uint32 `protobuf:"varint,45,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
-	// In a reply with queueing_ms: a lower bound of the number of clients that have recently used the node.
+	// In a reply with queueing_ms, or of a node with very many clients: a lower bound of the number of its recent clients.
 	ClientCount uint32 `protobuf:"varint,60,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
 	// In a reply: how long the agent had the request. The rest of its latency was spent in transit.
 	ServiceTimeMs uint32 `protobuf:"varint,66,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
@@ -564,6 +564,8 @@ type Message struct {
 	//	*Message_FeedReply
 	//	*Message_KeyScan
 	//	*Message_KeyScanReply
+	//	*Message_LeaderQuery
+	//	*Message_LeaderAnswer
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -973,6 +975,24 @@ func (x *Message) GetKeyScanReply() *KeyScanReply {
 	return nil
 }
 
+func (x *Message) GetLeaderQuery() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LeaderQuery); ok {
+			return x.LeaderQuery
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLeaderAnswer() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LeaderAnswer); ok {
+			return x.LeaderAnswer
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1083,6 +1103,15 @@ type Message_KeyScanReply struct {
 	KeyScanReply *KeyScanReply `protobuf:"bytes,112,opt,name=key_scan_reply,json=keyScanReply,proto3,oneof"`
 }
 
+type Message_LeaderQuery struct {
+	// A continuity.Query for a node, and its Answer. They travel only through relays, and reach no agent.
+	LeaderQuery []byte `protobuf:"bytes,140,opt,name=leader_query,json=leaderQuery,proto3,oneof"`
+}
+
+type Message_LeaderAnswer struct {
+	LeaderAnswer []byte `protobuf:"bytes,141,opt,name=leader_answer,json=leaderAnswer,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -1134,6 +1163,10 @@ func (*Message_FeedReply) isMessage_Body() {}
 func (*Message_KeyScan) isMessage_Body() {}
 
 func (*Message_KeyScanReply) isMessage_Body() {}
+
+func (*Message_LeaderQuery) isMessage_Body() {}
+
+func (*Message_LeaderAnswer) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -4143,7 +4176,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xa8\x12\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xf6\x12\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -4201,7 +4234,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"feed_reply\x18[ \x01(\v2\x1d.jubilee.message.v1.FeedReplyH\x00R\tfeedReply\x12?\n" +
 	"\bkey_scan\x18o \x01(\v2\".jubilee.message.v1.KeyScanRequestH\x00R\akeyScan\x12H\n" +
-	"\x0ekey_scan_reply\x18p \x01(\v2 .jubilee.message.v1.KeyScanReplyH\x00R\fkeyScanReplyB\x06\n" +
+	"\x0ekey_scan_reply\x18p \x01(\v2 .jubilee.message.v1.KeyScanReplyH\x00R\fkeyScanReply\x12$\n" +
+	"\fleader_query\x18\x8c\x01 \x01(\fH\x00R\vleaderQuery\x12&\n" +
+	"\rleader_answer\x18\x8d\x01 \x01(\fH\x00R\fleaderAnswerB\x06\n" +
 	"\x04body\"\xc7\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -4724,6 +4759,8 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_FeedReply)(nil),
 		(*Message_KeyScan)(nil),
 		(*Message_KeyScanReply)(nil),
+		(*Message_LeaderQuery)(nil),
+		(*Message_LeaderAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

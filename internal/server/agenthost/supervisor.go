@@ -168,8 +168,9 @@ func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 		}
 		reply = host.newNotOwnerRefusal(reply) // An agent does not know the leader.
 	}
-	if reply.QueueingMs = s.queueingMs.Load(); reply.QueueingMs > 0 {
-		reply.ClientCount = host.clients.getCount()
+	reply.QueueingMs = s.queueingMs.Load()
+	if clientCount := host.clients.getCount(); reply.QueueingMs > 0 || clientCount >= message.ManyClientCount {
+		reply.ClientCount = clientCount
 	}
 	host.routeReply(to, reply)
 }

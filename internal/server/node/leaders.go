@@ -64,15 +64,21 @@ func (n *Node) recordLeaders(ctx context.Context, store *storage.Node) {
 	}
 }
 
-// handleLeaderQuery answers with no leaders if it cannot read them. Agent nodes record none, since they check their leases themselves.
 func (n *Node) handleLeaderQuery(connection *transport.Connection, payload []byte) {
+	sendAnswer := func(answer []byte) { connection.Send(transport.ChannelLeaders, transport.Bytes(answer), 0) }
+	if err := n.answerLeaderQuery(payload, sendAnswer); err != nil {
+		connection.Refuse(err)
+	}
+}
+
+// answerLeaderQuery answers with no leaders if it cannot read them. Agent nodes record none, since they check their leases themselves.
+func (n *Node) answerLeaderQuery(payload []byte, sendAnswer func([]byte)) error {
 	query, err := continuity.DecodeValue[continuity.Query](payload)
 	if err == nil && int(query.Shard) >= len(n.leaders) {
 		err = fmt.Errorf("a leader query names shard %d of %d", query.Shard, len(n.leaders))
 	}
 	if err != nil {
-		connection.Refuse(err)
-		return
+		return err
 	}
 	current := n.getServedPosition(int(query.Shard)).GetLeader()
 	answer := continuity.Answer{Query: query, Current: current}
@@ -85,6 +91,7 @@ func (n *Node) handleLeaderQuery(connection *transport.Connection, payload []byt
 		for index, entry := range page.Entries {
 			answer.Recorded[index], _ = continuity.DecodeValue[continuity.Leader](entry.Value)
 		}
-		connection.Send(transport.ChannelLeaders, transport.Bytes(continuity.EncodeValue(answer)), 0)
+		sendAnswer(continuity.EncodeValue(answer))
 	})
+	return nil
 }

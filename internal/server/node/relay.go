@@ -10,6 +10,12 @@ import (
 type relayHandler struct{ node *Node }
 
 func (h relayHandler) HandleRequest(returnAddress uint64, request *message.Message) {
+	if query := request.GetLeaderQuery(); query != nil { // Every role may ask. An invalid query is no fault of the relay.
+		_ = h.node.answerLeaderQuery(query, func(answer []byte) {
+			h.node.relays.SendReply(returnAddress, &message.Message{Body: &message.Message_LeaderAnswer{LeaderAnswer: answer}})
+		})
+		return
+	}
 	if message.IsReply(request) { // Only agents answer an agent.
 		return
 	}
