@@ -92,7 +92,13 @@ func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isO
 // isOverloaded reports whether the calls at target may be refused. They wait at first, unless at least minNodeCount nodes are congested.
 func (h *Host) isOverloaded(target *gate, minNodeCount int, now time.Duration) bool {
 	return target.IsCongested(now) &&
-		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.countCongestedNodes(now) >= minNodeCount)
+		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.summarizeLoad(now).congestedCount >= minNodeCount)
+}
+
+// isOverloadGeneral reports whether most nodes, or the client itself, have recently refused calls. A few slow nodes of a large cluster
+// also refuse a large share of the calls, but shorter queues would then only lower the throughput of the others.
+func (h *Host) isOverloadGeneral(now time.Duration) bool {
+	return h.gate.hasRefused(now) || h.nodes.summarizeLoad(now).hasRefusingMajority
 }
 
 // reserveRoom adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
@@ -104,7 +110,7 @@ func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, 
 	}
 	now := h.getElapsed()
 	reserved, err := h.passGates(ctx, reserved, shards, arrivedAt, deadline-arrivedAt, now)
-	h.gate.severity.countCall(errors.Is(err, writer.ErrOverloaded), now)
+	h.gate.severity.countCall(errors.Is(err, writer.ErrOverloaded) && h.isOverloadGeneral(now), now)
 	return reserved, err
 }
 
@@ -117,6 +123,7 @@ func (h *Host) passGates(ctx context.Context, reserved []*node, shards []int, ar
 		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(timeout, now), now) &&
 			found.hasManyClients() && h.isOverloaded(&found.gate, maxAffectedNodeCount+1, now) {
 			h.shedder.extendShedding(timeout, now)
+			found.recordRefusal(now)
 			return reserved[:0], found.wrapError(shard, errShed)
 		}
 		if wait := found.estimateWait(1); wait > longestWait {
@@ -126,6 +133,7 @@ func (h *Host) passGates(ctx context.Context, reserved []*node, shards []int, ar
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
 		if h.shedder.tryShed(full, longestWait, timeout, h.isOverloaded(full, 1, now), now) {
+			full.recordRefusal(now)
 			full.evictOldCalls(getTimeoutClass(timeout))
 		} else {
 			h.shedder.waitingCount.Add(1)

@@ -193,6 +193,24 @@ func TestAdmittedCallsStayFastAtTwiceTheCapacity(t *testing.T) {
 	})
 }
 
+// Over a third of the calls need the saturated node, so the clients refuse a large share.
+func TestOneSaturatedNodeDoesNotLowerTheTargetsOfTheOthers(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 1000
+		m := newModel(t, 9, 4)
+		m.offerLoad(rate, baselineDuration, nil)
+		m.nodes[0].messageCost.Store(int64(4*baselineDuration) / int64(sumCounts(m.nodes[0].takeMessageCounts())))
+		m.offerLoad(rate, 6*time.Second, nil)
+		_, calls := m.offerLoad(rate, 2*time.Second, nil)
+		for _, client := range m.clients {
+			assert.InDelta(t, 1, client.host.gate.severity.getFactor(), 0)
+		}
+		m.group.Wait()
+		assert.Less(t, calls.getDoneShare(), 1-2*mildRefusedShare)
+	})
+}
+
 // The nodes repeatedly assume that their queueing is normal, and withdraw that.
 func TestLongOverloadDoesNotBecomeNormal(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)

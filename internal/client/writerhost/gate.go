@@ -31,6 +31,8 @@ type gate struct {
 	oldestCall atomic.Pointer[queuedCall]
 	// peakCall is the latest call that raised peakLength.
 	peakCall atomic.Pointer[queuedCall]
+	// refusingUntil is the time.Duration sheddingDuration after the latest refusal.
+	refusingUntil atomic.Int64
 
 	mutex sync.Mutex
 	window
@@ -86,6 +88,10 @@ func (g *gate) measureWait() time.Duration {
 	}
 	return 0
 }
+
+func (g *gate) recordRefusal(now time.Duration) { g.refusingUntil.Store(int64(now + sheddingDuration)) }
+
+func (g *gate) hasRefused(now time.Duration) bool { return int64(now) < g.refusingUntil.Load() }
 
 func (g *gate) isGrowing() bool {
 	peak := g.peakCall.Load()

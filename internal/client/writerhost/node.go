@@ -12,8 +12,8 @@ import (
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
-// countLifetime is how long a count of the congested nodes is reused.
-const countLifetime = 50 * time.Millisecond
+// summaryLifetime is how long a loadSummary is reused.
+const summaryLifetime = 50 * time.Millisecond
 
 // nodeKey identifies the shards that share their queues: those of one node on one server of the store.
 type nodeKey struct {
@@ -31,9 +31,7 @@ type node struct {
 // nodeTable holds the node that last served each shard. It is safe for concurrent use.
 type nodeTable struct {
 	byShard []atomic.Pointer[node]
-	// congestedCount is the result of countCongestedNodes until the time.Duration countExpiresAt.
-	congestedCount atomic.Int64
-	countExpiresAt atomic.Int64
+	summary atomic.Pointer[loadSummary]
 	// mutex serializes all changes. byKey holds every node that has served a shard.
 	mutex sync.Mutex
 	byKey map[nodeKey]*node
@@ -63,17 +61,35 @@ func (t *nodeTable) listNodes() []*node {
 	return slices.Collect(maps.Values(t.byKey))
 }
 
-// countCongestedNodes returns 0 unless they are more than a third of the nodes.
-func (t *nodeTable) countCongestedNodes(now time.Duration) int {
-	if expiresAt := t.countExpiresAt.Load(); int64(now) >= expiresAt && t.countExpiresAt.CompareAndSwap(expiresAt, int64(now+countLifetime)) {
-		nodes := t.listNodes()
-		congested := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.IsCongested(now) })
-		if 3*len(congested) <= len(nodes) {
-			congested = nil
-		}
-		t.congestedCount.Store(int64(len(congested)))
+// loadSummary describes all nodes that have served a shard.
+type loadSummary struct {
+	// congestedCount is 0 unless more than a third of the nodes are congested.
+	congestedCount      int
+	hasRefusingMajority bool
+	expiresAt           time.Duration
+	// isReplaced is set by the one caller that computes the next summary.
+	isReplaced atomic.Bool
+}
+
+// summarizeLoad returns a result that is up to summaryLifetime old.
+func (t *nodeTable) summarizeLoad(now time.Duration) *loadSummary {
+	if previous := t.summary.Load(); previous != nil && (now < previous.expiresAt || previous.isReplaced.Swap(true)) {
+		return previous
 	}
-	return int(t.congestedCount.Load())
+	nodes, next, refusingCount := t.listNodes(), &loadSummary{expiresAt: now + summaryLifetime}, 0
+	for _, n := range nodes {
+		if n.IsCongested(now) {
+			next.congestedCount++
+		}
+		if n.hasRefused(now) {
+			refusingCount++
+		}
+	}
+	if next.hasRefusingMajority = 2*refusingCount > len(nodes); 3*next.congestedCount <= len(nodes) {
+		next.congestedCount = 0
+	}
+	t.summary.Store(next)
+	return next
 }
 
 func (n *node) wrapError(shard int, err error) error {

@@ -1,6 +1,7 @@
 package writerhost
 
 import (
+	"jubilee.example/jubilee/internal/protocol/message"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -23,6 +24,8 @@ const (
 	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
 	// A call has time to wait while its timeout is queueingsPerTimeout times the queueing.
 	queueingsPerTimeout = 24
+	// crowdFactor multiplies all targets of a node with hundreds of clients. Their requests share packets only if they wait longer.
+	crowdFactor = 2
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
 	reportLifetime = 500 * time.Millisecond
 )
@@ -67,6 +70,9 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 		copy(n.transitTimes[1:], n.transitTimes[:])
 		n.transitTimes[0] = sample.Latency - sample.ServiceTime
 		n.transitTime.Store(int64(slices.Min(n.transitTimes[:])))
+	}
+	if sample.ClientCount >= message.ManyClientCount {
+		sample.Queueing, transitDelay, replyDelay = sample.Queueing/crowdFactor, transitDelay/crowdFactor, replyDelay/crowdFactor
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.
 		sample.Queueing = max(sample.Queueing, min(replyDelay/2, 2*sample.Queueing)) // The rest was an outage or a lost message.

@@ -29,6 +29,7 @@ func TestReplyChangesTheLimitByItsCostAndLoad(t *testing.T) {
 		"late without a queue":   {64, writer.LatencySample{Latency: time.Hour}, 1},
 		"54 ms, 64 requests":     {64, writer.LatencySample{Queueing: 54 * time.Millisecond}, 0.25},
 		"60 ms, 2000 requests":   {2000, writer.LatencySample{Queueing: 60 * time.Millisecond}, -0.5},
+		"108 ms, many clients":   {64, writer.LatencySample{Queueing: 108 * time.Millisecond, ClientCount: 64}, 0.25},
 		"long queue":             {64, writer.LatencySample{Queueing: time.Hour}, -0.9},
 		"long queue, 2 requests": {2, writer.LatencySample{Queueing: time.Hour}, 0},
 		"refused":                {64, writer.LatencySample{IsRefused: true}, -0.9},
