@@ -98,3 +98,9 @@ The test now waits until that node serves a shard, and then makes the same asser
 | `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | It is expected to pass, and writes for 15 s instead of 10. It fails without the fix. |
 | `TestSnapshotRoundsCarryTheChangesAcrossMerges`, `TestSnapshotRoundReadsABoundedNumberOfFlushes`, and the engine's crash test | They install each round, since a writer has only one. |
 | The oracle of the store's simulation | It also recognizes a given-up disk by its history ID. Seed 266 starts two histories within 0.5 s, closer than the distance of generations by which it told them apart. |
+
+## With [many clients at full load](many-clients-at-full-load.md)
+
+| Test | Change |
+|---|---|
+| `TestClientUsesRelaysOnlyWhileItSendsManyRequestsOrNodesAreBusy` | Its steps are 10 s apart, the least time on relays. A very small client of busy nodes must now use relays. |

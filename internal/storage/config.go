@@ -81,6 +81,8 @@ type Config struct {
 	// OnHandoverPlanned, if set, is called 15 ticks before a handover that is not urgent, of a shard for which
 	// TakeRequestCount has reported requests. The handover may be canceled. It must not block.
 	OnHandoverPlanned func(shard int)
+	// IsReadyForHandover, if set, delays such a handover by up to 45 further ticks while it returns false. It must not block.
+	IsReadyForHandover func(shard int) bool
 	// OnDirectoryEmptied, if set, is called when the running node has claimed DataDirectory again after the loss of its
 	// contents. The caller then writes its own files there again. It must not block.
 	OnDirectoryEmptied func()

@@ -26,6 +26,16 @@ func TestLeaderServesBetweenTheAnnouncementAndTheHandover(t *testing.T) {
 	})
 }
 
+func TestPlannedHandoverWaitsForTheAgentButNotForever(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.nodes[1].incarnation.config.IsReadyForHandover = func(int) bool { return false }
+		s.announceReturn()
+		s.runForDuration((noticeTicks + maxReadinessTicks - 2) * simulatedTick)
+		require.True(s.t, s.nodes[1].getStatus().IsReadyLeader)
+		s.runUntil("node 1 leads", handoverTicks*simulatedTick, func() bool { return s.nodes[0].getStatus().IsReadyLeader })
+	})
+}
+
 func TestPlannedHandoverToASilentReplicaIsCanceled(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
 		s.announceReturn()

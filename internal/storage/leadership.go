@@ -12,8 +12,8 @@ const (
 	// A handover waits up to drainTicks for the requests in progress, and is abandoned after handoverTicks.
 	drainTicks    = 4
 	handoverTicks = drainTicks + electionTicks + heartbeatTicks
-	// noticeTicks is the time from Config.OnHandoverPlanned to the handover.
-	noticeTicks = 15
+	// noticeTicks is the time from Config.OnHandoverPlanned to the handover. Config.IsReadyForHandover adds up to maxReadinessTicks.
+	noticeTicks, maxReadinessTicks = 15, 45
 	// handoverRetryTicks separates the attempts of one leader, since each one interrupts service.
 	handoverRetryTicks = 10 * electionTicks
 	// stableTicks is how long the preferred replica must be a healthy follower before it asks to lead.
@@ -146,6 +146,10 @@ func (r *replica) planHandover(successor NodeID) {
 func (r *replica) startPlannedHandover() {
 	l := r.leadership
 	if l.plannedSuccessor == 0 || r.incarnation.tickCount < l.plannedTick {
+		return
+	}
+	isReady := r.incarnation.config.IsReadyForHandover
+	if isReady != nil && r.incarnation.tickCount < l.plannedTick+maxReadinessTicks && !isReady(int(r.shard)) {
 		return
 	}
 	if peer := r.findPeer(l.plannedSuccessor); peer != nil && peer.isVoter && r.getSuccessorMatch(peer) > 0 && !r.isSendingSnapshot() {

@@ -113,14 +113,21 @@ func (b *loadBalancer) handleTick() {
 	b.hasReturnedPeer = slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.hasJustReturned && (peer.isEligible || isCatchingUp) })
 	b.addSample(loadPoint{b.sampleRequestRate(time.Now()), delay}, peers)
 	b.isSlow.Store(b.slowPoint.delay != 0 || !b.isEligible)
+	hasPlannedHandover := b.hasPlannedHandover()
 	//mutation:leaders.evacuation skip
 	b.evacuateAvoidedLeaders()
-	for b.requestRate > 0 && b.moveLeader() { //nolint:revive // The condition does the work.
+	for !hasPlannedHandover && b.requestRate > 0 && b.moveLeader() { //nolint:revive // The condition does the work.
 	}
 }
 
 // isUnfit reports whether the node gives up all its shards, and asks for none.
 func (b *loadBalancer) isUnfit() bool { return b.isDegraded || b.readHealth.isUnfit }
+
+// hasPlannedHandover reports whether the samples do not yet show the effect of the previous moves.
+func (b *loadBalancer) hasPlannedHandover() bool {
+	isPlanned := func(r *replica) bool { return r.leadership != nil && r.leadership.plannedSuccessor != 0 }
+	return slices.ContainsFunc(b.incarnation.checkpointOrder, isPlanned)
+}
 
 func (b *loadBalancer) followLinkQuality() {
 	if countSegments := b.incarnation.config.CountSegments; countSegments != nil {
@@ -187,7 +194,7 @@ func (b *loadBalancer) evacuateAvoidedLeaders() {
 		if len(recipients) > 0 {
 			recipient := chooseRecipient(recipients, r.preference.preferred)
 			recipient.peerLoad.addedRate += r.leadership.requestRate + 1 // Idle shards are spread too.
-			if b.isUnfit() {
+			if b.readHealth.isUnfit {
 				r.startHandover(recipient.peer)
 			} else {
 				r.planHandover(recipient.peer)
@@ -206,7 +213,7 @@ func chooseRecipient(recipients []*peerSession, preferred NodeID) *peerSession {
 	})
 }
 
-// moveLeader starts the handover that the policy selects, and reports whether there is one.
+// moveLeader plans the handover that the policy selects, and reports whether there is one.
 func (b *loadBalancer) moveLeader() bool {
 	var moves []leaderMove
 	var replicas []*replica
@@ -229,11 +236,7 @@ func (b *loadBalancer) moveLeader() bool {
 		"shard_id", replicas[index].shard, "peer_node_id", recipients[index], "shard_request_rate", int(move.shardRate),
 		"request_rate", int(b.requestRate), "peer_request_rate", int(move.getRecipientRate()),
 		"delay", b.delay, "peer_delay", move.recipient.delay)
-	if b.slowPoint.delay != 0 {
-		replicas[index].startHandover(recipients[index])
-	} else {
-		replicas[index].planHandover(recipients[index])
-	}
+	replicas[index].planHandover(recipients[index])
 	return true
 }
 

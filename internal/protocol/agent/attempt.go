@@ -41,7 +41,7 @@ type attemptState struct {
 	isSingleShard bool
 	// requiredSequencer, unless it is 0, is in every reply of this agent for the versions (N7).
 	requiredSequencer uint64
-	// timeoutExtension is that of the agent when the attempt arrived.
+	// timeoutExtension is what a slow store or slow commits added to the timeouts when the attempt arrived.
 	timeoutExtension time.Duration
 	// hasReplied reports that the attempt's writer is no longer waiting for this agent, since repliedAt.
 	hasReplied bool
@@ -86,7 +86,8 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 		//mutation:T3.statusShard replace decoded.ID.GetShard(a.config.ShardCount) => a.config.Shard
 		attempt = &attemptState{Attempt: decoded, encoded: encoded, statusShard: decoded.ID.GetShard(a.config.ShardCount)}
 		attempt.versions, attempt.prepares = attempt.inlineVersion[:0], attempt.inlinePrepare[:0]
-		attempt.timeoutExtension = a.getTimeoutExtension()
+		// Aborting the slowest attempts of a busy cluster would add their retries to its load.
+		attempt.timeoutExtension = max(a.getTimeoutExtension(), min(a.locks.getSlowCommitLatency()-a.config.OrphanTimeout, a.config.OrphanTimeout))
 		a.attempts.addValue(hashAttempt(decoded), attempt)
 		attempt.reviewNumber = a.reviewQueue.pushValue(attempt, a.now)
 	}
@@ -125,6 +126,9 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp, boun
 	a.forwarder.retainOutcome(attempt, commitTs)
 	if commitTs != 0 && attempt.hasReplied {
 		a.locks.observeCommitLatency(attempt)
+	}
+	if attempt.requiredSequencer != 0 {
+		a.orderPolicy.recordOutcome(commitTs != 0, a.now)
 	}
 	for _, v := range attempt.versions {
 		prefetch.LoadObject(v.key)
@@ -200,10 +204,14 @@ func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
 	return timeout
 }
 
-// scaleOrphanTimeout gives the first three attempts the same timeout, so that a crash in an ordinary
-// retry settles as fast.
 func (s *attemptState) scaleOrphanTimeout(timeout time.Duration) time.Duration {
-	return scaleTimeout(timeout, max(s.Number, 3)-2) + s.timeoutExtension
+	return scaleLaterTimeout(timeout, s.Number) + s.timeoutExtension
+}
+
+// scaleLaterTimeout gives the first three attempts the same timeout, so that a crash in an ordinary
+// retry settles as fast.
+func scaleLaterTimeout(timeout time.Duration, attemptNumber uint32) time.Duration {
+	return scaleTimeout(timeout, max(attemptNumber, 3)-2)
 }
 
 // scaleTimeout doubles timeout for each attempt after the first, so that a slow writer succeeds eventually.

@@ -87,8 +87,9 @@ func (r *prepareRequest) chooseSequencer() {
 	//mutation:N7.earlierReply true 2 of 2
 	isNew := attempt.requiredSequencer == 0 && !attempt.hasReplied
 	isContended := func(pin keyPin) bool { return len(pin.key.undecided) > 0 }
+	isPromising := tickets.CanRequireOrder() && r.agent.now >= r.agent.orderPolicy.pausedUntil
 	//mutation:N7.accepts true 1 of 4
-	if r.body.AcceptsSequencer && isNew && tickets.CanRequireOrder() && slices.ContainsFunc(r.pins, isContended) {
+	if r.body.AcceptsSequencer && isNew && isPromising && slices.ContainsFunc(r.pins, isContended) {
 		r.agent.countPath(pathOrderRequired)
 		attempt.requiredSequencer = tickets.GetSequencer()
 	}

@@ -36,6 +36,12 @@ func (t *lockTable) getBlockerTimeout() time.Duration {
 	return max(t.config.MinBlockerTimeout, 4*t.commitLatency)
 }
 
+// getSlowCommitLatency returns a multiple of the mean commit latency that few attempts exceed.
+func (t *lockTable) getSlowCommitLatency() time.Duration {
+	const slowCommitFactor = 5
+	return slowCommitFactor * t.commitLatency
+}
+
 // getStallTimeout returns how long a transaction may block others before it counts as dead or stalled.
 func (t *lockTable) getStallTimeout() time.Duration {
 	return blockerTimeoutsPerStall * t.getBlockerTimeout()

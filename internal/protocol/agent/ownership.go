@@ -14,8 +14,8 @@ import (
 const activeCeilingLookaheads = 10
 
 // handoverLookaheadDivisor shortens CeilingLookahead and GuardWindow before a planned handover. The successor's clock starts at
-// the ceiling (O1), and a jump beyond GuardWindow expires the guards of all shards. journal/handover.md has the measurements.
-const handoverLookaheadDivisor = 4
+// the ceiling (O1), and a jump aborts attempts on all shards. journal/handover.md has the measurements.
+const handoverLookaheadDivisor = 16
 
 // maxCeilingExtension bounds, in units of CeilingLookahead, what a slow store adds to the ceiling.
 const maxCeilingExtension = 8
@@ -43,10 +43,15 @@ type ownership struct {
 	shardWriteDurations [2]time.Duration
 }
 
-// ExpectHandover lets the clock approach the ceiling, because another agent is to take the shard within CeilingLookahead.
-func (a *Agent) ExpectHandover() {
+// ExpectHandover lets the clock approach the ceiling, because another agent is to take the shard. It returns the time after which
+// that hardly moves the clocks.
+func (a *Agent) ExpectHandover() (delay time.Duration) {
 	a.updateTime()
-	a.handoverEndsAt = a.now + a.config.CeilingLookahead*3/2
+	if ceilingTs := a.proposedShard.GetCeilingTs(); ceilingTs > a.clock.Read() {
+		delay = a.clock.GetTimeUntil(ceilingTs) - a.getCeilingExtension()
+	}
+	a.handoverEndsAt = a.now + max(delay, a.config.CeilingLookahead) + a.config.CeilingLookahead/2
+	return max(delay-2*a.config.CeilingLookahead/handoverLookaheadDivisor, 0)
 }
 
 func (o *ownership) scaleLookahead(lookahead time.Duration) time.Duration {
@@ -56,9 +61,14 @@ func (o *ownership) scaleLookahead(lookahead time.Duration) time.Duration {
 	return lookahead
 }
 
-// getGuardEndTs returns the maxCommitTs of a new guard. Before a handover, it stays within the ceiling if that leaves a short window.
-func (o *ownership) getGuardEndTs(attemptNumber uint32) hlc.Timestamp {
-	endTs := o.clock.Read() + hlc.ConvertDuration(scaleTimeout(o.config.GuardWindow, attemptNumber)+o.getTimeoutExtension())
+// getGuardEndTs returns the maxCommitTs of a new guard. It lasts for expectedDuration if the ceiling already covers that.
+// Before a handover, it stays within the ceiling if that leaves a short window.
+func (o *ownership) getGuardEndTs(attemptNumber uint32, expectedDuration time.Duration) hlc.Timestamp {
+	// A window beyond the orphan timeout would only raise the ceiling.
+	window := min(scaleTimeout(o.config.GuardWindow, attemptNumber),
+		max(scaleLaterTimeout(o.config.OrphanTimeout, attemptNumber), o.config.GuardWindow))
+	endTs := max(o.clock.Read()+hlc.ConvertDuration(window+o.getTimeoutExtension()),
+		min(o.clock.Read()+hlc.ConvertDuration(expectedDuration), o.storedShard.CeilingTs))
 	if o.now >= o.handoverEndsAt {
 		return endTs
 	}

@@ -217,7 +217,8 @@ func (r *prepareRequest) executeKeys() {
 	r.chooseSequencer()
 	r.extendTimeouts()
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
-	guardEndTs := a.getGuardEndTs(r.attempt.Number) // C4: the reply has one bound for all guards, and addVersion moves the clock.
+	// C4: the reply has one bound for all guards, and addVersion moves the clock.
+	guardEndTs := a.getGuardEndTs(r.attempt.Number, a.locks.getSlowCommitLatency())
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {

@@ -28,7 +28,7 @@ type StateMachine interface {
 	Receive(from agent.Address, m *message.Message)
 	Flush() time.Duration
 	IsReady() bool
-	ExpectHandover()
+	ExpectHandover() time.Duration
 	StopServing()
 	Err() error
 	GetResolvedState() *record.ResolvedState

@@ -78,10 +78,16 @@ func (h *Host) ExpectHandover(shard int) {
 	if started := h.supervisors[shard].Load(); started != nil {
 		started.postCall(func() {
 			if started.agent != nil {
-				started.agent.ExpectHandover()
+				started.handoverAt.Store(new(time.Now().Add(started.agent.ExpectHandover())))
 			}
 		})
 	}
+}
+
+// IsReadyForHandover reports whether the delay that the agent of shard has requested in ExpectHandover has passed.
+func (h *Host) IsReadyForHandover(shard int) bool {
+	started := h.supervisors[shard].Load()
+	return started == nil || started.handoverAt.Load() == nil || !time.Now().Before(*started.handoverAt.Load())
 }
 
 // TakeMessageCount returns the number of messages that the agent of shard has received since the last call.

@@ -70,7 +70,7 @@ func (a *fakeAgent) GetBacklog() agent.Backlog {
 
 func (a *fakeAgent) IsReady() bool                                   { return true }
 func (a *fakeAgent) StopServing()                                    {}
-func (a *fakeAgent) ExpectHandover()                                 {}
+func (a *fakeAgent) ExpectHandover() time.Duration                   { return 0 }
 func (a *fakeAgent) PrefetchLookups(agent.Address, *message.Message) {}
 func (a *fakeAgent) Err() error                                      { return a.err }
 func (a *fakeAgent) GetResolvedState() *record.ResolvedState         { return a.resolvedState }

@@ -26,7 +26,7 @@ const agentsPerSkippedCollection, maxSkippedCollections = 32, 9
 const noDeadline = time.Duration(math.MaxInt64)
 
 // supervisor holds the successive agents of one shard between StartAgent and StopAgent, and is their
-// agent.Environment. Except for the first six, only its task uses its fields.
+// agent.Environment. Except for the first seven, only its task uses its fields.
 type supervisor struct {
 	shard        int
 	host         *Host
@@ -35,6 +35,8 @@ type supervisor struct {
 	messageCount atomic.Uint64
 	// queueingMs is the estimate of meter at the latest iteration.
 	queueingMs atomic.Uint32
+	// handoverAt is nil, or the end of the delay that the latest ExpectHandover has returned.
+	handoverAt atomic.Pointer[time.Time]
 
 	events  []event
 	elapsed time.Duration

@@ -252,6 +252,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		OnDirectoryEmptied:    n.membership.reportCacheLoss,
 		CompleteRetainedCopy:  newCacheWriter(placement), // A later table may be of the history that has abandoned the copy.
 		OnHandoverPlanned:     n.agents.ExpectHandover,
+		IsReadyForHandover:    n.agents.IsReadyForHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
 		CountSegments:         n.countRaftSegments,
 		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),
