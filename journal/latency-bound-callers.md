@@ -25,7 +25,7 @@ A round has five shards on average and waits for the slowest, so its time in the
 
 **The floor.** A commit has eight hops and two syncs, and a read four hops. A hop between polling threads takes about 25 µs, and six writers on this disk get 0.42 ms per sync. That is 1.0 and 0.1 ms.
 But 32 callers load the loops, and then a hop takes 250 to 400 µs: it waits for the rest of the sender's cycle and of the receiver's. A transaction takes about 600 µs of the six loops, so they saturate near 10,000/s with batches of this size.
-PostgreSQL's 11,400/s are therefore above the floor of one loop per node.
+PostgreSQL's 11,400/s are therefore beyond one loop thread per node.
 
 ## Design
 
@@ -35,8 +35,9 @@ This also covers the callers of a coordinator. The time between a result and the
 
 **The node follows the majority.** If three quarters of its frames come from such clients, its loop has no interval for 200 ms, and polls for 600 µs after each cycle. Relayed requests do not count as flagged.
 
+- Above half a core of work, a *second driver* polls and runs cycles too, if the node has more than two cores. Input then seldom waits for a cycle in progress. Overlapping cycles do that too, but wake a thread for each.
 - A saturated loop has no idle time to spend, and keeps its intervals.
-- Polling ends while it loses more than 5% of the time to other threads, because a thread that sleeps gets its core back sooner.
+- Polling ends while it loses more than 10% of the time to other threads, because a thread that sleeps gets its core back sooner.
 - An open loop with evenly spaced arrivals also has a low variance. It gets the lower latency, and costs the CPU of an unpaced loop.
 
 ## Each change by itself
@@ -60,3 +61,19 @@ Switches in one running cluster, three rounds of 1 s. Cells are medians. CPU is 
 | For 1 ms | 1,105 | 5,113 + 844 | 1.45; 0.28 |
 
 8b23ec4e took 5,400 µs on the nodes for that caller. [Two earlier attempts](cycle-pacing.md#what-did-not-help) at polling had gained nothing. I did not find out why.
+
+The next series ran on a slower VM, where 8b23ec4e did 4,832/s with 32 callers.
+
+| 32 callers | Transactions/s | CPU | Commit; read p50, ms |
+|---|---|---|---|
+| The flag is ignored | 4,754 | 836 + 269 | 8.9; 3.7 |
+| No interval, and polling | 6,420 | 1,051 + 341 | 6.4; 2.4 |
+| That, but the client does not poll | 6,306 | 954 + 250 | 6.7; 2.5 |
+| That, and the client's driver first lets the woken callers run (kept) | 6,965 | 913 + 257 | 6.0; 2.3 |
+| That, and cycles overlap from half a core | 6,723 | 1,616 + 373 | 6.6; 2.4 |
+| That, and a cycle starts the sync and sends before the agents run | 6,645 | 1,099 + 353 | 6.5; 2.4 |
+| That, and no lazy follower | 6,776 | 1,419 + 323 | 6.4; 2.5 |
+| **That, and a second driver** (kept) | **9,231** | 1,128 + 288 | 4.8; 1.6 |
+| That, and three drivers | 8,466 | 1,510 + 298 | 5.3; 1.8 |
+
+Each "that" is the second row. With 128 callers, the first, second and eighth variants did 12,293, 14,196 and 17,789/s.

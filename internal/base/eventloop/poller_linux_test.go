@@ -25,6 +25,47 @@ func TestNoInputIsMissed(t *testing.T) {
 	})
 }
 
+// The first task blocks the driver, and nothing replaces it.
+func TestSecondDriverReadsInputDuringACycleAndEndsWhenIdle(t *testing.T) {
+	loop := newPollingLoop(t, true)
+	loop.DisableWatchdog()
+	descriptor, err := unix.Eventfd(0, 0)
+	require.NoError(t, err)
+	defer unix.Close(descriptor)
+	reads := make(chan struct{}, 1)
+	unwatch, err := loop.Watch(descriptor, loop.NewTask(Receive, func() { reads <- struct{}{} }))
+	require.NoError(t, err)
+	defer unwatch()
+	results := make(chan bool)
+	blocker := func() {
+		_, _ = unix.Write(descriptor, binary.NativeEndian.AppendUint64(nil, 1))
+		select {
+		case <-reads:
+			results <- true
+		case <-time.After(stallTimeout): // A busy host can delay the input beyond maxSecondDriverIdleTime.
+			results <- false
+		}
+	}
+	hasSecondDriver := func() bool {
+		loop.mutex.Lock()
+		defer loop.mutex.Unlock()
+		return loop.latency.hasSecondDriver
+	}
+	require.Eventually(t, func() bool {
+		loop.mutex.Lock()
+		loop.spareCoreCount, loop.pacing.utilization, loop.pacing.cycleStartedAt, loop.latency.lostShare = 1, 0.7, loop.getElapsed(), 0
+		loop.mutex.Unlock()
+		loop.PreferLatency()
+		loop.NewTask(Execute, blocker).Schedule()
+		if <-results {
+			return true
+		}
+		<-reads
+		return false
+	}, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return !hasSecondDriver() }, 10*time.Second, time.Millisecond)
+}
+
 // newPollingLoop returns a Loop that has a poller.
 func newPollingLoop(t *testing.T, mayBlockThread bool) *Loop {
 	loop := New(tuning.Values{SlackPercent: 99})
