@@ -34,3 +34,6 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 | [Service credentials](service-credentials.md), A1 to A5 | Sound. A denial of a delegated attempt asks for its abort, and a revocation then leaves the outcome unknown. A feed's ID admits only the actions of its pins. |
 | [Installed rounds](bug-slow-rebuild-never-ends.md) | Sound, also if the log advances between two rounds, or the first is one chunk. |
 | [Key scans](key-scan.md), S13 | Sound. A record that a late CAS recreates has only a version, so a read decides it. |
+| The detection of such copies | Sound. The same steps then gave a gap and a new base. |
+| [Trims of newer runs](bug-larger-overwrite-set-fills-disk.md) | Sound. An incremental snapshot that includes a run includes all newer ones. |
+| The [lost completion](bug-ring-completion-lost.md) of io_uring | **I missed this hang** in the review above. The fix is sound. |
