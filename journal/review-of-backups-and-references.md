@@ -37,3 +37,7 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 | The detection of such copies | Sound. The same steps then gave a gap and a new base. |
 | [Trims of newer runs](bug-larger-overwrite-set-fills-disk.md) | Sound. An incremental snapshot that includes a run includes all newer ones. |
 | The [lost completion](bug-ring-completion-lost.md) of io_uring | **I missed this hang** in the review above. The fix is sound. |
+| [Descending pages](descending-pages.md) | Sound. A later write of the page raises even a version that omits other names. |
+| [Segments as deltas](feed-segment-deltas.md) | Sound, also for a source that the same entry writes, or that a follower has only as a patch. |
+| [Handovers, guards and relayed queries](many-clients-at-full-load.md) | Sound. A repeated Prepare can now get a shorter guard, but the earlier guard stays. No test sends a leader query from a client through a relay to a node. |
+| [Idle agents](quiescent-shards.md#idle-agents), [slow reads](bug-slow-reads-keep-leader.md), and the rates of a catch-up | They change no rule. |
