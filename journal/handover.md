@@ -43,6 +43,8 @@ The simulator announces handovers at random.
 
 A second run of the last column had 55 / 178 ms in the first row, and a p99 of 86 ms in the second of a handover, against 82 ms otherwise.
 
+[Under the full load](many-clients-at-full-load.md), the remaining jump still aborted thousands of attempts. A handover now waits until there is none, also off a slow node.
+
 ## Not done
 
 - **Announcing every handover.** A slow node would be left 0.75 s later, and the balancer's steps were tuned without that delay. It and a closing node hand over several shards at once, which share one jump.

@@ -44,3 +44,29 @@ Only durations and routes change. Safety depends on none of them: a guard still 
 
 **Wrong guesses.** The windows of small clients looked guilty on one machine, where a run without them failed 0% instead of 20%. On separate machines that failed 45%: they do prevent a collapse.
 Extending the ceiling along with the guards made each takeover worse. And the first announcements still caused 6,000 retries each, which led to the retried guards.
+
+## Result
+
+42 other VMs, of which fewer were starved. Both builds have the [pacing of packets](packet-pacing.md), which the first cluster lacked. The later build ran first, and the parent after a restart of all nodes. The runs are unchecked, and count from the clients' first call.
+
+| Load | Parent: latency; failed | With the changes |
+|---|---|---|
+| `boards`, 31,500/s, 80 clients | 121/395; 0 | 89/230 and 95/237; 0 |
+| `boards`, 63,000/s, 80 clients | 177/640; 0 | 145/433; 0 |
+| `boards`, 31,500/s, 1,008 new clients | 204/1,168; 0.010% | 186/480 and 193/518; 0 |
+| `commits`, 31,500/s, 1,008 clients | 426/3,737; **2.6%** | 236/922 and 225/999; 0 |
+| `boards`, 63,000/s, 1,008 clients | | 455/4,065; **3.3%** |
+| `boards`, 160,000/s, 80 clients | | 457/4,069; 47% |
+
+The parent's rows show that better VMs and the pacing explain much of the difference from the first cluster. The changes were not measured one by one on these VMs.
+In 30 handovers no agent's clock advanced by more than 30 ms at once. After their first 4 s, the 1,008 clients dialled at most 150 times per second.
+
+## Not reached
+
+- **Far above the peak, goodput on 42 machines is 44 to 76% of it.** The first seconds at 160,000/s completed 117,000/s. That fell to 52,000, and had recovered to 89,000 after 10 s, with severity at 4 and a mean report of 16 ms.
+  Reads restarted because their states were gone, and synchronized rounds paused 60,000 writes per second.
+- **Clocks still jump** after an election, and once did so in that overload without a takeover. I suspect C2, which moves the clock to the maxCommitTs of a version whose status shard is silent for 0.5 s.
+  Waiting instead would stop a hot list for over a second.
+- 1,008 clients at twice the full load fail by timeouts before they refuse much. That is the price of their higher targets.
+- Every client still dials a node that is silent for a second, and before `upgrade finalize` each new leader.
+- In the overloads of 80 clients, early copies (Q9) added about 3 to 5% to the requests, on a network without injected loss.

@@ -67,5 +67,6 @@ var recoveryMutations = []mutation{
 	{name: "knownCommit.log", detector: "TestLogIsComparedWithACommitOfAnEarlierConfiguration", testPackage: storagePackage},
 	{name: "knownCommit.laterIndex", detector: "TestLaterCommitOfAnEarlierConfigurationIsNoFork", testPackage: storagePackage},
 	{name: "knownCommit.file", detector: "TestKnownCommitOutlastsARestartOfAllNodes", testPackage: storagePackage},
+	{name: "knownCommit.relayedAnswer", detector: "TestClientOfARelayLearnsTheEarlierLeaders", testPackage: nodePackage},
 	{name: "knownCommit.storedLeaders", detector: "TestStoredLeadersExposeALostCommitOfAnEarlierTerm", testPackage: nodePackage},
 }
