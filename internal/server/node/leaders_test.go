@@ -19,12 +19,12 @@ import (
 func TestClientOfARelayLearnsTheEarlierLeaders(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
-	c, shard := startTestCluster(t, false), record.GetKeyShard("card", testShardCount)
-	c.commitValue("card", "saved")
+	c, shard := startTestCluster(t, false), record.GetKeyShard("board", testShardCount)
+	c.commitValue("board", "saved")
 	forked := c.router.GetEvidence(shard)
 	forked.LeaderID++
 	time.Sleep(2 * leaderRetryInterval)
-	leader := c.getLeader("card")
+	leader := c.getLeader("board")
 	require.NoError(t, c.admin.WaitUntilStoppable(c.ctx, []topology.NodeID{leader}))
 	c.restartInDirectory(c.directory, leader)
 
@@ -35,7 +35,7 @@ func TestClientOfARelayLearnsTheEarlierLeaders(t *testing.T) {
 		var err error
 		c.router, err = router.NewClient(&relayed, c, nil)
 		require.NoError(t, err)
-		require.Equal(t, "saved", c.readValue("card"))
+		require.Equal(t, "saved", c.readValue("board"))
 		transporttest.WaitUntil(t, "the lookup has ended", func() bool {
 			err = c.router.VerifyPosition(forked)
 			return !errors.Is(err, router.ErrLookupPending)
