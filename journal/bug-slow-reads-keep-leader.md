@@ -43,6 +43,7 @@ Three nodes with 9 shards and caches of 12 MiB, checked load of 30 transactions/
 
 **That last run found a flaw.** When the fault ended, the reports expired at different times, and two nodes counted as unfit for 0.5 s. A handover now needs a new slow probe.
 
-**Limits.** A disk with reads under 50 ms keeps its leaders. The node logs the handover, but `status` still shows it as `ok`.
+**Limits.** If reads stall for 2.5 s on all nodes, the older rule for stalls keeps moving the leaders. A test with 900 ms per read found that on 32 cores, whose 8 loaders queue for the disk; the tests now fix that number.
+A disk with reads under 50 ms keeps its leaders. The node logs the handover, but `status` still shows it as `ok`.
 
 **Tests.** `TestLeaderWithSlowReadsHandsOverUntilTheyAreFast`, `TestLeaderStaysIfAllDisksHaveSlowReads` and `TestShardOfANodeWithSlowReadsMovesToTheOnlyFastDisk`, with the mutations `slowReads.*`.

@@ -139,6 +139,8 @@ type Config struct {
 	wrapWorker func(lifetime context.Context, work func() error) func() error
 	// mergesDuringRecovery keeps a simulation deterministic. A delayed merge would flush at a time that its seed does not decide.
 	mergesDuringRecovery bool
+	// loaderCount, unless it is 0, makes the concurrency of disk reads in a test independent of the machine.
+	loaderCount int
 }
 
 func (c *Config) applyDefaults() {

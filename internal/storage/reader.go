@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (r *replica) queueDiskRead(waiting *request) {
 
 func (inc *incarnation) startReaders() {
 	inc.startWorker(func() error { return inc.readProber.runProbes(inc) })
-	for range (cores.GetCount() + coresPerLoader - 1) / coresPerLoader {
+	for range cmp.Or(inc.config.loaderCount, (cores.GetCount()+coresPerLoader-1)/coresPerLoader) {
 		inc.startWorker(inc.runLoader)
 	}
 	for range scannerCount {

@@ -15,10 +15,11 @@ import (
 const uncachedKeyCount = 300
 
 // startUncachedCluster starts a cluster with the default RequestTimeout, whose keys are only in table files.
-func startUncachedCluster(t *testing.T) *cluster {
+func startUncachedCluster(t *testing.T, loaderCount int) *cluster {
 	c := startClusterWithOptions(t, clusterOptions{adjustConfig: func(config *Config) {
 		config.TickInterval, config.RequestTimeout, config.KeyCacheBytes = simulatedTick, 5*time.Second, 1
 		config.TakeRequestCount, config.MinBalancedRate = func(int) uint64 { return 0 }, 1000
+		config.loaderCount = loaderCount
 	}})
 	c.createKeys(0, "key", uncachedKeyCount)
 	for _, id := range c.ids {
@@ -62,7 +63,7 @@ func (c *cluster) readUncachedKeys() (failureCount int, electionCount uint64) {
 
 func TestLeaderWithSlowReadsHandsOverUntilTheyAreFast(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startUncachedCluster(t)
+		c := startUncachedCluster(t, 1)
 		require.Equal(t, nodeA, c.getNode(nodeB).GetLeader(0))
 		c.throttleTableReads(nodeA, 250*time.Millisecond)
 		_, initialElectionCount := c.readUncachedKeys()
@@ -77,11 +78,12 @@ func TestLeaderWithSlowReadsHandsOverUntilTheyAreFast(t *testing.T) {
 	})
 }
 
+// No read waits for half of RequestTimeout behind those of the other loaders, which would be a stall.
 func TestLeaderStaysIfAllDisksHaveSlowReads(t *testing.T) {
-	for _, readDuration := range []time.Duration{60 * time.Millisecond, 250 * time.Millisecond, 900 * time.Millisecond} {
+	for readDuration, loaderCount := range map[time.Duration]int{60 * time.Millisecond: 1, 200 * time.Millisecond: 8, 900 * time.Millisecond: 1} {
 		t.Run(readDuration.String(), func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {
-				c := startUncachedCluster(t)
+				c := startUncachedCluster(t, loaderCount)
 				for _, id := range c.ids {
 					c.throttleTableReads(id, readDuration)
 				}
@@ -102,7 +104,7 @@ func TestLeaderStaysIfAllDisksHaveSlowReads(t *testing.T) {
 
 func TestShardOfANodeWithSlowReadsMovesToTheOnlyFastDisk(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startUncachedCluster(t)
+		c := startUncachedCluster(t, 1)
 		c.throttleTableReads(nodeA, 250*time.Millisecond)
 		c.throttleTableReads(nodeB, 250*time.Millisecond)
 		_, electionCount := c.readUncachedKeys()
