@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"jubilee.example/jubilee/internal/cluster/access"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -14,7 +16,7 @@ import (
 
 // AddCredential stores credential in the placement table.
 func (c *Client) AddCredential(ctx context.Context, credential *topologypb.Credential) error {
-	return c.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_AddCredential{AddCredential: credential}})
+	return c.changeCredentials(ctx, &topologypb.Change{Body: &topologypb.Change_AddCredential{AddCredential: credential}})
 }
 
 // ListCredentials returns those of the controller's table.
@@ -24,7 +26,16 @@ func (c *Client) ListCredentials(ctx context.Context) ([]*topologypb.Credential,
 }
 
 func (c *Client) removeCredential(ctx context.Context, id uint64) error {
-	return c.ChangeMembership(ctx, &topologypb.Change{Body: &topologypb.Change_RemoveCredential{RemoveCredential: id}})
+	return c.changeCredentials(ctx, &topologypb.Change{Body: &topologypb.Change_RemoveCredential{RemoveCredential: id}})
+}
+
+// changeCredentials names the cause of a refusal by a controller of release 0.4.0, which does not know change.
+func (c *Client) changeCredentials(ctx context.Context, change *topologypb.Change) error {
+	err := c.ChangeMembership(ctx, change)
+	if gateErr := c.transport.GetVersionGate().CheckFeature(access.Feature); errors.Is(err, ErrRefused) && gateErr != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, gateErr)
+	}
+	return err
 }
 
 // RevokeCredential removes the credential with name from the placement table, and reports whether that had it.
