@@ -42,6 +42,11 @@ So the kept design takes it only if the index was written in the last 100 ms, an
 On an idle machine of 32 cores, six runs of the kept design took 11.9 to 14.0 ms idle and 18.6 to 21.6 ms busy: 1.39 to 1.82 times as long, with no failure. The busy p90 was 25 to 35 ms, and the commits took 3.3 to 3.8 ms.
 The closure took 18 to 22 ms idle, and 50 to 65 ms busy.
 
+**Edits that leave the index alone** (`-edits-only`) took 1.76, 1.95 and 2.05 times the idle time on a busy host, since each open first tried an ordinary round. A client now remembers the 256 indexes whose latest read
+met an item of the last 100 ms, and synchronizes those at once. That gave 1.22, 1.47 and 1.49. The first open of such a board still takes three rounds.
+
+Single runs on the busy host: 50,000 cards took 169 ms idle and 325 ms busy. At 1,000 writes/s, 5,000 cards took 110 ms, probably because each round waits for the pause intervals of the previous one (V5). No call failed.
+
 Two smaller changes: a repeated read now asks for a difference also if the item has only a value, and the searches for an equal selection and for a shard's view use tables above 64 lookups. They were quadratic.
 
 ## Not built

@@ -16,8 +16,9 @@ import (
 const (
 	// maxWideRounds replaces MaxOrdinaryRounds for a wide read. One of its keys nearly always changes in each further round.
 	maxWideRounds = 2
-	// busyIndexAge is the age of an index's version below which a further write during the next round is likely.
-	busyIndexAge = 100 * time.Millisecond
+	// busyIndexAge is the age of an item's version below which a further write during the next round is likely.
+	busyIndexAge   = 100 * time.Millisecond
+	maxBusyIndexes = 256
 )
 
 // Reference maps a field to the key that consists of Prefix and the field's name, or with UsesValue its value.
@@ -153,12 +154,29 @@ func (r *Read) isWide(lookupCount int) bool {
 	return lookupCount > r.writer.config.MaxNarrowKeys && r.reservations == nil
 }
 
-// followsBusyIndex reports whether roundLookups are many referenced keys, and an index has just been written.
+// followsBusyIndex reports whether roundLookups are many referenced keys, of an index that is probably being written.
 func (r *Read) followsBusyIndex() bool {
 	return r.isWide(len(r.roundLookups)) && slices.ContainsFunc(r.indexReads, func(read indexRead) bool {
 		source := &r.snapshot.lookups[r.keyLookups[read.keyIndex]]
-		return source.state != nil && source.state.Version+hlc.ConvertDuration(busyIndexAge) > source.validUntilTs
+		//mutation:R8.busyItems false 2 of 2
+		return source.isRecentlyWritten() || r.writer.busyIndexes.Contains(source.selection.Key)
 	})
+}
+
+func (s *lookup) isRecentlyWritten() bool {
+	return s.state.GetExists() && s.state.Version+hlc.ConvertDuration(busyIndexAge) > s.validUntilTs
+}
+
+// recordActivity lets the next read of the index know whether its items are being written.
+func (r *Read) recordActivity(read indexRead) {
+	key := r.snapshot.lookups[r.keyLookups[read.keyIndex]].selection.Key
+	switch {
+	case !r.isWide(len(read.lookupIndexes)):
+	case slices.ContainsFunc(read.lookupIndexes, func(index int) bool { return r.snapshot.lookups[index].isRecentlyWritten() }):
+		r.writer.busyIndexes.Add(key, struct{}{})
+	default:
+		r.writer.busyIndexes.Remove(key)
+	}
 }
 
 // collectReferences sets Result.References from the consistent snapshot.
@@ -168,6 +186,7 @@ func (r *Read) collectReferences() error {
 	}
 	results := make([]References, len(r.keyLookups))
 	for _, read := range r.indexReads {
+		r.recordActivity(read)
 		states, err := r.exposeLookups(read.lookupIndexes)
 		if err != nil {
 			return err

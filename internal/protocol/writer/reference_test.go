@@ -2,9 +2,11 @@ package writer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -44,5 +46,25 @@ func TestDeniedReadDoesNotFollowReferences(t *testing.T) {
 	read := h.startIndexRead(Condition{Key: findKey(0), Kind: record.Condition_FIELD_EXISTS, Name: "carl"})
 	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
 	require.ErrorIs(t, read.Err, ErrConditionFailed)
+	h.requireIdle()
+}
+
+func TestReferencesAreSynchronizedOnlyAfterAReadOfABusyItem(t *testing.T) {
+	h := newHarness(t)
+	h.writer.config.MaxNarrowKeys = 0
+	nowTs := hlc.ConvertDuration(time.Hour)
+	for index, itemVersion := range []uint64{nowTs - 1, 5, 5} {
+		read := h.startIndexRead()
+		h.replyIndex(h.expectMessages("Read 0")[0], 5, nowTs, 1)
+		if index == 1 {
+			round := h.expectMessages("Read 0", "Read 1")
+			require.NotNil(t, round[1].GetRead().SyncMember)
+			h.replyIndex(round[0], 5, nowTs, 1)
+			h.replyRead(round[1], itemVersion, nowTs)
+		} else {
+			h.replyRead(h.expectMessages("Read 1")[0], itemVersion, nowTs)
+		}
+		require.Len(t, read.Result.References, 1)
+	}
 	h.requireIdle()
 }

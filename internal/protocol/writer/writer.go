@@ -45,6 +45,8 @@ type Writer struct {
 	parkedCount, blockedCount int
 	latency                   latencyEstimator
 	hotKeys                   hotKeyCache
+	// busyIndexes has the keys of the indexes whose latest wide read met a recent write of a referenced item (R8).
+	busyIndexes *simplelru.LRU[string, struct{}]
 	// clockSamples is the last result of sampleAllClocks.
 	clockSamples []clockSample
 	// watermarkRefresh is the one in progress, or nil. The next sends nothing before nextRefreshAt.
@@ -68,6 +70,7 @@ func New(config Config, environment Environment) *Writer {
 		subscriptions: map[int]*subscription{},
 	}
 	w.abandonedRequests, _ = simplelru.NewLRU[uint64, transmission](maxAbandonedRequests, nil) // Fails only for a capacity below 1.
+	w.busyIndexes, _ = simplelru.NewLRU[string, struct{}](maxBusyIndexes, nil)
 	w.latency.mean.setValue(config.MinTimeout / 16)
 	return w
 }

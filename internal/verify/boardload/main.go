@@ -28,6 +28,7 @@ var (
 	writeRate  = flag.Int("write-rate", 150, "commits per second in the second phase")
 	duration   = flag.Duration("duration", 5*time.Second, "length of each phase")
 	interval   = flag.Duration("interval", 0, "delay between two opens")
+	editsOnly  = flag.Bool("edits-only", false, "write only existing cards, and never the index")
 	method     = flag.String("method", "read", "read, or closure for two dependent reads in RunReadOnly")
 )
 
@@ -71,7 +72,9 @@ func runPhases(ctx context.Context) error {
 // buildCardWrites gives the card and its index field the same random revision, which shows a torn snapshot.
 func buildCardWrites(number int) []jubilee.Write {
 	name, value := fmt.Sprintf("%08d", number), make([]byte, *valueBytes)
-	binary.BigEndian.PutUint64(value, rand.Uint64())
+	if !*editsOnly {
+		binary.BigEndian.PutUint64(value, rand.Uint64())
+	}
 	return []jubilee.Write{jubilee.PutValue(cardPrefix+name, value), jubilee.SetField(indexKey, name, value[:8])}
 }
 
@@ -97,7 +100,9 @@ func writeCards(ctx context.Context, client *jubilee.Client) error {
 		time.Sleep(time.Until(startedAt.Add(time.Duration(index) * time.Second / time.Duration(*writeRate))))
 		oldestNumber := index / 3
 		writes := buildCardWrites(oldestNumber + *cardCount/4 + rand.IntN(*cardCount/2))
-		if name := fmt.Sprintf("%08d", oldestNumber); index%3 == 0 {
+		if name := fmt.Sprintf("%08d", oldestNumber); *editsOnly {
+			writes = writes[:1]
+		} else if index%3 == 0 {
 			writes = append(buildCardWrites(oldestNumber+*cardCount), jubilee.DeleteKey(cardPrefix+name), jubilee.DeleteField(indexKey, name))
 		}
 		commits.Go(func() {

@@ -23,6 +23,7 @@ var readMutations = []mutation{
 	{name: "R8.changedValue", detector: "TestReadFollowsAFieldWhoseValueChangesBetweenRounds", testPackage: writerPackage},
 	{name: "R8.conditions", detector: "TestDeniedReadDoesNotFollowReferences", testPackage: writerPackage},
 	{name: "R8.token", detector: "TestClosureSeesItsSessionsWriteOfAReferencedKey", testPackage: "."},
+	{name: "R8.busyItems", detector: "TestReferencesAreSynchronizedOnlyAfterAReadOfABusyItem", testPackage: writerPackage},
 	{name: "R8.busyIndex", detector: "TestReferencesProfile"},
 	{name: "R1.refresh", detector: "all"},
 	{name: "R1.refreshAboveR", detector: "TestRaceVersionAboveCeilingMovesNextOwnersClock"},
