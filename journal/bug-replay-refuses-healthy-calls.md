@@ -63,3 +63,19 @@ The suspected queries were one of [several causes](overload-latency.md#after-an-
 
 **The fix is not complete.** At 93ea65b9, on a loaded host, `TestHealthyCallsSucceedWhenShardsReturnAtHighLoad` failed 2 of 221 runs. The one that was examined refused 2 of 1,245 calls, where it permits 1. I suspected the later change e499920d,
 but without that it failed 5 of 178. The test is unchanged, so it can fail in CI.
+
+## The remaining failures
+
+After [the changes for many clients](many-clients-at-full-load.md) the test failed 7 of 296 runs. Traces showed two causes, neither of which is the replay itself:
+
+- When the node returns, the probes of all clients and their redirects load it and its two followers to 110 to 180% for half a second. That queue needs about 2.5 s to drain, and refusals began after 2 s of congestion.
+  They now begin after 3 s, which is also what a slow node needs since its handovers are announced.
+- That queue marks a healthy shard down for a moment. Its calls were parked before the client saw the end of the long outage, so they joined its backlog, and waited until their deadlines.
+  A call whose down shards had all answered within 3 s no longer counts as part of it.
+
+| Variant | Runs that failed |
+|---|---|
+| A follower's hint to a suspect counts after 3 s of silence (not kept) | 2 of 160 |
+| A reply with a short queue restarts the 2 s (not kept) | 6 of 240 |
+| 3 s | 3 of 240, all by timeouts |
+| **That, and the rule for brief outages** | 0 of 288, with no failed call in any |

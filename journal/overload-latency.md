@@ -86,5 +86,5 @@ Letting every call wait until its deadline after such an outage failed 5 of 120,
 
 ## Remaining refusals
 
-Two fixes leave a smaller fault. [The replay after a cut](bug-replay-refuses-healthy-calls.md) still refused a few healthy calls in 2 of 221 runs.
+Two fixes leave a smaller fault. [The replay after a cut](bug-replay-refuses-healthy-calls.md) still refused a few healthy calls in 2 of 221 runs, until a later fix.
 [Slow uploads](bug-slow-connections-hold-budget.md) still refuse other calls until the coordinator resets them, and their test commits only after that.

@@ -18,8 +18,8 @@ const (
 	minQueueBound = 6144
 	// minSheddingWait is the least expected wait that starts shedding below that bound.
 	minSheddingWait = time.Second
-	// maxBriefCongestion is the time in which a node that has become slow gives up its leaders.
-	maxBriefCongestion = 2 * time.Second
+	// maxBriefCongestion is the time in which a node that has become slow notices that, announces its handovers and completes them.
+	maxBriefCongestion = 3 * time.Second
 	// maxAffectedNodeCount nodes can be slow together because of one disk or machine: its own, and the leaders whose
 	// quorums prefer it, of which there are two with five replicas.
 	maxAffectedNodeCount = 3

@@ -51,14 +51,14 @@ func getParkObserver(ctx context.Context) ParkObserver {
 func (h *Host) admitResumedCall(ctx context.Context, w *waiter, parkedAt, deadline time.Duration) (release func()) {
 	h.recordOutage(parkedAt, h.getElapsed())
 	for end := drawFailoverYieldEnd(parkedAt, deadline, h.getElapsed()); ; {
-		cost := h.getResumeCost(parkedAt)
+		cost := h.getResumeCost(w, parkedAt)
 		h.yieldToNewCalls(ctx, w, parkedAt, end)
 		if h.resumeGate.usedCost.Load() == 0 && h.resumeGate.queueLength.Load() == 0 { // An unused limit says nothing about the present load.
 			h.resumeGate.limit.Store(minLimit)
 		}
 		if timeout := end - h.getElapsed(); timeout <= 0 || len(w.events) > 0 || ctx.Err() != nil || h.resumeGate.waitForRoom(ctx, cost, timeout, 0) != nil {
 			// The backlog of a long outage takes all spare capacity, so its youngest calls must not pass the gate either.
-			if end == deadline || int64(parkedAt) >= h.longOutageEnd.Load() {
+			if end == deadline || !h.isInLongBacklog(w, parkedAt) {
 				return func() {}
 			}
 			end = deadline
@@ -130,10 +130,15 @@ func (h *Host) isSlowInTransit(shard int) bool {
 	return time.Duration(found.transitTime.Load()) > maxSpareQueueing
 }
 
+// isInLongBacklog excludes an operation whose healthy shard was only slow while another returned.
+func (h *Host) isInLongBacklog(w *waiter, parkedAt time.Duration) bool {
+	return int64(parkedAt) < h.longOutageEnd.Load() && !w.hadBriefOutage
+}
+
 // getResumeCost slows the backlog of a long outage while new calls compete with it. All clients have one, and they
 // see the same spare capacity at the same time.
-func (h *Host) getResumeCost(parkedAt time.Duration) int64 {
-	if int64(parkedAt) < h.longOutageEnd.Load() && h.hasNewCalls(h.getElapsed()) {
+func (h *Host) getResumeCost(w *waiter, parkedAt time.Duration) int64 {
+	if h.isInLongBacklog(w, parkedAt) && h.hasNewCalls(h.getElapsed()) {
 		return 2 * minLimit
 	}
 	return requestCost

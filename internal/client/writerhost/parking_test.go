@@ -56,6 +56,18 @@ func TestBacklogOfAFailoverResumesEvenlyAndInTimeOnBusyNodes(t *testing.T) {
 	})
 }
 
+func TestOnlyACallOfASilentShardJoinsTheBacklogOfALongOutage(t *testing.T) {
+	runModel(t, 1000, time.Millisecond, func(t *testing.T, c *modelCluster) {
+		now := c.getElapsed()
+		c.host.recordOutage(now-2*longOutage, now)
+		for shardSilence, expected := range map[time.Duration]bool{0: true, longOutage / 2: false, 2 * longOutage: true} {
+			w := newWaiter().(*waiter)
+			w.RequestAdmission(shardSilence)
+			require.Equal(t, expected, c.host.isInLongBacklog(w, now-time.Second), shardSilence)
+		}
+	})
+}
+
 const parkedCommitCount = 400
 
 // parkCommits starts parkedCommitCount commits of one client with timeout, and returns after outageDuration. All messages are still dropped then.

@@ -104,6 +104,7 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	health := &w.shards[shard]
 	// A Writer that seldom uses the shard had its last result long before the outage.
 	outage := w.now - max(health.lastResultAt, health.downAt-w.config.MaxTimeout/4)
+	silence := w.now - health.lastResultAt
 	health.lastResultAt, health.isDown = w.now, false
 	if isSuspected := &w.config.SuspectedShards[shard]; isSuspected.Load() { // A store for each result would be contended.
 		isSuspected.Store(false)
@@ -122,6 +123,7 @@ func (w *Writer) markShardUp(shard int, receiver *task) {
 	for _, t := range slices.Clone(w.tasks) {
 		for _, r := range t.requests {
 			if r.isParked && r.getShard() == shard {
+				t.shardSilence = max(t.shardSilence, silence)
 				r.resumeRequest(spread)
 			}
 		}

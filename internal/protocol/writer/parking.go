@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -20,7 +21,8 @@ type Admission interface {
 	// ReleaseAdmission reports that the operation is parked. It is not repeated before Writer.Resume.
 	ReleaseAdmission()
 	// RequestAdmission reports that the parked operation waits for Writer.Resume. It is not repeated before that.
-	RequestAdmission()
+	// shardSilence is the longest time without a result of a down shard for which it has waited, or 0 if there was none.
+	RequestAdmission(shardSilence time.Duration)
 }
 
 type admissionState uint8
@@ -107,7 +109,7 @@ func (r *request) needsAdmission() bool {
 func (t *task) requestAdmission() bool {
 	if t.admission == admissionReleased {
 		t.admission = admissionRequested
-		t.call.Admission.RequestAdmission()
+		t.call.Admission.RequestAdmission(t.shardSilence)
 	}
 	return t.admission == admissionHeld
 }

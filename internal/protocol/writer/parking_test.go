@@ -2,6 +2,7 @@ package writer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -162,8 +163,8 @@ func TestParkedReadsLeaveHalfOfTheReplyBudget(t *testing.T) {
 // admissionLog records the calls of Admission.
 type admissionLog []string
 
-func (l *admissionLog) ReleaseAdmission() { *l = append(*l, "release") }
-func (l *admissionLog) RequestAdmission() { *l = append(*l, "request") }
+func (l *admissionLog) ReleaseAdmission()              { *l = append(*l, "release") }
+func (l *admissionLog) RequestAdmission(time.Duration) { *l = append(*l, "request") }
 
 func TestParkedOperationsResumeThroughAdmission(t *testing.T) {
 	for _, refusal := range []error{nil, ErrOverloaded} {

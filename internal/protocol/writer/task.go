@@ -41,7 +41,9 @@ type task struct {
 	timerAt   time.Duration
 	heapIndex int
 	waitTracker
-	admission admissionState
+	// shardSilence is the argument of Admission.RequestAdmission.
+	shardSilence time.Duration
+	admission    admissionState
 	// isBlocked means that the task polls a key that another shard blocks.
 	isBlocked         bool
 	isOverParkedLimit bool
