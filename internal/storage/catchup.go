@@ -64,7 +64,7 @@ func (inc *incarnation) refillCatchUpLimiters() {
 		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.findSuccessor() != 0); limiter.activeTicks > 0 {
 			activeCount++
 		}
-		limiter.isSuspended = limiter.isEnabled && limiter.activeTicks > 0 && r.offerChangedKeys()
+		limiter.isSuspended = limiter.isEnabled && limiter.activeTicks > 0 && inc.snapshotSender.offerChangedKeys(r)
 	}
 	if activeCount > 0 {
 		shareBytes = int(float64(pacer.TakeLogRate())*inc.config.TickInterval.Seconds()) / activeCount
@@ -91,7 +91,7 @@ func takeCommitLatency(replicas []*replica) time.Duration {
 }
 
 // offerChangedKeys starts one optional transfer to each follower that is far behind, and reports whether any is waiting or in progress.
-func (r *replica) offerChangedKeys() (isPending bool) {
+func (s *snapshotSender) offerChangedKeys(r *replica) (isPending bool) {
 	inc := r.incarnation
 	for _, peer := range r.peers {
 		progress, isLive := r.getProgress(peer)
@@ -102,9 +102,9 @@ func (r *replica) offerChangedKeys() (isPending bool) {
 		case r.log.disk.CountLaterSegments(r.log.group, progress.Match+1)*inc.config.LogSegmentBytes <= inc.config.LogRetentionBytes/farBacklogDivisor:
 			peer.wasOfferedChanges = false
 		case !peer.wasOfferedChanges && progress.Match+maxSuccessorLag < r.log.applied.Index:
-			if isPending = true; inc.snapshotSender.activeCount < min(maxOptionalTransfers, inc.node.catchUpPacer.GetTransferCount()) {
+			if isPending = true; s.activeCount < min(maxOptionalTransfers, inc.node.catchUpPacer.GetTransferCount()) {
 				peer.wasOfferedChanges = true
-				inc.snapshotSender.runTransfer(r, peer, r.leadership.term, true)
+				s.runTransfer(r, peer, r.leadership.term, true)
 			}
 		}
 	}

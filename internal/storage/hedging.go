@@ -94,7 +94,7 @@ func (r *replica) retransmitEntries(peer *replicaPeer) bool {
 		return false
 	}
 	matched, entries := r.log.tail[progress.Match-firstTailIndex], r.log.tail[progress.Match-firstTailIndex+1:]
-	if len(entries) > recentEntryCount || getEntriesBytes(entries) > maxRetransmittedBytes || slices.ContainsFunc(entries, r.isLargeEntry) {
+	if len(entries) > recentEntryCount || getEntriesBytes(entries) > maxRetransmittedBytes || slices.ContainsFunc(entries, r.incarnation.config.isLargeEntry) {
 		return false
 	}
 	r.routeMessage(&raftpb.Message{

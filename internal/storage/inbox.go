@@ -176,7 +176,7 @@ func (inc *incarnation) dispatchPayload(s *peerSession, frame *storagepb.Frame) 
 	}
 	for _, chunk := range frame.SnapshotChunks {
 		if r, peer := inc.admitMessage(s, chunk.Shard, chunk.Generation, true); peer != nil {
-			r.handleSnapshotChunk(peer, chunk)
+			r.applier.receiver.handleChunk(peer, chunk)
 		}
 	}
 	for _, ack := range frame.SnapshotAcks {

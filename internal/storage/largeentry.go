@@ -29,13 +29,13 @@ func isPlaceholder(entry *raftpb.Entry) bool {
 var errEntryRemoved = errors.New("entry is no longer in the log")
 
 // loadEntry returns entry, or the stored entry that it is a placeholder of. It is safe for concurrent use.
-func (r *replica) loadEntry(entry *raftpb.Entry) (*raftpb.Entry, error) {
+func (l *replicaLog) loadEntry(entry *raftpb.Entry) (*raftpb.Entry, error) {
 	if !isPlaceholder(entry) {
 		return entry, nil
 	}
-	stored, err := r.incarnation.log.ReadEntries(uint64(r.shard), entry.GetIndex(), entry.GetIndex()+1, 0)
+	stored, err := l.disk.ReadEntries(l.group, entry.GetIndex(), entry.GetIndex()+1, 0)
 	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) || (err == nil && stored[0].GetTerm() != entry.GetTerm()) {
-		return nil, fmt.Errorf("load entry %d of shard %d: %w", entry.GetIndex(), r.shard, errEntryRemoved)
+		return nil, fmt.Errorf("load entry %d of shard %d: %w", entry.GetIndex(), l.group, errEntryRemoved)
 	} else if err != nil {
 		return nil, err
 	}
@@ -43,20 +43,18 @@ func (r *replica) loadEntry(entry *raftpb.Entry) (*raftpb.Entry, error) {
 }
 
 // loadEntries is loadEntry for each of entries, which it does not modify.
-func (r *replica) loadEntries(entries []*raftpb.Entry) (loaded []*raftpb.Entry, err error) {
+func (l *replicaLog) loadEntries(entries []*raftpb.Entry) (loaded []*raftpb.Entry, err error) {
 	if !slices.ContainsFunc(entries, isPlaceholder) {
 		return entries, nil
 	}
 	loaded = make([]*raftpb.Entry, len(entries))
 	for index := 0; index < len(entries) && err == nil; index++ {
-		loaded[index], err = r.loadEntry(entries[index])
+		loaded[index], err = l.loadEntry(entries[index])
 	}
 	return loaded, err
 }
 
-func (r *replica) isLargeEntry(entry *raftpb.Entry) bool {
-	return len(entry.Data) > r.incarnation.config.LargeValueBytes
-}
+func (c *Config) isLargeEntry(entry *raftpb.Entry) bool { return len(entry.Data) > c.LargeValueBytes }
 
 // allowLargeWrite postpones the verdict that the disk has stalled, to at most RequestTimeout from now.
 func (inc *incarnation) allowLargeWrite(sizeBytes int) {
@@ -68,20 +66,20 @@ func (inc *incarnation) allowLargeWrite(sizeBytes int) {
 
 // sendLargeAppend sends an append that has a large entry. Until it has arrived the follower gets no other
 // one, which would overtake it, be rejected, and make Raft send the entry again.
-func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
+func (p *replicaPeer) sendLargeAppend(r *replica, message *raftpb.Message) {
 	last, encoded := getEntryPosition(message.Entries[len(message.Entries)-1]), encodeRaftMessage(r.shard, message)
 	encoded.Generation = r.configuration.Generation
-	if last == peer.deliveredPosition {
+	if last == p.deliveredPosition {
 		// A probing leader repeats its append at each heartbeat, also while the follower syncs it.
 		encoded.Index, encoded.LogTerm, encoded.Entries = last.Index, last.Term, nil
 		r.conflicts.attachSample(encoded)
-		peer.session.addMessage(encoded)
+		p.session.addMessage(encoded)
 		return
 	}
 	r.conflicts.attachSample(encoded)
-	peer.hasLargeAppend = true
+	p.hasLargeAppend = true
 	build := func() (*storagepb.Frame, error) {
-		entries, err := r.loadEntries(message.Entries)
+		entries, err := r.log.loadEntries(message.Entries)
 		if errors.Is(err, errEntryRemoved) {
 			return nil, nil
 		} else if err != nil {
@@ -92,22 +90,28 @@ func (r *replica) sendLargeAppend(peer *replicaPeer, message *raftpb.Message) {
 		}
 		return &storagepb.Frame{RaftMessages: []*storagepb.RaftMessage{encoded}}, nil
 	}
-	recipient := peer.session.peerIncarnation
+	recipient := p.session.peerIncarnation
 	r.incarnation.runExclusively(func() {
-		if peer.session.peerIncarnation != recipient {
+		if p.session.peerIncarnation != recipient {
 			return
 		}
-		peer.session.sendLargeFrame(build, func(isDelivered bool) {
-			if peer.hasLargeAppend = false; isDelivered {
-				peer.deliveredPosition = last
+		p.session.sendLargeFrame(build, func(isDelivered bool) {
+			if p.hasLargeAppend = false; isDelivered {
+				p.deliveredPosition = last
 			}
 		})
 	})
 }
 
-// startLargeProposal evaluates batch on a worker. The leader has no other proposal, and makes none until
+// largeProposer evaluates and proposes the large batches of a leader.
+type largeProposer struct {
+	// command is nil except during proposeCommand.
+	command []byte
+}
+
+// startProposal evaluates batch on a worker. The leader has no other proposal, and makes none until
 // this one is in the log, so the keys of batch keep the state that was found.
-func (r *replica) startLargeProposal(batch *request) {
+func (lp *largeProposer) startProposal(r *replica, batch *request) {
 	inc, l := r.incarnation, r.leadership
 	p := l.newProposal(r.log.last.Index)
 	l.isEvaluating = true
@@ -118,30 +122,30 @@ func (r *replica) startLargeProposal(batch *request) {
 		inc.events.pushItem(func() {
 			if r.processReady(); r.leadership == l {
 				l.isEvaluating = false
-				r.proposeLargeCommand(p, encoder.finishCommand())
+				lp.proposeCommand(r, p, encoder.finishCommand())
 			}
 		})
 		return nil
 	})
 }
 
-// proposeLargeCommand avoids the copy that Raft makes of a proposal. Raft copies a placeholder, and
+// proposeCommand avoids the copy that Raft makes of a proposal. Raft copies a placeholder, and
 // processReady puts the command into the resulting entry before anything else sees that.
-func (r *replica) proposeLargeCommand(p *proposal, command []byte) {
+func (lp *largeProposer) proposeCommand(r *replica, p *proposal, command []byte) {
 	if config := r.incarnation.config; len(command) > config.LargeValueBytes {
-		r.largeCommand, command = command, config.getPlaceholderData()
+		lp.command, command = command, config.getPlaceholderData()
 	}
 	r.proposeCommand(p, command)
 	r.processReady()
-	r.largeCommand = nil
+	lp.command = nil
 }
 
-// insertLargeCommand replaces the placeholder of proposeLargeCommand, which is the only one after the end of the log.
-func (r *replica) insertLargeCommand(messages []*raftpb.Message) {
+// insertCommand replaces the placeholder of proposeCommand, which is the only one after the end of the log.
+func (lp *largeProposer) insertCommand(lastIndex uint64, messages []*raftpb.Message) {
 	for _, message := range messages {
 		for _, entry := range message.Entries {
-			if entry.GetIndex() > r.log.last.Index && isPlaceholder(entry) {
-				entry.Data = r.largeCommand
+			if entry.GetIndex() > lastIndex && isPlaceholder(entry) {
+				entry.Data = lp.command
 			}
 		}
 	}

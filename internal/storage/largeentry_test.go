@@ -26,15 +26,15 @@ func TestPlaceholderLoadsOnlyTheEntryThatItWasMadeFor(t *testing.T) {
 		return entries[0]
 	}
 	overwritten, current := writeEntry(1), writeEntry(2)
-	_, err = r.loadEntry(overwritten)
+	_, err = r.log.loadEntry(overwritten)
 	require.ErrorIs(t, err, errEntryRemoved)
-	actual, err := r.loadEntry(current)
+	actual, err := r.log.loadEntry(current)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual.Data)
 
 	for _, update := range []raftlog.Update{{Truncate: &position{Index: 1, Term: 2}}, {Reset: &position{}}} {
 		require.NoError(t, log.Write([]raftlog.Update{update}, true))
-		_, err = r.loadEntry(current)
+		_, err = r.log.loadEntry(current)
 		require.ErrorIs(t, err, errEntryRemoved)
 	}
 }

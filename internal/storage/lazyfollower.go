@@ -44,9 +44,9 @@ func (peer *replicaPeer) isLazy(r *replica) bool {
 // sendAppend delays an append without entries until the next tick. It announces a commit index or probes for a lost
 // append, and the next append does both.
 func (r *replica) sendAppend(peer *replicaPeer, message *raftpb.Message) {
-	if slices.ContainsFunc(message.Entries, r.isLargeEntry) || peer.session.needsFragments(message.Entries) {
+	if slices.ContainsFunc(message.Entries, r.incarnation.config.isLargeEntry) || peer.session.needsFragments(message.Entries) {
 		peer.flushAppends(r)
-		r.sendLargeAppend(peer, message)
+		peer.sendLargeAppend(r, message)
 		return
 	}
 	peer.appends.AddAppend(message, func(joined *raftpb.Message) { r.sendRaftMessage(peer, joined) })

@@ -96,7 +96,8 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	}
 	r.log.placeholderData, r.log.truncatedSample = inc.config.getPlaceholderData(), metadata.TruncatedSample
 	r.applier = &applier{replica: r, store: store, initialVoters: initial.Voters, configuration: state.Configuration, tasks: newMailbox[func() error]()}
-	r.applier.admission = snapshotAdmission{config: inc.config, reservation: inc.space.NewReservation()}
+	r.applier.receiver.applier = r.applier
+	r.applier.receiver.admission = snapshotAdmission{config: inc.config, reservation: inc.space.NewReservation()}
 	r.applier.appliedIndex.Store(applied.Index)
 	r.synced, r.dispatchedIndex, r.flushedIndex = r.log.last, applied.Index, applied.Index
 	return r, latest, nil
@@ -195,7 +196,7 @@ func (r *replica) finishDeletion() {
 	inc, a := r.incarnation, r.applier
 	a.tasks.pushItem(func() error {
 		defer a.stop()
-		a.discardIncoming()
+		a.receiver.discardIncoming()
 		if err := a.store.Delete(); err != nil {
 			return err
 		}

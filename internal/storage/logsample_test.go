@@ -106,8 +106,8 @@ func TestForkedEntriesAreNotSkippedAsDuplicates(t *testing.T) {
 		},
 		"snapshot": func(sender, resumed *replica, entry *raftpb.Entry) {
 			chunk := &storagepb.SnapshotChunk{Term: entry.GetTerm() + 1, State: &storagepb.ShardState{Applied: storagepb.EncodePosition(getEntryPosition(entry))}}
-			sender.sendChunk(sender.peers[0], &outgoingChunk{chunk: chunk})
-			resumed.handleSnapshotChunk(resumed.peers[0], chunk)
+			(&outgoingChunk{chunk: chunk}).sendToPeer(sender, sender.peers[0])
+			resumed.applier.receiver.handleChunk(resumed.peers[0], chunk)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

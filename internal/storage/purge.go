@@ -103,7 +103,7 @@ func (r *replica) purgeTables(ctx context.Context, hosted *hostedShard) error {
 		}
 		return nil
 	}
-	if err := waitForValue(a.endedStagingCount.Load, a.startedStagingCount.Load()); err != nil {
+	if err := waitForValue(a.receiver.endedStagingCount.Load, a.receiver.startedStagingCount.Load()); err != nil {
 		return err
 	}
 	if err := waitForValue(func() uint64 { return hosted.getStatus().AppliedIndex }, a.appliedIndex.Load()); err != nil {

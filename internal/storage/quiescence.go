@@ -43,7 +43,7 @@ func (q *quiescence) hasNoWork() bool {
 	r := q.replica
 	inc, lastIndex := r.incarnation, r.log.last.Index
 	isSettled := r.isVoter && r.recovery.IsCaughtUp && r.description.IsStable && r.log.applied.Index == lastIndex &&
-		len(r.unsynced)+r.queuedApplyCount+r.queuedChunkBytes == 0 && r.applier.incoming.writer == nil
+		len(r.unsynced)+r.queuedApplyCount+r.queuedChunkBytes == 0 && !r.applier.receiver.isStaging()
 	if !isSettled || inc.tickCount < q.requestTick+requestFreeTicks || !inc.config.VersionGate.PermitsFeature(quiescenceFeature) {
 		return false
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,9 +38,22 @@ type incomingSnapshot struct {
 	startTime, chunkTime time.Time
 }
 
-// handleSnapshotChunk stages a chunk on the applier. A snapshot is committed state, so the engine
+// snapshotReceiver stages the incoming snapshots of one replica, on the goroutine of its applier.
+type snapshotReceiver struct {
+	applier   *applier
+	incoming  incomingSnapshot
+	admission snapshotAdmission
+	// The staging counts differ while incoming has a writer. They are safe for concurrent use.
+	startedStagingCount, endedStagingCount atomic.Uint64
+}
+
+// isStaging may be called by the Raft loop while the applier's goroutine is idle.
+func (s *snapshotReceiver) isStaging() bool { return s.incoming.writer != nil }
+
+// handleChunk runs on the Raft loop, and stages a chunk on the applier. A snapshot is committed state, so the engine
 // installs it whether or not Raft still needs it, and Raft learns of it afterwards.
-func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.SnapshotChunk) {
+func (s *snapshotReceiver) handleChunk(peer *replicaPeer, chunk *storagepb.SnapshotChunk) {
+	r := s.applier.replica
 	if r.raft == nil || r.queuedChunkBytes >= maxWindowBytes || chunk.Term < r.log.term || r.conflicts.reportConflict(peer, r.conflicts.compareSample(peer, chunk.LogSample)) {
 		return
 	}
@@ -49,7 +63,7 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 	}
 	inc, senderIncarnation := r.incarnation, peer.session.peerIncarnation
 	r.applier.tasks.pushItem(func() error {
-		ack, installed, err := r.applier.stageChunk(chunk)
+		ack, installed, err := s.stageChunk(chunk)
 		if err != nil {
 			return err
 		}
@@ -77,9 +91,10 @@ func (r *replica) handleSnapshotChunk(peer *replicaPeer, chunk *storagepb.Snapsh
 }
 
 // stageChunk also returns the previous round if chunk has ended it.
-func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (ack *storagepb.SnapshotAck, previous snapshotRound, err error) {
+func (s *snapshotReceiver) stageChunk(chunk *storagepb.SnapshotChunk) (ack *storagepb.SnapshotAck, previous snapshotRound, err error) {
+	a := s.applier
 	ack = &storagepb.SnapshotAck{Shard: chunk.Shard, TransferNumber: chunk.TransferNumber, AppliedIndex: a.appliedIndex.Load()}
-	incoming, round := &a.incoming, snapshotRound{chunk.State, chunk.LogSample}
+	incoming, round := &s.incoming, snapshotRound{chunk.State, chunk.LogSample}
 	order := cmp.Or(cmp.Compare(chunk.Term, incoming.term), cmp.Compare(chunk.TransferNumber, incoming.transferNumber))
 	//mutation:snapshot.repeatedChunk false
 	if order == 0 && chunk.SequenceNumber < incoming.chunkCount { // Its round may be installed, but the transfer is not complete.
@@ -90,8 +105,8 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (ack *storagepb.Sna
 		return ack, previous, nil
 	}
 	if order > 0 {
-		a.discardIncoming()
-		a.startedStagingCount.Add(1)
+		s.discardIncoming()
+		s.startedStagingCount.Add(1)
 		writer := a.store.NewSnapshotWriter(encodeMessage(chunk.State))
 		*incoming = incomingSnapshot{shard: chunk.Shard, term: chunk.Term, transferNumber: chunk.TransferNumber, round: round, writer: writer, startTime: time.Now()}
 	}
@@ -100,7 +115,7 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (ack *storagepb.Sna
 		return ack, previous, nil
 	}
 	if round.getIndex() != incoming.round.getIndex() {
-		if previous, err = incoming.round, a.installRound(); err != nil {
+		if previous, err = incoming.round, s.installRound(); err != nil {
 			return nil, previous, err
 		}
 		incoming.round, incoming.roundNumber = round, incoming.roundNumber+1
@@ -109,8 +124,8 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (ack *storagepb.Sna
 		incoming.writer.Discard()
 		incoming.writer, incoming.isIncremental = a.store.NewIncrementalWriter(encodeMessage(chunk.State)), true
 	}
-	if incoming.chunkTime = time.Now(); a.replica.isMovePaused() || a.mayPredatePurge(chunk) || !a.admission.admitChunk(incoming, chunk) {
-		a.discardIncoming()
+	if incoming.chunkTime = time.Now(); a.replica.isMovePaused() || a.mayPredatePurge(chunk) || !s.admission.admitChunk(incoming, chunk) {
+		s.discardIncoming()
 		return ack, previous, nil
 	}
 	for _, record := range chunk.Records {
@@ -124,23 +139,55 @@ func (a *applier) stageChunk(chunk *storagepb.SnapshotChunk) (ack *storagepb.Sna
 		ack.DelayNanoseconds = int64(delay)
 	}
 	if ack.ChunkCount, ack.IsComplete = incoming.chunkCount, chunk.IsLast; chunk.IsLast {
-		defer a.discardIncoming()
-		err = a.installRound()
+		defer s.discardIncoming()
+		err = s.installRound()
 	}
 	return ack, previous, err
 }
 
 // installRound requires that the current round is whole. The applier has discarded it if the log has reached its index.
-func (a *applier) installRound() error {
-	incoming, node := &a.incoming, a.replica.incarnation.node
+func (s *snapshotReceiver) installRound() error {
+	a := s.applier
+	incoming, node := &s.incoming, a.replica.incarnation.node
 	index := incoming.round.getIndex()
 	if err := a.store.InstallSnapshot(incoming.writer); err != nil {
 		return err
 	}
-	a.configuration, a.admission.overflowBytes = incoming.round.state.Configuration, 0
+	a.configuration, s.admission.overflowBytes = incoming.round.state.Configuration, 0
 	a.appliedIndex.Store(index)
 	node.installedSnapshotCount.Add(1)
 	node.config.Logger.Info("installed a snapshot", "shard_id", incoming.shard, "applied_index", index,
 		"is_incremental", incoming.isIncremental, "round_number", incoming.roundNumber+1)
 	return nil
+}
+
+// discardIncoming ends the incoming transfer, if there is one, and releases its files and its reservation.
+func (s *snapshotReceiver) discardIncoming() {
+	if !s.isStaging() {
+		return
+	}
+	s.incoming.writer.Discard()
+	s.endedStagingCount.Add(1)
+	s.admission.releaseSpace()
+	s.incoming.writer, s.incoming.chunkCount = nil, 0
+}
+
+// reclaimIdleSnapshot runs on each tick of the Raft loop, because a sender does not announce that it has abandoned a transfer.
+func (s *snapshotReceiver) reclaimIdleSnapshot() {
+	a := s.applier
+	r, inc := a.replica, a.replica.incarnation
+	if r.queuedApplyCount > 0 || r.queuedChunkBytes > 0 || !s.isStaging() {
+		return
+	}
+	r.queuedChunkBytes += messageOverheadBytes // The Raft loop must not read s.incoming meanwhile.
+	a.tasks.pushItem(func() error {
+		hasTimedOut := time.Since(s.incoming.chunkTime) > stagingTimeoutTicks*inc.config.TickInterval
+		mustYield := hasTimedOut && (inc.isSpaceLow() || a.activePurgeCount.Load() > 0 || inc.node.isAnySnapshotRefused())
+		isAdmitted := !r.isMovePaused() && !mustYield && s.admission.admitChunk(&s.incoming, nil)
+		if !isAdmitted {
+			s.discardIncoming()
+		}
+		inc.events.pushItem(func() { r.queuedChunkBytes -= messageOverheadBytes })
+		return nil
+	})
 }

@@ -94,47 +94,17 @@ func (n *Node) addSpaceStatus(status *Status, allocator *space.Allocator) {
 		if r == nil {
 			continue
 		}
-		if reason := r.applier.admission.getRefusal(); reason != "" {
+		if reason := r.applier.receiver.admission.getRefusal(); reason != "" {
 			status.SnapshotError = reason
-		} else if r.applier.admission.isReserved.Load() || r.applier.appliedIndex.Load() > 0 {
+		} else if r.applier.receiver.admission.isReserved.Load() || r.applier.appliedIndex.Load() > 0 {
 			status.ShardBytes[r.shard] = r.applier.store.GetDiskBytes()
 		}
 	}
 }
 
-// discardIncoming ends the incoming transfer, if there is one, and releases its files and its reservation.
-func (a *applier) discardIncoming() {
-	if a.incoming.writer == nil {
-		return
-	}
-	a.incoming.writer.Discard()
-	a.endedStagingCount.Add(1)
-	a.admission.releaseSpace()
-	a.incoming.writer, a.incoming.chunkCount = nil, 0
-}
-
 func (n *Node) isAnySnapshotRefused() bool {
 	return slices.ContainsFunc(n.shards, func(hosted *hostedShard) bool {
 		r := hosted.replica.Load()
-		return r != nil && r.applier.admission.getRefusal() != ""
-	})
-}
-
-// reclaimIdleSnapshot runs on each tick of the Raft loop, because a sender does not announce that it has abandoned a transfer.
-func (a *applier) reclaimIdleSnapshot() {
-	r, inc := a.replica, a.replica.incarnation
-	if r.queuedApplyCount > 0 || r.queuedChunkBytes > 0 || a.incoming.writer == nil {
-		return
-	}
-	r.queuedChunkBytes += messageOverheadBytes // The Raft loop must not read a.incoming meanwhile.
-	a.tasks.pushItem(func() error {
-		hasTimedOut := time.Since(a.incoming.chunkTime) > stagingTimeoutTicks*inc.config.TickInterval
-		mustYield := hasTimedOut && (inc.isSpaceLow() || a.activePurgeCount.Load() > 0 || inc.node.isAnySnapshotRefused())
-		isAdmitted := !r.isMovePaused() && !mustYield && a.admission.admitChunk(&a.incoming, nil)
-		if !isAdmitted {
-			a.discardIncoming()
-		}
-		inc.events.pushItem(func() { r.queuedChunkBytes -= messageOverheadBytes })
-		return nil
+		return r != nil && r.applier.receiver.admission.getRefusal() != ""
 	})
 }

@@ -108,7 +108,38 @@ func (w *chunkWindow) acceptAck(ack *storagepb.SnapshotAck) {
 func (w *chunkWindow) queueChunk(outgoing *outgoingChunk) {
 	w.replica.incarnation.events.pushItem(func() {
 		if w.peer.transfer == w.transfer {
-			w.replica.sendChunk(w.peer, outgoing)
+			outgoing.sendToPeer(w.replica, w.peer)
+		}
+	})
+}
+
+// outgoingChunk belongs to the Raft loop once it is queued.
+type outgoingChunk struct {
+	chunk     *storagepb.SnapshotChunk
+	sizeBytes int
+	sendTime  time.Time
+	// A large chunk is not sent again while it is queued, nor before resendTick.
+	isQueued   bool
+	resendTick uint64
+}
+
+func (o *outgoingChunk) sendToPeer(r *replica, peer *replicaPeer) {
+	inc, chunk := r.incarnation, o.chunk
+	if o.isQueued || inc.tickCount < o.resendTick {
+		return
+	}
+	chunk.LogSample = r.conflicts.newLeaderSample(chunk.State.GetApplied().DecodePosition())
+	if chunk.Generation = r.configuration.Generation; o.sizeBytes <= inc.config.LargeValueBytes {
+		frame := peer.session.getFrame(o.sizeBytes)
+		frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
+		return
+	}
+	o.isQueued = true
+	peer.session.sendLargeFrame(func() (*storagepb.Frame, error) {
+		return &storagepb.Frame{SnapshotChunks: []*storagepb.SnapshotChunk{chunk}}, nil
+	}, func(isDelivered bool) {
+		if o.isQueued = false; isDelivered { // The follower is staging it.
+			o.resendTick = inc.tickCount + maxResendTicks
 		}
 	})
 }
