@@ -61,7 +61,7 @@ func (inc *incarnation) refillCatchUpLimiters() {
 	isBusy := inc.meter.operationRate >= float64(inc.config.Tuning.CatchUpLimitRate) || pacer.IsLimiting()
 	for _, r := range inc.activeReplicas {
 		limiter := &r.log.catchUp
-		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.findSuccessor() != 0); limiter.activeTicks > 0 {
+		if limiter.isEnabled = isBusy && (limiter.activeTicks == 0 || r.handovers.findSuccessor() != 0); limiter.activeTicks > 0 {
 			activeCount++
 		}
 		limiter.isSuspended = limiter.isEnabled && limiter.activeTicks > 0 && inc.snapshotSender.offerChangedKeys(r)

@@ -69,7 +69,7 @@ func (f *failover) repeatCampaign(r *replica) {
 // follower may learn of the loss later, or have the longer log. It stops once an election has raised the term.
 func (f *failover) campaignIfDue(r *replica) {
 	if r.incarnation.tickCount == f.campaignTick && r.log.term == f.lostTerm && r.canCampaign() {
-		if f.campaignTick < r.stableSinceTick+electionTicks {
+		if f.campaignTick < r.handovers.stableSinceTick+electionTicks {
 			f.campaignTick += campaignRetryTicks
 		}
 		_ = r.raft.Campaign()
@@ -78,3 +78,30 @@ func (f *failover) campaignIfDue(r *replica) {
 
 // isTermAfterLoss reports whether the election of term has replaced a lost leader.
 func (f *failover) isTermAfterLoss(term uint64) bool { return f.lostTerm != 0 && term == f.lostTerm+1 }
+
+// abandonUnstableLeader precedes a vote request of candidate, which no longer hears the leader. If the link of r to the
+// leader is unstable too, r does not wait until both stall at once. It campaigns itself if it has the longer log.
+func abandonUnstableLeader(r *replica, candidate *replicaPeer, candidateLastIndex uint64) {
+	leader := r.findPeer(r.leader)
+	//mutation:leaders.unstableLeader true
+	if leader == nil || leader == candidate || !leader.session.link.IsUnstable() {
+		return
+	}
+	_ = r.raft.ForgetLeader()
+	if candidateLastIndex < r.log.last.Index && r.canCampaign() {
+		_ = r.raft.Campaign()
+	}
+	r.markDirty()
+}
+
+// campaignIfPreferred spares a group that has just started the election timeout. Its pre-votes do
+// not disturb an existing leader.
+func campaignIfPreferred(r *replica) {
+	if !r.isPreferred || !r.canCampaign() || r.incarnation.tickCount > r.recovery.joinTick+electionTicks {
+		return
+	}
+	if status := r.raft.BasicStatus(); status.Lead == 0 && status.RaftState != raft.StateCandidate {
+		_ = r.raft.Campaign()
+		r.markDirty()
+	}
+}

@@ -13,7 +13,7 @@ func (s *simulation) announceReturn() {
 	isAnnounced, config := false, s.nodes[1].incarnation.config
 	config.OnHandoverPlanned = func(int) { isAnnounced = true }
 	config.TakeRequestCount, config.MinBalancedRate = func(int) uint64 { return 1 }, 1000
-	s.nodes[0].runStep(func() { s.nodes[0].getReplica().startHandover(2) })
+	s.nodes[0].runStep(func() { s.nodes[0].getReplica().handovers.startHandover(2) })
 	s.runUntil("node 2 announces a handover", progressTimeout, func() bool { return isAnnounced })
 }
 

@@ -288,7 +288,7 @@ func (inc *incarnation) isDrained() bool {
 func (inc *incarnation) startClosing() {
 	inc.closeDeadlineTick = inc.tickCount + handoverTicks
 	for _, r := range inc.replicas {
-		r.startHandover(r.findSuccessor())
+		r.handovers.startHandover(r.handovers.findSuccessor())
 	}
 }
 
@@ -297,7 +297,7 @@ func (inc *incarnation) isReadyToClose() bool {
 		return false
 	}
 	for _, r := range inc.replicas {
-		if r.isHandingOver() {
+		if r.handovers.isHandingOver() {
 			return inc.tickCount >= inc.closeDeadlineTick
 		}
 	}

@@ -45,7 +45,7 @@ func TestAvoidedNodeWithAnOldTableIsRefusedTheLeadership(t *testing.T) {
 	runPreferenceSimulation(t, func(s *simulation) {
 		s.crashNodes(s.nodes[1])
 		s.setAvoidedLeaders(s.nodes[2:], 1)
-		s.nodes[0].runStep(func() { s.nodes[0].getReplica().startHandover(3) })
+		s.nodes[0].runStep(func() { s.nodes[0].getReplica().handovers.startHandover(3) })
 		term := s.waitForLeader(3)
 		s.runForDuration(20 * time.Second)
 		require.Equal(s.t, term, s.nodes[2].getStatus().Term)

@@ -56,7 +56,7 @@ func newForeignShardError(shard uint64, self NodeID) error {
 func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, cacheBytes int) (r *replica, latest *configuration, err error) {
 	r = &replica{incarnation: inc, shard: uint32(hosted.requests.shard), hosted: hosted, cacheBytes: cacheBytes}
 	r.recovery.replica, r.conflicts.replica, r.knownCommits.replica, r.moves.replica = r, r, r, r
-	r.membership.replica, r.history.replica, r.quiescence.replica = r, r, r
+	r.membership.replica, r.history.replica, r.quiescence.replica, r.handovers.replica = r, r, r, r
 	group, metadata := uint64(r.shard), &storagepb.ReplicaMetadata{}
 	logState, isStored := inc.log.GetState(group)
 	if err := metadata.UnmarshalVT(logState.Metadata); err != nil {
@@ -121,7 +121,7 @@ func (inc *incarnation) attachReplica(r *replica) {
 	r.setConfiguration(r.configuration)
 	r.updatePreference()
 	r.applier.lifetime, r.applier.stop = context.WithCancel(inc.lifetime)
-	r.applyProgressTick, r.recovery.startTick = inc.tickCount, inc.tickCount
+	r.handovers.applyProgressTick, r.recovery.startTick = inc.tickCount, inc.tickCount
 	r.recovery.isAssumptionStored = r.configuration.TrustedPosition != nil
 	inc.replicas[r.shard], inc.checkpointOrder = r, append(inc.checkpointOrder, r)
 	r.hosted.replica.Store(r)

@@ -92,7 +92,7 @@ func (b *loadBalancer) returnLeader(r *replica, peer *replicaPeer) {
 		isPermitted = r.preference.isAvoided(self) || b.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
 	}
 	if isPermitted {
-		r.planHandover(peer.session.peer)
+		r.handovers.planHandover(peer.session.peer)
 	}
 }
 
@@ -106,7 +106,7 @@ func (b *loadBalancer) handleTick() {
 	b.readHealth.takeSample(inc)
 	b.isEligible = !b.isUnfit() && inc.closeDeadlineTick == 0 && inc.tickCount >= inc.catchUpTick+stableTicks
 	for _, r := range inc.replicas {
-		b.isEligible = b.isEligible && r.stableSinceTick <= inc.tickCount // Otherwise its disk has stalled.
+		b.isEligible = b.isEligible && r.handovers.stableSinceTick <= inc.tickCount // Otherwise its disk has stalled.
 	}
 	delay, peers := b.sampleDelay()
 	isCatchingUp := inc.node.catchUpPacer.IsActive()
@@ -195,9 +195,9 @@ func (b *loadBalancer) evacuateAvoidedLeaders() {
 			recipient := chooseRecipient(recipients, r.preference.preferred)
 			recipient.peerLoad.addedRate += r.leadership.requestRate + 1 // Idle shards are spread too.
 			if b.readHealth.isUnfit {
-				r.startHandover(recipient.peer)
+				r.handovers.startHandover(recipient.peer)
 			} else {
-				r.planHandover(recipient.peer)
+				r.handovers.planHandover(recipient.peer)
 			}
 		}
 	}
@@ -236,13 +236,13 @@ func (b *loadBalancer) moveLeader() bool {
 		"shard_id", replicas[index].shard, "peer_node_id", recipients[index], "shard_request_rate", int(move.shardRate),
 		"request_rate", int(b.requestRate), "peer_request_rate", int(move.getRecipientRate()),
 		"delay", b.delay, "peer_delay", move.recipient.delay)
-	replicas[index].planHandover(recipients[index])
+	replicas[index].handovers.planHandover(recipients[index])
 	return true
 }
 
 // listLeaderRecipients returns the peers to which r can now hand over although it is still fit to lead.
 func listLeaderRecipients(r *replica) (recipients []*peerSession) {
-	if !r.isReadyLeader() || !r.isHandoverAllowed() || r.isSendingSnapshot() {
+	if !r.isReadyLeader() || !r.handovers.isHandoverAllowed() || r.handovers.isSendingSnapshot() {
 		return nil
 	}
 	for _, peer := range r.peers {

@@ -37,8 +37,8 @@ func (m *movePlanner) planConfiguration() *configuration {
 	case c.IsJoint() && slices.Contains(c.Voters, r.incarnation.config.NodeID):
 		return newSuccessor(c)
 	case c.IsJoint():
-		if r.isHandoverAllowed() {
-			r.startHandover(r.findSuccessor())
+		if r.handovers.isHandoverAllowed() {
+			r.handovers.startHandover(r.handovers.findSuccessor())
 		}
 		return nil
 	case version < c.PlacementVersion:
@@ -55,8 +55,8 @@ func (m *movePlanner) planConfiguration() *configuration {
 	next := cmp.Or(m.planReplicaCount(assigned), m.planVoterChange(assigned), m.planLearnerChange(assigned))
 	if next != nil {
 		next.PlacementVersion = version
-	} else if m.isReplacementSilent() && r.isHandoverAllowed() {
-		r.planHandover(r.findSuccessor())
+	} else if m.isReplacementSilent() && r.handovers.isHandoverAllowed() {
+		r.handovers.planHandover(r.handovers.findSuccessor())
 	}
 	return next
 }

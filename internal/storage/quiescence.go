@@ -134,7 +134,7 @@ func (q *quiescence) resumeTicks() {
 		peer.receiveTick = q.getReceiveTick(peer)
 	}
 	tick := r.incarnation.tickCount
-	q.isSuspended, r.incarnation.suspensions[r.shard], r.applyProgressTick = false, suspension{}, tick
+	q.isSuspended, r.incarnation.suspensions[r.shard], r.handovers.applyProgressTick = false, suspension{}, tick
 	if r.leadership != nil {
 		r.leadership.quorumMonitor.commitTick, r.leadership.quorumMonitor.quorumTick = tick, tick
 	}

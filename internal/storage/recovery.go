@@ -296,12 +296,12 @@ func (d *recoveryDriver) updateCaughtUp() {
 	if d.IsCaughtUp || r.raft == nil || r.synced.IsBefore(d.Floor) {
 		return
 	}
-	d.IsCaughtUp, r.stableSinceTick = true, r.incarnation.tickCount
+	d.IsCaughtUp, r.handovers.stableSinceTick = true, r.incarnation.tickCount
 	if d.CopiedHistoryID != nil {
 		d.CopiedHistoryID = nil
 		r.writeMetadata()
 	}
-	r.campaignIfPreferred()
+	campaignIfPreferred(r)
 }
 
 // newSyncRecord describes the log with all updates so far.
