@@ -106,6 +106,6 @@ These changes reduce bytes and CPU time, but the peaks do not show a gain beyond
 
 ## For later features
 
-- **Continuous backup.** A base is a pinned snapshot S, with a cursor from before it whose timestamp is then set to S. A restore point is a barrier (V6), to which `Request.EndTs` reads.
+- **Continuous backup** ([as built](continuous-backup.md)). A base is a pinned snapshot S, with a cursor from before it whose timestamp is then set to S. A restore point is a barrier (V6), to which `Request.EndTs` reads.
   Partitions divide the work. Transactions have their IDs but no request digests, so a restore must expire the IDs (S7), or take the future ones from the barrier's pin (S9).
 - **Permissions by prefix.** Every request names a feed, whose prefix its agent has, and returns no key outside it. Only the catalog is visible to every client.

@@ -57,6 +57,19 @@ Let point N name base B, and let S(i) be the timestamp of mark i.
 - After an outage of an hour, one log of 2,000 shards would exceed the 80 GB of an S3 object, and each failure would repeat all of it. An interval of over a minute therefore gets one log per 32 shards.
 - A test that restarts the leader at every step found that it loaded an abandoned base as unfinished, and so never started the next one.
 
+## Measurements
+
+[Segments as deltas](feed-segment-deltas.md) has the cost for `boards`, and [the parallel restore](parallel-restore.md#measurements) a restore of 10.6 GB. These are from three nodes on four busy cores:
+
+| Quantity | Result |
+|---|---|
+| Age of the latest point, with the defaults, 300 shards and 200 transactions/s for 75 s | 3 to 22 s. All five points equalled the history. |
+| Size of the logs of `boards` | 385 MB for 114,000 commits and a preload of 13 MB: 3.3 KB per commit |
+| CPU time of the backup process | 11 to 14 core-seconds per GB of logs, half of it compression |
+| CPU time of replaying those logs, with sorted runs on the disk | 20 to 22 core-seconds per GB |
+
+At 150,000 commits/s, the logs of a day are thus twice as large as 20 TB of items. I had assumed that they would be a fraction of the base.
+
 ## Review
 
 A review by a model found no fault within the fault model: 152 points under kills, pauses, wiped disks and two leaders equalled the history. It found two hazards.

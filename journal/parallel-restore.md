@@ -60,4 +60,9 @@ On an otherwise idle 32-core VM, 8b23ec4e and 93ea65b9 alternately restored the 
 | 0.4.0 | (24.7), (9.0), 4.8 | (61), (37), 13.9 | (164), (94), 54 |
 | This | (7.9), 2.7, 2.8 | (9.5), 3.9, 4.1 | (80), 34, 36 |
 
-Not measured yet: 10 GB or more, a second cluster size, and two-core nodes.
+At 649da71c, `ITEMS=17000000 TARGETS="12:60:3 3:15:1" benchmarks/backup.sh restore-cost` restored a point of a continuous backup, 10.6 GB, into 12 nodes on 24 cores in 90.9 s.
+That is 117 MB/s, or 9.7 MB/s per node against the target of 15, with 6.7 core-seconds per GB in the commands and 56 on the nodes. The nodes used only 6.6 of their 24 cores.
+Their one shared disk is the likely limit, which I did not verify, and the host withheld 669 core-seconds during the run.
+
+Preparing the backup took 325 s, twice my estimate. The run's time limit then ended it before the comparison of the data, and before the second cluster size.
+The same comparison passed with 400,000 items.
