@@ -61,6 +61,15 @@ Extending the ceiling along with the guards made each takeover worse. And the fi
 The parent's rows show that better VMs and the pacing explain much of the difference from the first cluster. The changes were not measured one by one on these VMs.
 In 30 handovers no agent's clock advanced by more than 30 ms at once. After their first 4 s, the 1,008 clients dialled at most 150 times per second.
 
+**The doubled targets were wrong for small clusters.** Three nodes that shared one core of a busy host got 10,000/s from 500 clients, about four times their peak, in three alternating runs of 12 s:
+
+| Targets | Done per second | p99 | Failures other than refusals and skipped steps |
+|---|---|---|---|
+| Doubled | 1,696; 2,900; 2,805 | 4,919; 4,719; 4,366 | 1,693; 1,034; 674 |
+| Unchanged | 3,346; 2,489; 2,771 | 2,605; 2,511; 3,660 | 3; 1; 33 |
+
+So they apply only from 200 shards on. The evidence for them there is one run in which takeovers also differed, and they deserve a comparison of their own.
+
 ## Not reached
 
 - **Far above the peak, goodput on 42 machines is 44 to 76% of it.** The first seconds at 160,000/s completed 117,000/s. That fell to 52,000, and had recovered to 89,000 after 10 s, with severity at 4 and a mean report of 16 ms.
@@ -68,5 +77,6 @@ In 30 handovers no agent's clock advanced by more than 30 ms at once. After thei
 - **Clocks still jump** after an election, and once did so in that overload without a takeover. I suspect C2, which moves the clock to the maxCommitTs of a version whose status shard is silent for 0.5 s.
   Waiting instead would stop a hot list for over a second.
 - 1,008 clients at twice the full load fail by timeouts before they refuse much. That is the price of their higher targets.
+- Flow control still has 11 mechanisms. Without the windows the cluster collapsed, and severity is what keeps the p99 of a small cluster low. I found none to delete.
 - Every client still dials a node that is silent for a second, and before `upgrade finalize` each new leader.
 - In the overloads of 80 clients, early copies (Q9) added about 3 to 5% to the requests, on a network without injected loss.

@@ -22,6 +22,8 @@ type clientGate struct {
 	delays   []time.Duration
 	meter    delay.Meter
 	severity severity
+
+	hasLargeCluster bool
 }
 
 // observeReply adds a reply that was in transit for transitDelay longer than is normal for its node.

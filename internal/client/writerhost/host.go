@@ -125,6 +125,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
 	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byKey: map[nodeKey]*node{}}
 	h.gate.limit.Store(initialLimit)
+	h.gate.hasLargeCluster = cluster.ShardCount >= minLargeClusterShards
 	h.resumeGate.limit.Store(minLimit)
 	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
 	h.shedder.severity = &h.gate.severity

@@ -25,7 +25,8 @@ const (
 	// A call has time to wait while its timeout is queueingsPerTimeout times the queueing.
 	queueingsPerTimeout = 24
 	// crowdFactor multiplies all targets of a node with hundreds of clients. Their requests share packets only if they wait longer.
-	crowdFactor = 2
+	// It applies from minLargeClusterShards on. In a smaller cluster, the requests of one call already share packets.
+	crowdFactor, minLargeClusterShards = 2, 200
 	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
 	reportLifetime = 500 * time.Millisecond
 )
@@ -71,7 +72,7 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 		n.transitTimes[0] = sample.Latency - sample.ServiceTime
 		n.transitTime.Store(int64(slices.Min(n.transitTimes[:])))
 	}
-	if sample.ClientCount >= message.ManyClientCount {
+	if sample.ClientCount >= message.ManyClientCount && n.client.hasLargeCluster {
 		sample.Queueing, transitDelay, replyDelay = sample.Queueing/crowdFactor, transitDelay/crowdFactor, replyDelay/crowdFactor
 	}
 	if sample.Queueing > denseTarget { // The report lags behind a queue that grows. A request waits about twice as often as its node.

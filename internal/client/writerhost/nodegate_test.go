@@ -29,7 +29,6 @@ func TestReplyChangesTheLimitByItsCostAndLoad(t *testing.T) {
 		"late without a queue":   {64, writer.LatencySample{Latency: time.Hour}, 1},
 		"54 ms, 64 requests":     {64, writer.LatencySample{Queueing: 54 * time.Millisecond}, 0.25},
 		"60 ms, 2000 requests":   {2000, writer.LatencySample{Queueing: 60 * time.Millisecond}, -0.5},
-		"108 ms, many clients":   {64, writer.LatencySample{Queueing: 108 * time.Millisecond, ClientCount: 64}, 0.25},
 		"long queue":             {64, writer.LatencySample{Queueing: time.Hour}, -0.9},
 		"long queue, 2 requests": {2, writer.LatencySample{Queueing: time.Hour}, 0},
 		"refused":                {64, writer.LatencySample{IsRefused: true}, -0.9},
@@ -37,6 +36,15 @@ func TestReplyChangesTheLimitByItsCostAndLoad(t *testing.T) {
 		n := newFullGate(test.requestCount)
 		n.ObserveReply(test.sample, time.Second)
 		require.InDelta(t, test.expectedChange, float64(n.limit.Load()-n.usedCost.Load())/requestCost, 0.001, name)
+	}
+}
+
+func TestManyClientsRaiseTheTargetOnlyInALargeCluster(t *testing.T) {
+	for hasLargeCluster, expectedChange := range map[bool]float64{true: 0.25, false: -0.5} {
+		n := newFullGate(64)
+		n.client.hasLargeCluster = hasLargeCluster
+		n.ObserveReply(writer.LatencySample{Queueing: 108 * time.Millisecond, ClientCount: 64}, time.Second)
+		require.InDelta(t, expectedChange, float64(n.limit.Load()-n.usedCost.Load())/requestCost, 0.001)
 	}
 }
 
