@@ -43,13 +43,13 @@ func (a *admission) getInterval() time.Duration {
 	return a.interval
 }
 
-// updateState precedes each poll. now is the time since origin. Several threads admit twice as often, so batches stay as short.
-func (a *admission) updateState(now time.Duration, isParallel bool) {
+// updateState precedes each poll. now is the time since origin. Overlapping cycles start twice as often, to stay as short.
+func (a *admission) updateState(now time.Duration, isOverlapping bool) {
 	interval := a.getInterval()
 	if a.isOpen = interval == 0 || now >= a.dueAt; !a.isOpen || interval == 0 {
 		return
 	}
-	if isParallel {
+	if isOverlapping {
 		interval = (interval + 1) / 2
 	}
 	a.dueAt = now + interval - time.Duration(time.Now().UnixNano())%interval

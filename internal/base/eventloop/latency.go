@@ -49,7 +49,7 @@ func (l *Loop) updateLatencyMode(now time.Duration) {
 		maxUtilization = overlapUtilization
 	}
 	m.lostShare *= float64(lostShareSmoothing) / float64(lostShareSmoothing+now-l.pacing.cycleStartedAt)
-	m.isActive = int64(now) < m.preferredUntil.Load() && l.pacing.utilization+l.balancer.laneUtilization <= maxUtilization
+	m.isActive = int64(now) < m.preferredUntil.Load() && l.pacing.utilization <= maxUtilization
 	l.admission.isSuspended = m.isActive
 }
 

@@ -106,13 +106,12 @@ func TestLongTaskDelaysNoLaterStage(t *testing.T) {
 }
 
 func TestCyclesOverlapOnlyWithSpareCores(t *testing.T) {
-	for index, spareCoreCount := range []int{0, 8, 0, 8} {
-		stage := []Stage{Execute, Receive}[index/2] // The first runs in lanes.
+	for _, spareCoreCount := range []int{0, 8} {
 		runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
 			loop.spareCoreCount = spareCoreCount
 			var agents []*Task
 			for range 6 {
-				agents = append(agents, loop.NewTask(stage, func() { time.Sleep(loop.tuning.MaxCycleInterval / 2) }))
+				agents = append(agents, loop.NewTask(Execute, func() { time.Sleep(loop.tuning.MaxCycleInterval / 2) }))
 			}
 			for range 10_000 {
 				for _, agent := range agents {

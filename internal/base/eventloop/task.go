@@ -43,9 +43,6 @@ type taskGroup struct {
 	runningChildCount int
 	// isAwaitingChildren keeps further children from starting.
 	isAwaitingChildren bool
-	// laneIndex and busyTime belong to the laneBalancer.
-	laneIndex int
-	busyTime  time.Duration
 }
 
 // NewTask returns a task that is not scheduled. run should not block.
@@ -140,7 +137,7 @@ func (l *Loop) enqueueTask(t *Task) {
 	}
 	if !t.isQueued && !t.group.isClosed {
 		t.isQueued = true
-		l.selectQueue(t).pushTask(t)
+		l.queues[t.stage].pushTask(t)
 	}
 }
 
