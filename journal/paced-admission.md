@@ -133,3 +133,21 @@ Three alternating checked runs of 5 s on a 32-core VM, with six nodes and 100,00
 
 The failover tail of 2 s is gone. Its cause was a Writer that took a short failover for a long outage ([zone-failover.md](zone-failover.md)).
 The p99 is still higher, probably because a killed node [keeps its sockets 60 ms longer](asynchronous-log-writes.md#a-killed-node-keeps-its-sockets-longer). The peak has not moved.
+
+## Further attempts at 4,500/s
+
+Switches in one running cluster of six nodes, three rounds of 1 s, medians. The p99 of such short runs varied from 16 to 24 ms without a pattern. None is kept.
+
+| Variant | CPU: nodes + client | Commit p50/p99 | Read p50 |
+|---|---|---|---|
+| Unchanged | 743 + 265 | 7.7/20 | 3.3 |
+| Proposals run in every cycle. All later rows have this too. | 731 + 251 | 7.8/17 | 3.2 |
+| All log writes wait until 0.5 ms into the interval; until 0.8 ms | 725 + 265; 775 + 281 | 8.5/21; 9.1/24 | 3.5; 3.6 |
+| Clients write once per interval, 0.3 ms before its end | 718 + 229 | 8.5/17 | 3.6 |
+| An interval of 1.5 ms; of 2.5 ms | 802 + 260; 708 + 278 | 7.5/16; 8.3/21 | 3.1; 3.6 |
+| 3 ms, with the waits of writes and clients | 650 + 216 | 9.7/20 | 4.3 |
+| No lazy follower | 746 + 249 | 7.1/19 | 3.0 |
+| The client's driver waits in the kernel | 746 + 258 | 7.5/17 | 3.2 |
+
+Only the row with 3 ms reaches twice the release's transactions per core, and it adds 2 ms to a commit. A profile of the nodes is flat: 12% for sends, 12% for receives, 6% for starting syncs, 6% for waiting,
+and the rest in Raft, the engine and the agents. So pacing has nothing more to give at this latency. The loss of closed-loop callers is [removed](latency-bound-callers.md).
