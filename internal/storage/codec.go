@@ -104,8 +104,11 @@ func encodeRaftMessage(shard uint32, message *raftpb.Message) *storagepb.RaftMes
 		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
 		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
 	}
-	for _, entry := range message.Entries {
-		encoded.Entries = append(encoded.Entries, &storagepb.RaftEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data})
+	entries := make([]storagepb.RaftEntry, len(message.Entries))
+	encoded.Entries = slices.Grow(encoded.Entries, len(entries))
+	for index, entry := range message.Entries {
+		entries[index].Term, entries[index].Type, entries[index].Data = entry.GetTerm(), int32(entry.GetType()), entry.Data
+		encoded.Entries = append(encoded.Entries, &entries[index])
 	}
 	return encoded
 }

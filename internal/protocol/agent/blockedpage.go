@@ -11,8 +11,12 @@ import (
 // selectIrrelevantVersions returns a predicate for the undecided versions that cannot change a page or the metadata (R1): they
 // write other names, and commit below the item's version unless read ignores that. It may return nil if there is none.
 func (r *readRequest) selectIrrelevantVersions(k *keyState, read *message.KeyRead) func(*version) bool {
-	isPage, hasTimedOut := read.Selection == message.KeyRead_RANGE, func(v *version) bool { return v.commitsBelow(r.refreshTs) }
-	if !isPage && read.Selection != message.KeyRead_METADATA || !slices.ContainsFunc(k.undecided, hasTimedOut) || !k.isCertainToExist(r.refreshTs) {
+	isPage := read.Selection == message.KeyRead_RANGE
+	if !isPage && read.Selection != message.KeyRead_METADATA { // Other reads must not allocate the closure below.
+		return nil
+	}
+	hasTimedOut := func(v *version) bool { return v.commitsBelow(r.refreshTs) }
+	if !slices.ContainsFunc(k.undecided, hasTimedOut) || !k.isCertainToExist(r.refreshTs) {
 		return nil
 	}
 	state := k.getStateAt(r.refreshTs, &wholeFootprint)

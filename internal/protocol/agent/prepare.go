@@ -266,7 +266,9 @@ func (r *prepareRequest) findRefusal() *message.Message {
 				return newConflictReply(key.key)
 			}
 			failed.KeyIndex = uint32(index)
-			return wrapPrepareReply(&message.PrepareReply{FailedCondition: failed})
+			refusal, reply := newPrepareReply()
+			reply.FailedCondition = failed
+			return refusal
 		}
 	}
 	for index := range r.keys {
@@ -331,9 +333,10 @@ func (r *prepareRequest) confirmReply() {
 	if !r.waitForBegin() || !r.waitForReadValidity() || !r.waitForWritePauses() {
 		return
 	}
+	wrapped, reply := newPrepareReply()
 	//mutation:C4.strictMin after reply.MinCommitTs--
 	//mutation:C4.replyClock replace a.clock.Tick() => r.refreshTs + uint64(len(r.keys))
-	reply := &message.PrepareReply{MinCommitTs: a.clock.Tick(), MaxCommitTs: r.maxCommitTs} // C4
+	reply.MinCommitTs, reply.MaxCommitTs = a.clock.Tick(), r.maxCommitTs // C4
 	//mutation:V4.validation skip
 	reply.OriginTs = r.originTs
 	//mutation:N7.reply skip
@@ -355,7 +358,7 @@ func (r *prepareRequest) confirmReply() {
 	}
 	r.confirmBegin(reply)
 	r.sendVote(reply)
-	r.finishWithReply(wrapPrepareReply(reply))
+	r.finishWithReply(wrapped)
 }
 
 // waitForReadValidity reports whether the clock has reached the validUntilTs of every written key (R3).
@@ -388,6 +391,13 @@ func (r *prepareRequest) releaseResources() {
 	r.unpinKeys()
 }
 
-func wrapPrepareReply(reply *message.PrepareReply) *message.Message {
-	return &message.Message{Body: &message.Message_PrepareReply{PrepareReply: reply}}
+// newPrepareReply returns a message and its empty body, in one allocation.
+func newPrepareReply() (*message.Message, *message.PrepareReply) {
+	parts := &struct {
+		message message.Message
+		body    message.Message_PrepareReply
+		reply   message.PrepareReply
+	}{}
+	parts.message.Body, parts.body.PrepareReply = &parts.body, &parts.reply
+	return &parts.message, &parts.reply
 }
