@@ -97,6 +97,9 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 		return LatencySample{}
 	}
 	r.peer.latency.addSample(min(latency, 2*timeout))
+	if !r.isWrite {
+		r.peer.readMedian.addSample(latency)
+	}
 	serviceTime := min(time.Duration(reply.ServiceTimeMs)*time.Millisecond, latency)
 	return LatencySample{Latency: latency, ServiceTime: serviceTime, RequestBytes: r.byteCount, IsWrite: r.isWrite}
 }

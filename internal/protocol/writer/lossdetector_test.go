@@ -26,15 +26,16 @@ func (h *harness) retransmitOvertakenRead(serviceTimeMs uint32) {
 
 func TestEarlyCopiesFollowOnlyRepeatedLosses(t *testing.T) {
 	for name, test := range map[string]struct {
-		serviceTimeMs                 uint32
-		lossInterval, quietDuration   time.Duration
-		isCongested, expectsEarlyCopy bool
+		serviceTimeMs                              uint32
+		lossInterval, quietDuration                time.Duration
+		isCongested, isOvertaken, expectsEarlyCopy bool
 	}{
 		"repeated losses": {lossInterval: minLossInterval, expectsEarlyCopy: true},
 		"one burst":       {},
 		"slow requests":   {lossInterval: minLossInterval, serviceTimeMs: 50},
 		"old losses":      {lossInterval: minLossInterval, quietDuration: lossMemory},
 		"congested node":  {lossInterval: minLossInterval, isCongested: true},
+		"congested node that answers a later request": {lossInterval: minLossInterval, isCongested: true, isOvertaken: true, expectsEarlyCopy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
@@ -46,6 +47,11 @@ func TestEarlyCopiesFollowOnlyRepeatedLosses(t *testing.T) {
 			h.observeShard(0).isCongested = test.isCongested
 			h.startRead(0)
 			h.takeMessages("Read 0")
+			if test.isOvertaken {
+				h.advanceTime(time.Millisecond)
+				h.startRead(0)
+				h.replyRead(h.takeMessages("Read 0")[0], 5, 10)
+			}
 			h.advanceTime(h.writer.config.MinTimeout / 2)
 			require.Equal(t, test.expectsEarlyCopy, len(h.takeMessages("Read 0")) > 0)
 		})

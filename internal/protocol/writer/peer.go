@@ -15,6 +15,8 @@ type Peer struct {
 	Observer PeerObserver // May be nil.
 
 	latency latencyEstimator
+	// readMedian covers only the requests of reads.
+	readMedian runningMedian
 	// repliedAt is the time of the latest reply. answeredSentAt is the latest time at which a request
 	// that has its result was first sent.
 	repliedAt, answeredSentAt atomicDuration
@@ -51,20 +53,22 @@ func (d *atomicDuration) setValue(value time.Duration) { d.nanoseconds.Store(int
 // request to its result, as in RFC 6298. Counting from the first copy errs toward longer timeouts.
 type latencyEstimator struct {
 	mean, deviation atomicDuration
-	// median moves by a fixed ratio toward each sample, so lost and late messages have little effect on it.
-	median atomicDuration
+	median          runningMedian
 }
+
+// runningMedian moves by a fixed ratio toward each sample, so lost and late messages have little effect on it.
+type runningMedian struct{ atomicDuration }
 
 func (e *latencyEstimator) addSample(sample time.Duration) {
 	mean, deviation := e.mean.getValue(), e.deviation.getValue()
-	e.updateMedian(sample)
+	e.median.addSample(sample)
 	e.mean.setValue(mean + (sample-mean)/8)
 	e.deviation.setValue(deviation + ((sample-mean).Abs()-deviation)/4)
 }
 
-func (e *latencyEstimator) updateMedian(sample time.Duration) {
-	median := cmp.Or(e.median.getValue(), sample)
-	e.median.setValue(min(max(sample, median-median/16), median+median/16+1))
+func (m *runningMedian) addSample(sample time.Duration) {
+	median := cmp.Or(m.getValue(), sample)
+	m.setValue(min(max(sample, median-median/16), median+median/16+1))
 }
 
 func (e *latencyEstimator) getTimeout() time.Duration {
