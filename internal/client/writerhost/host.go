@@ -146,7 +146,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		return nil, err
 	}
 	if client, isClient := h.router.(*router.Client); isClient {
-		h.loop = client.GetLoop()
+		h.loop, config.LossDetector.OnLossy = client.GetLoop(), client.ObserveLoss
 	}
 	if options.TracerProvider != nil {
 		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")

@@ -23,7 +23,7 @@ const (
 // is too small to fill its packets. A round of requests then costs the cluster one packet in each direction, not one per node.
 // Its times are time.Durations. It is safe for concurrent use. An update that is lost to a concurrent one only costs a sample.
 type crowdDetector struct {
-	crowdedUntil, largeUntil atomic.Int64
+	crowdedUntil, largeUntil, lossyUntil atomic.Int64
 	// replyCount covers the batches with a report of crowding since countedFrom.
 	replyCount, countedFrom atomic.Int64
 	// hasManyClients is set by such a report, even without a queue. In a large cluster, each of those clients would dial every node.
@@ -47,7 +47,12 @@ func (d *crowdDetector) addReplies(replyCount, largeRate int, now time.Duration)
 }
 
 func (d *crowdDetector) prefersRelays(now time.Duration) bool {
-	return int64(now) < d.crowdedUntil.Load() && int64(now) >= d.largeUntil.Load()
+	return int64(now) < d.crowdedUntil.Load() && int64(now) >= max(d.largeUntil.Load(), d.lossyUntil.Load())
+}
+
+// ObserveLoss keeps a client of a small cluster off the relays for duration, since each further hop can lose a message.
+func (s *Sender) ObserveLoss(duration time.Duration) {
+	s.crowding.lossyUntil.Store(int64(s.getElapsed() + duration))
 }
 
 // ObserveReplies must see each batch of replies to a client, direct or relayed.

@@ -43,6 +43,11 @@ func TestSmallClientOfSmallClusterRelaysOnlyWhileNodesAreCrowded(t *testing.T) {
 	client.elapsed.Add(int64(crowdDuration))
 	expectDirect("the report has expired")
 
+	client.ObserveReplies([]*message.Message{crowded})
+	client.ObserveLoss(crowdDuration)
+	expectDirect("the network loses messages")
+	client.elapsed.Add(int64(crowdDuration))
+
 	largeCount := client.tuning.RelayStartRate * int(rateSamplePeriod) / int(time.Second)
 	client.ObserveReplies(slices.Repeat([]*message.Message{crowded}, largeCount))
 	expectDirect("the client is large")

@@ -57,3 +57,14 @@ func TestEarlyCopiesFollowOnlyRepeatedLosses(t *testing.T) {
 		})
 	}
 }
+
+func TestLossMemoryDoublesWhileLossesResume(t *testing.T) {
+	h := newHarness(t)
+	var memories []time.Duration
+	h.writer.config.LossDetector.OnLossy = func(memory time.Duration) { memories = append(memories, memory) }
+	for _, quietDuration := range []time.Duration{0, minLossInterval, lossMemory, 2 * lossMemory, 5 * lossMemory, minLossInterval} {
+		h.advanceTime(quietDuration)
+		h.retransmitOvertakenRead(0)
+	}
+	require.Equal(t, []time.Duration{lossMemory, 2 * lossMemory, 4 * lossMemory, lossMemory}, memories)
+}
