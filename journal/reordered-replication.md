@@ -99,4 +99,25 @@ On an idle VM at 750/s, loss raised the commit p99 from 178 to 356 ms with 2 cli
 Without faults, at 10,000/s, the nodes used 372 to 378 µs per transaction before, and 373 to 381 µs now. The commit median was 14 to 25 ms before, and 19 to 23 ms now; it followed the VM's waits for its host.
 Three more pairs, alone on a VM, had 354 to 382 against 356 to 371 µs, medians of 9.1 to 11.5 against 8.6 to 10.1 ms, and a p99 of 16 to 33 against 16 to 21 ms.
 
+## The tail of reads under loss
+
+A temporary build logged each request of a read that took over 170 ms, with the state of its timers. That showed three causes, none of which was the timeout's formula.
+
+| Clients | Finding | Change |
+|---|---|---|
+| 2 | Of 249 such requests, 209 had no early copy because their node counted as congested. Random delays are reported as queueing, and one report lasts 2 s. | A congested node gets the copy if it has answered a request that was sent half a median later. A backlog does not do that. |
+| 100 | The same reports sent the clients through [relays](packet-cost.md), which doubled the latency of a request and tripled the frames that can be lost. | A client of a small cluster sends directly while it counts the network as lossy. |
+| Both | A read's copy waited for twice the median of all requests, which includes log writes. | It follows the median of reads, if that is lower. |
+
+Early copies also hide the losses that keep them on, so every 30 s a client needed another timeout. That period now doubles up to 8 minutes while losses resume. Only a unit test covers this.
+
+The first and third change alone, against their parent on an idle VM, in three alternating runs of 15 s at 750/s. The cells are the p99 of reads in ms:
+
+| Clients | Constant delay | Random delay | With loss, before | With loss, after |
+|---|---|---|---|---|
+| 2 | 95-102 | 95-106 | 392-410 | **174-186** |
+| 100 | 95-111 | 135-140 | 524-538 | 491-517 |
+
+With the second change, one run with 100 clients on a busy host had 253 ms. At twice the peak with 1% of drops, two runs each completed 5,500 and 5,000 per second, against 5,700 and 4,700 before all three.
+
 **Tests.** `TestReorderedFramesCauseNoRejection`, `TestLostAppendDoesNotSuspendLaterOnes`, `TestOvertakenFrameKeepsItsAppendsOnlyIfItFitsItsGap` and `TestReceiverDeliversEachEntryOnceAndInOrder`, with eight mutations.
