@@ -70,6 +70,9 @@ In 30 handovers no agent's clock advanced by more than 30 ms at once. After thei
 
 So they apply only from 200 shards on. The evidence for them there is one run in which takeovers also differed, and they deserve a comparison of their own.
 
+Severity still acts in such a cluster. With 16 clients at 12,000/s, over twice the peak, clients of 84f3c8b3 completed 5,671, 5,196 and 4,437 calls per second, and the new ones 6,130, 4,463 and 3,747.
+Their p99 was 561 to 940 against 726 to 1,185. The host slowed from run to run, and the new clients always ran second, so a small loss is not excluded.
+
 ## Not reached
 
 - **Far above the peak, goodput on 42 machines is 44 to 76% of it.** The first seconds at 160,000/s completed 117,000/s. That fell to 52,000, and had recovered to 89,000 after 10 s, with severity at 4 and a mean report of 16 ms.
