@@ -107,5 +107,6 @@ of records above 4 KiB 11%, and received entries 11%. [Reusing such buffers](cpu
 
 ## What 80,000/s would need
 
+No run here compares the steady state with 8b23ec4e, or searches for the highest rate within the limits. With 1,500 callers, 57,000/s had a commit p99 of 82 ms, which exceeds them.
 With nothing shared, a transaction takes 173 µs, so 18 cores bound this VM at about 100,000/s. At 80,000/s within the latency limits, the work itself must fall by a third or more.
 The remaining candidates all change the protocol or recovery: no rewrite after a Resolve, followers that apply only the last write of a key, and fewer shards per node.
