@@ -70,3 +70,17 @@ The bad return began with 157 ms of queueing on a slow sender, which later gave 
 
 - A sender starts with one transfer instead of four, since each begins with a flush that has no limit.
 - While a peer returns, no shard moves by load between the survivors. The log had 12 such moves in the first 7 s, and later ones that the spaced steps reversed.
+
+## 99 processes again
+
+c83fd853 has all changes above. Each fault ran once on a new cluster at 10,500/s, which was 60% of the peak of 69542e86; the peak was not measured again. The machine's 32 cores were 85 to 90% busy. 8,608,660 transactions were checked, with no violation.
+
+| Fault | Normal p99, ms | Failed | Worst p99 from 5 s on, ms | Failed in the return | p99 of the return, ms |
+|---|---|---|---|---|---|
+| Cut, 20 s | 206 to 407 | 0 | 147 | 0 | 448, 716, 619, then at most 381 |
+| Pause, 20 s | 289 to 1,811 | 0 | 181 | **7.8%** of 35 s | 587, 1,565, 2,257, 3,469, 3,754, then at most 722 |
+| Kill, 10 minutes | 211 to 524 | 0 | 402 after the first 10 s, which had 503 | **2.2%** of 60 s | Up to 2,417 in the first 7 s, and 1,115 after 55 s |
+
+**The target is met for every loss, and missed for two returns.** Both start with 33 nodes that reopen their disks and replay their logs at once, which a cut does not need. That takes the cores of the other nodes here:
+on 12 processes, the returning third used 1.3 to 1.4 of four cores for a second, against 0.5 afterwards. On separate machines the return from a pause failed nothing. I did not isolate that cause on 99 processes.
+The long absence also exposed [a defect of the controller](bug-returning-zone-declares-nodes-dead.md), which explains the late peak and some of the early copies. Its fix has not run on 99 processes.

@@ -84,4 +84,16 @@ A pause, a kill and a cut failed 0.6%, 1.6% and 6.6% of the calls of 10 s, and t
 | Cut | 10.3%; it began during that overload | 4.8 s | 4.6% |
 
 The run used 28 of the 32 cores on average, so 33 nodes that catch up together probably saturate the machine. That is unconfirmed, and so is the cause of the late overload after the restart,
-which may be the return of the leaders. A catch-up rate that follows the latency of requests is the next thing to try. An absence of 10 minutes was not run.
+which may be the return of the leaders. [catch-up-rate.md](catch-up-rate.md) has the causes and the later runs.
+
+## The stress scenarios
+
+A model's stress test of 0.4.0 had five scenarios on 6 or 10 processes. They ran again, once each on four shared cores, with no violation.
+
+| Scenario | Three replicas and `--assume-no-disk-rollback` | Five replicas | Five and the setting |
+|---|---|---|---|
+| All lose power, and one node, or one zone, never returns | Pass | Waits, [as it must](five-replicas.md#the-three-goals-cannot-all-be-defaults) | Pass |
+| A zone returns after a node of another has failed | Pass | Waits: the zone was demoted | Pass |
+| The largest of uneven zones loses power | Pass | Pass | Pass |
+| One zone loses 3% of its packets; 800/s instead of 6,500/s | | Pass: p99 of 18 and 17 ms | |
+| Syncs take 50 ms, on all nodes or on one while a zone is down; 800/s | | Pass | |

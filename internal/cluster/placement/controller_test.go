@@ -176,6 +176,8 @@ func TestRestartedControllerContinuesOutageTimers(t *testing.T) {
 	health := active.getObservation().Health
 	require.InDelta(t, outage+2*replyTimeout, health[silentNode].Duration, float64(time.Minute))
 	require.LessOrEqual(t, health[returnedNode].Duration, 2*replyTimeout)
+	require.InDelta(t, outage, health[returnedNode].PreviousOutage, float64(time.Minute))
+	require.Less(t, health[1].PreviousOutage, time.Minute)
 }
 
 func TestTableSpreadsToNeighborsAndThroughSeeds(t *testing.T) {

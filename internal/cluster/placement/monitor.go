@@ -37,6 +37,8 @@ type nodeRecord struct {
 	unansweredSince time.Duration
 	// inheritedOutage is how long the node had been out of service at changedAt, under earlier controllers.
 	inheritedOutage time.Duration
+	// previousOutage is Health.PreviousOutage.
+	previousOutage time.Duration
 }
 
 // monitor schedules the probes of an active Controller and collects the reports. Its clock counts
@@ -178,6 +180,7 @@ func (m *monitor) recordReport(from topology.NodeID, message *topologypb.Message
 	}
 	if !record.isInService {
 		m.inheritOutages(from, message.OutageDurationsMs)
+		record.previousOutage = m.now - record.changedAt + record.inheritedOutage
 		record.isInService, record.changedAt, record.inheritedOutage, m.nextPlanAt = true, m.now, 0, 0
 		record.hasAnswered = true
 	}
@@ -239,7 +242,10 @@ func (m *monitor) getObservation() Observation {
 		if duration >= replyTimeout { // Until then, a node that has returned may not have answered this controller.
 			duration += record.inheritedOutage
 		}
-		health := Health{IsInService: record.isInService, Duration: duration, RecoveringShards: record.recoveringShards, Space: record.space}
+		health := Health{
+			IsInService: record.isInService, Duration: duration, PreviousOutage: record.previousOutage,
+			RecoveringShards: record.recoveringShards, Space: record.space,
+		}
 		if len(record.awaitedSince) > 0 {
 			health.WaitDurations = map[topology.NodeID]time.Duration{}
 		}

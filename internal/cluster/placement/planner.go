@@ -28,6 +28,8 @@ const (
 type Health struct {
 	IsInService bool
 	Duration    time.Duration
+	// PreviousOutage is how long a node in service was out of it before.
+	PreviousOutage time.Duration
 	// RecoveringShards lists the replicas of a node in service that do not vote yet.
 	RecoveringShards []uint32
 	// WaitDurations says for how long those replicas have lacked the answer of each node.
@@ -190,12 +192,16 @@ func (p *planner) notePendingWork(format string, arguments ...any) {
 
 func (p *planner) updateDeaths() {
 	outageCount, outageLimit := 0, max(minOutageLimit, len(p.nodes)/outageLimitDivisor)
+	timeout, returnedCount := getDeadNodeTimeout(p.table), 0
 	for _, node := range p.nodes {
-		if !node.IsInService && node.holdingCount > 0 {
+		switch {
+		case node.holdingCount == 0:
+		case !node.IsInService:
 			outageCount++
+		case node.PreviousOutage >= timeout/2 && node.Duration < timeout:
+			returnedCount++
 		}
 	}
-	timeout := getDeadNodeTimeout(p.table)
 	for _, node := range p.nodes {
 		switch {
 		case node.IsInService && node.IsDead:
@@ -205,6 +211,8 @@ func (p *planner) updateDeaths() {
 		case node.IsInService || node.IsDead || timeout == 0 || node.Duration < timeout:
 		case outageCount > outageLimit:
 			p.notePendingWork("the automatic rebuild is suspended: %d nodes are out of service, limit %d", outageCount, outageLimit)
+		case outageCount+returnedCount > outageLimit: // The last nodes of a zone that returns get a timeout of their own.
+			p.notePendingWork("the automatic rebuild is suspended for up to %s: %d nodes have returned from a wide outage", timeout, returnedCount)
 		default:
 			node.IsDead = true
 		}

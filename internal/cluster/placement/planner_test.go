@@ -263,6 +263,23 @@ func TestWideOutageMovesNothing(t *testing.T) {
 	m.checkFinal()
 }
 
+func TestLastNodesOfAReturningZoneGetATimeoutOfTheirOwn(t *testing.T) {
+	const timeoutStepCount = int(topology.DefaultDeadNodeTimeout / stepDuration)
+	m := newModel(t, 1, 60, 300, 3)
+	for id := range topology.NodeID(20) {
+		m.setInService(3*id+1, false)
+	}
+	m.runSteps(2 * timeoutStepCount)
+	for id := range topology.NodeID(18) {
+		m.health[3*id+1] = Health{IsInService: true, PreviousOutage: 2 * topology.DefaultDeadNodeTimeout}
+	}
+	m.runSteps(timeoutStepCount - 2)
+	require.EqualValues(t, topology.InitialVersion, m.current.GetVersion())
+	require.Equal(t, "the automatic rebuild is suspended for up to 5m0s: 18 nodes have returned from a wide outage", m.pendingWork)
+	require.Equal(t, 2*15, m.runUntilFinal())
+	m.checkFinal()
+}
+
 func TestShardsWithoutAQuorumDelayNoOtherMove(t *testing.T) {
 	m := newModel(t, 1, 9, 45, 1)
 	require.NoError(t, m.tryChange(newSettingsChange(&topologypb.Change_SetSettings{MaxMoves: new(uint32(1))})))
