@@ -21,5 +21,7 @@ State: fixed.
   | After | 100 MiB | 34 MiB | 50 MiB | None |
   | After | 150 MiB | 80 MiB | 16 MiB in the samples | 1 log line; the node recovered, and ended at 59 MiB |
 
+- **A flaw of the first version.** The trim was a part of the merge of the newest runs, so it waited whenever that was postponed too. The test failed in 87 of 1,200 runs, and in none once the trim was a job of its own.
+  The table has the first version.
 - **Cost.** A trim reads the newer runs of the shard, and rewrites each file with a replaced record. Its effect on latency was not measured.
 - **Tests.** `TestLargerOverwritesDoNotFillTheDiskWhileAMergeIsPostponed`, with the mutation `engine.trimNewerRuns`, and `TestCrashesOfTrimsKeepTheContentsAndTheBaseStates`.

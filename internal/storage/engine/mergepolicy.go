@@ -24,7 +24,7 @@ const (
 	// repeated by the next merge of all. Each run costs a lookup one probe of a filter.
 	maxRunCount             = 64
 	maxPartialMergeRunCount = 16
-	// newestRunsScore makes a merge of the newest runs due while the merge of all is postponed.
+	// newestRunsScore makes a merge of the newest runs, or a trim, due while the merge of all is postponed.
 	newestRunsScore = 1.01
 	// A merge reads at least mergeSpeedFactor times what the node flushes meanwhile, times the square of the highest
 	// score. At minMergeRatio, 3 keeps up.
@@ -47,7 +47,7 @@ func (e *Engine) runMerger() {
 		case retryDelay <= 0:
 			selected, postponed.candidates = postponed.candidates[0], postponed.candidates[1:]
 		case delay <= 0:
-			selected.shard, selected.isFull = purged, true
+			selected.shard, selected.isFull, selected.isTrim = purged, true, false
 		case selected.score <= 1:
 			select {
 			case <-e.lifetime.Done():
@@ -82,6 +82,8 @@ func (e *Engine) waitForRecovery() {
 type mergeCandidate struct {
 	shard  *Shard
 	isFull bool
+	// isTrim selects trimNewerRuns, which is never postponed.
+	isTrim bool
 	score  float64
 }
 
@@ -93,9 +95,12 @@ func (c mergeCandidate) mergeRuns(job *backgroundJob) error {
 	job.minPause, job.isLate = maxPause, func(job *backgroundJob) bool {
 		return isPurgeLate(job) || float64(job.readBytes) < speedFactor*float64(e.flushedBytes.Load()-initialFlushedBytes)
 	}
-	if !c.isFull && len(c.shard.getManifest().runs) <= maxRunCount {
-		return c.shard.shrinkNewerRuns(job)
-	} else if !c.isFull {
+	switch {
+	case c.isTrim:
+		return c.shard.trimNewerRuns(job)
+	case !c.isFull && len(c.shard.getManifest().runs) <= maxRunCount:
+		return c.shard.mergeNewestRuns(job)
+	case !c.isFull:
 		return c.shard.mergeLargestLevel(job)
 	}
 	c.shard.mergeRatio = drawMergeRatio()
@@ -151,7 +156,7 @@ func (e *Engine) selectMerge(postponed *postponedMerges) (selected mergeCandidat
 		countScore := float64(len(runs)) / maxRunCount
 		if postponed.containsMerge(shard, true) {
 			sizeScore = 0
-			if len(e.selectNewestRuns(runs)) > 0 || shard.isTrimDue() {
+			if len(e.selectNewestRuns(runs)) > 0 {
 				countScore = max(countScore, newestRunsScore)
 			}
 		}
@@ -160,6 +165,9 @@ func (e *Engine) selectMerge(postponed *postponedMerges) (selected mergeCandidat
 		}
 		if score := max(sizeScore, countScore); score > selected.score {
 			selected = mergeCandidate{shard: shard, isFull: sizeScore > 1, score: score}
+		}
+		if selected.score < newestRunsScore && postponed.containsMerge(shard, true) && shard.isTrimDue() {
+			selected = mergeCandidate{shard: shard, isTrim: true, score: newestRunsScore}
 		}
 	}
 	return selected

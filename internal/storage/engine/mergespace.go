@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -87,16 +86,7 @@ func (e *Engine) selectNewestRuns(runs []*sortedRun) (inputs []*sortedRun) {
 	return inputs
 }
 
-// shrinkNewerRuns frees the values that the newer runs replace in each other, while the merge of all is postponed.
-// It merges those that fit the free space, and trims the others.
-func (s *Shard) shrinkNewerRuns(job *backgroundJob) error {
-	err := s.mergeNewestRuns(job)
-	if (err == nil || errors.Is(err, ErrInsufficientSpace)) && s.isTrimDue() {
-		return cmp.Or(s.trimNewerRuns(job), err)
-	}
-	return err
-}
-
+// mergeNewestRuns frees the values that the newest runs replace in each other, while the merge of all is postponed.
 func (s *Shard) mergeNewestRuns(job *backgroundJob) error {
 	files := s.acquireFiles()
 	defer files.releaseFiles()

@@ -165,7 +165,8 @@ func TestLargerOverwritesDoNotFillTheDiskWhileAMergeIsPostponed(t *testing.T) {
 				m.flushRange(test.prefix, test.keyCount-round%3, test.stride, 1<<10)
 				m.flushRange("m", round+1, 1, 0)
 				time.Sleep(time.Second)
-				require.Greater(t, m.engine.options.Space.MeasureFreeBytes(), int64(testMarginBytes), test)
+				synctest.Wait() // A retry of the postponed merge leaves only the margin, which these flushes exceed.
+				require.Greater(t, m.engine.options.Space.MeasureFreeBytes(), int64(testMarginBytes), "%v round %d", test, round)
 			}
 		})
 	}
