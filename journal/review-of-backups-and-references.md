@@ -41,3 +41,63 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 | [Segments as deltas](feed-segment-deltas.md) | Sound, also for a source that the same entry writes, or that a follower has only as a patch. |
 | [Handovers, guards and relayed queries](many-clients-at-full-load.md) | Sound. A repeated Prepare can now get a shorter guard, but the earlier guard stays. No test sends a leader query from a client through a relay to a node. |
 | [Idle agents](quiescent-shards.md#idle-agents), [slow reads](bug-slow-reads-keep-leader.md), and the rates of a catch-up | They change no rule. |
+| [A returning zone](bug-returning-zone-declares-nodes-dead.md), the list of proposed records, early copies, and the new types of a replica | They change no rule. |
+
+All 100 mutations that were added up to d3d5540f are detected.
+
+### Changed tests
+
+The rows of [test-changes-0.5.md](test-changes-0.5.md) from the omitted values on are as strict as before, or went with their mechanism. These need a remark:
+
+| Test | Verdict |
+|---|---|
+| `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | It writes for half as long again, and a copy of one round satisfies it. The replica still cannot vote. |
+| The oracle of the store's simulation | As strict. It exempts only replicas of a superseded history, and still checks their answers. |
+| `TestLeaderStaysIfAllDisksHaveSlowReads` | **Weaker** after 4fba384c, which removed a case that failed: reads of 900 ms with 8 loaders caused 148 elections. |
+| The profile `references` | After a closure has followed an index, the oracle accepts any later key from its snapshot. Only a scripted test covers the session token there. |
+
+## New promises
+
+| Promise | Check |
+|---|---|
+| An index and its referenced keys are one snapshot with the conditions, also in descending pages and on nodes of 0.4.0. | References |
+| A scan returns each lasting key once, and none that is uncommitted or was deleted before it. | References |
+| Wide requests fit a small node, and keep each value. | Values |
+| A restore point is one snapshot under P1 to P7, has no later commit, and is at most 60 s old. A restore equals it. | Backup |
+| After an accepted loss, the next point has a new base. A missing log is an error. | Single steps with the commands |
+| A credential reads and writes only its prefixes, through the commands, `Read`, `Commit`, `Execute`, `Watch` and `ScanChanges`. | Single steps |
+| No node serves a revoked credential, also one that was down or paused, or has an old disk. | 56 revocations, and no read succeeded. |
+| Before the finalization, scans, credentials and continuous backups are refused, and name the command. | Single steps |
+
+A revoked certificate's read that starts during a restart of all nodes can end with a timeout instead of a denial: in 10 of 40 restarts.
+
+## Runs
+
+The [previous](review-of-five-replicas-and-feeds.md#runs) [checks](audit-of-0.5.md#runs) define most kinds. Power, etcd and PostgreSQL are those of the first table.
+
+| Kind | Workload and faults |
+|---|---|
+| References | Five boards of 6 to 2,400 cards. One writer each removes the member, and edits and replaces cards, in new sessions. Each read and scan must equal a step between its start and end. Kills, pauses, a cut-off shard and message faults. |
+| Values | 110 values of 700 KB on one shard, with `GOMEMLIMIT=384MiB` and those faults. Each commit writes all. |
+| Backup | Two processes publish a point per second, with a base every 12 s and a retention of 30 s. Nodes are killed, paused or erased. The processes are killed, paused or doubled, and SeaweedFS is paused. Random points are compared with the history of eight writers. |
+
+The counts are checked calls, including those that failed. For Bench and Feeds they are transactions, and for Backup points. No run had a violation.
+
+| Commit | Kind: count |
+|---|---|
+| 013d4b46 | References: 39,336, and on nodes of 0.4.0: 32,274 |
+| 16d735c2 | Values: 821 |
+| f6caa757 | Disks: 118,915. Power: 92,691. |
+| f1657b8a | Backup in a directory: 82, and on SeaweedFS: 70 |
+| 09791777 | Audit: 31,465. Five: 19,776. Overlap: 32,501. Relays: 22,509. Count: 33,333. Zones of 15: 17,935. Mixed: 59,763. Power: 24,206. etcd: 14,797. PostgreSQL: 17,717. Bench: 90,186. References: 9,479. Backup: 48. |
+| b3c732aa | Disks with a feed: 61,631. Feeds: 77,403. References: 12,050. Backup: 59. |
+| d797ad12 | Audit: 43,996. Relays: 41,790. |
+| 2b5c2102 | Audit: 37,531. Five: 21,942. Overlap: 43,658. Relays: 29,073. Count: 87,242. Zones of 15: 20,177. Mixed: 48,298. Power: 28,155. etcd: 18,387. PostgreSQL: 21,776. Bench: 94,528. References: 11,479. Backup: 48. |
+
+| Planted anomaly | Result |
+|---|---|
+| `--faults restore-all` | 347 violations in 12,512 calls |
+| References, with the access list checked in an earlier read | 36 violations in 2,942 reads |
+| Backup, with one key of another point, a later state, or an earlier one | Each was reported, in every run. |
+
+Not checked: more than 15 nodes, wrong clocks on real processes, AWS itself, a backup of an outside store, the new calls of the TypeScript client, and a rebuild in several rounds on real processes.
