@@ -43,7 +43,10 @@ Three nodes with 9 shards and caches of 12 MiB, checked load of 30 transactions/
 
 **That last run found a flaw.** When the fault ended, the reports expired at different times, and two nodes counted as unfit for 0.5 s. A handover now needs a new slow probe.
 
-**Limits.** If reads stall for 2.5 s on all nodes, the older rule for stalls keeps moving the leaders. A test with 900 ms per read found that on 32 cores, whose 8 loaders queue for the disk; the tests now fix that number.
-A disk with reads under 50 ms keeps its leaders. The node logs the handover, but `status` still shows it as `ok`.
+**Reads that stall on all nodes.** With 8 loaders, as on 32 cores, reads of 900 ms queue for over 2.5 s. The older rule for stalls then passed the shard back and forth, in 148 elections per minute.
+A stalled read now counts as a backlog and as a report of slow reads, and a node with one hands over only to a peer without that report. The test then had 3 elections in its first minute, and none in its second.
+If all peers report slow reads, a leader whose reads never return keeps its shards for 10 s instead of 2.5 s.
 
-**Tests.** `TestLeaderWithSlowReadsHandsOverUntilTheyAreFast`, `TestLeaderStaysIfAllDisksHaveSlowReads` and `TestShardOfANodeWithSlowReadsMovesToTheOnlyFastDisk`, with the mutations `slowReads.*`.
+**Limits.** A disk with reads under 50 ms keeps its leaders. The node logs the handover, but `status` still shows it as `ok`.
+
+**Tests.** `TestLeaderWithSlowReadsHandsOverUntilTheyAreFast`, `TestLeaderStaysIfAllDisksHaveSlowReads`, `TestLeadersDoNotAlternateWhileReadsStallOnAllDisks` and `TestShardOfANodeWithSlowReadsMovesToTheOnlyFastDisk`, with the mutations `slowReads.*`.

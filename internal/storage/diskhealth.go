@@ -29,8 +29,8 @@ func (d *hangDetector) checkDisk() {
 	n := d.node
 	n.trackedFS.Reads.CheckProgress()
 	n.trackedFS.Others.CheckProgress()
-	if inc := n.current.Load(); inc != nil && n.trackedFS.Reads.GetStalledCheckCount() >= handoverCheckCount {
-		inc.readProber.requestProbes()
+	if inc := n.current.Load(); inc != nil && n.hasStalledRead() {
+		inc.readProber.recordBacklog()
 	}
 	stalledCheckCount := max(n.trackedFS.Reads.GetStalledCheckCount(), n.trackedFS.Others.GetStalledCheckCount())
 	if d.healthyCheckCount++; stalledCheckCount > 0 {
@@ -47,6 +47,10 @@ func (d *hangDetector) checkDisk() {
 		n.hangError.Store(nil)
 		n.config.Logger.Info("disk resumed")
 	}
+}
+
+func (n *Node) hasStalledRead() bool {
+	return n.trackedFS.Reads.GetStalledCheckCount() >= handoverCheckCount
 }
 
 func (n *Node) isDiskHung() bool { return n.hangError.Load() != nil }

@@ -42,6 +42,8 @@ func (d *handoverDriver) findSuccessor() (successor NodeID) {
 	for _, peer := range r.peers {
 		switch id, match := peer.session.peer, r.getSuccessorMatch(peer); {
 		case match == 0 || !slices.Contains(r.configuration.Voters, id):
+		//mutation:slowReads.stalledSuccessor false
+		case peer.session.peerHasSlowReads && r.incarnation.node.hasStalledRead(): // It would stall too, and hand back.
 		case id == r.preference.preferred:
 			return id
 		//mutation:leaders.avoidedSuccessor false
@@ -136,7 +138,7 @@ func (d *handoverDriver) isDiskStalled() bool {
 		startTick = min(startTick, r.unsynced[0].startTick)
 	}
 	startTick = max(startTick, min(inc.largeWriteEndTick, inc.tickCount))
-	return inc.node.trackedFS.Reads.GetStalledCheckCount() >= handoverCheckCount ||
+	return inc.node.hasStalledRead() ||
 		inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
 }
 

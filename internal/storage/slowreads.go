@@ -31,7 +31,7 @@ const (
 // readProber measures the disk's reads while they are in doubt. It is safe for concurrent use.
 type readProber struct {
 	requests chan struct{}
-	// backlogCount counts the batches that showed a backlog.
+	// backlogCount counts the batches that showed a backlog, and the checks that found a stalled read.
 	backlogCount atomic.Uint64
 	// slowProbeCount returns to 0 once no probe has been slow for stallPenaltyTicks.
 	slowProbeCount atomic.Int64
@@ -49,9 +49,13 @@ func (p *readProber) requestProbes() {
 func (p *readProber) observeBatch(duration time.Duration, keyCount int) {
 	//mutation:slowReads.saturation drop 2 of 2
 	if duration >= max(minBacklogDuration, time.Duration(keyCount)*minBacklogKeyDuration) {
-		p.backlogCount.Add(1)
-		p.requestProbes()
+		p.recordBacklog()
 	}
+}
+
+func (p *readProber) recordBacklog() {
+	p.backlogCount.Add(1)
+	p.requestProbes()
 }
 
 // runProbes returns when inc ends. A node that has handed over reads nothing else, and would ask to lead again although the fault persists.
@@ -98,6 +102,7 @@ type readHealth struct {
 	// The counts are those of the readProber at the last sample. The backlog has lasted from backlogStartTick to backlogEndTick.
 	backlogCount, backlogStartTick, backlogEndTick uint64
 	slowProbeCount                                 int64
+	stallEndTick                                   uint64
 	// hasBacklog asks the peers to probe their disks, and hasSlowReads is the answer.
 	hasBacklog, hasSlowReads bool
 	// isUnfit lasts until the node's reads are fast again.
@@ -113,7 +118,11 @@ func (h *readHealth) takeSample(inc *incarnation) {
 		h.backlogCount, h.backlogEndTick = count, tick+2*stallPenaltyTicks
 	}
 	slowProbeCount := prober.slowProbeCount.Load()
-	h.hasBacklog, h.hasSlowReads = tick < h.backlogEndTick, slowProbeCount >= reportedProbeCount
+	//mutation:slowReads.stallReport false
+	if inc.node.hasStalledRead() { // A probe can then take too long to report that.
+		h.stallEndTick = tick + stallPenaltyTicks
+	}
+	h.hasBacklog, h.hasSlowReads = tick < h.backlogEndTick, slowProbeCount >= reportedProbeCount || tick < h.stallEndTick
 	// Only a new slow probe confirms it, since the peers may withdraw their reports first when a common fault ends.
 	//mutation:slowReads.newProbe replace max(evacuationProbeCount, h.slowProbeCount+1) => evacuationProbeCount
 	isConfirmed := slowProbeCount >= max(evacuationProbeCount, h.slowProbeCount+1) &&

@@ -120,3 +120,18 @@ func TestSaturatedHealthyDiskHasNoReadBacklog(t *testing.T) {
 	prober.observeBatch(time.Second, 4)
 	require.EqualValues(t, 1, prober.backlogCount.Load())
 }
+
+// Each read waits behind those of 7 other loaders. A first stall can precede the reports of the peers, so the shard
+// may visit each of them before it returns to its preferred leader.
+func TestLeadersDoNotAlternateWhileReadsStallOnAllDisks(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startUncachedCluster(t, 8)
+		for _, id := range c.ids {
+			c.throttleTableReads(id, 900*time.Millisecond)
+		}
+		_, electionCount := c.readUncachedKeys()
+		require.LessOrEqual(t, electionCount, uint64(len(c.ids)))
+		_, electionCount = c.readUncachedKeys()
+		require.Zero(t, electionCount)
+	})
+}

@@ -15,6 +15,8 @@ var linkMutations = []mutation{
 	{name: "leaders.unstableLeader", detector: "TestFollowerAbandonsALeaderOnlyIfItsOwnLinkIsUnstableToo", testPackage: storagePackage},
 	{name: "slowReads.saturation", detector: "TestSaturatedHealthyDiskHasNoReadBacklog", testPackage: storagePackage},
 	{name: "slowReads.newProbe", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
+	{name: "slowReads.stalledSuccessor", detector: "TestLeadersDoNotAlternateWhileReadsStallOnAllDisks", testPackage: storagePackage},
+	{name: "slowReads.stallReport", detector: "TestLeadersDoNotAlternateWhileReadsStallOnAllDisks", testPackage: storagePackage},
 	{name: "slowReads.fastPeer", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
 	{name: "slowReads.peerProbes", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
 	{name: "slowReads.continuedProbes", detector: "TestLeaderWithSlowReadsHandsOverUntilTheyAreFast", testPackage: storagePackage},
