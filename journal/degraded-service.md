@@ -14,7 +14,7 @@ The review ran the zone and disk rows at 6,500 transactions/s on eight or more c
 
 | Fault | Target | Review | Now | Runs | Verdict |
 |---|---|---|---|---|---|
-| Random delays up to 14 ms, 750/s | None fails; p50 at most 1.5 times that of a constant delay | 76% failed | None failed. 2 clients: 0.8 times for commits, 0.9 for reads. 100 clients: 1.3 and 1.4 to 1.5 on an idle VM, 1.5 and 1.7 on this host | 3 + 1 | Met with 2 clients; **at the limit with 100** |
+| Random delays up to 14 ms, 750/s | None fails; p50 at most 1.5 times that of a constant delay | 76% failed | None failed. 2 clients: 0.8 times for commits, 0.9 for reads. 100 clients: 1.3 and 1.4 to 1.5 on an idle VM, 1.5 and 1.7 on this host | 3 + 1 | Met with 2 clients. **With 100, met barely on the VM, and missed on this host** |
 | The same, with 1% dropped and 1% duplicated | At most 0.1% fail; p99 at most 3 times | Not measured | None failed. 2 clients: commits 278 against 233, reads 178 against 106. 100 clients: 370 against 222, and 243 against 116. At most 2.1 times | 1 each | Met |
 | 3% packet loss in one zone | p99 at most 3 times, within 10 s | 22 to 32 times | None failed. Worst second 97 and 33, against 42 to 61 and 29 to 75 before the fault; at most 33 from the third second on | 2 | Met |
 | 30% loss of one node's packets | Its scenario passes 20 times in a row | Failed | 20 of 20. No call of about 16,000 failed in any, and each had 4 takeovers | 20 | Met |
