@@ -1,7 +1,20 @@
 # The request path against its targets
 
-This entry has the alternating runs after the [Raft partitions](raft-partitions.md), the [agent's hash tables](protocol-cache-misses.md) and the [reported queueing](reported-queueing.md).
+The first section is the latest. The others have the alternating runs after the [Raft partitions](raft-partitions.md), the [agent's hash tables](protocol-cache-misses.md) and the [reported queueing](reported-queueing.md).
 Latencies are p50/p99 in ms, and cells are the range of three runs. **Latency on separate machines is better than the release's. CPU per transaction at high load is worse.**
+
+## The unsaturated loads against 8b23ec4e
+
+`boards` on six nodes of an idle 32-core VM, unless a row says otherwise. Each linked entry has the gain of each change by itself.
+
+| Load | Target | Result | Evidence |
+|---|---|---|---|
+| [A killed node](immediate-elections.md): p99 of the affected commits | No worse | 31 to 65 ms against 61, and 160 before | Three nodes on a busy host; one run of the release |
+| [32 callers](latency-bound-callers.md) | 1.8 times, which is PostgreSQL's rate | 9,231/s against 4,832 | A prototype's median of three 1 s runs; one run of the release on that VM |
+| One caller: read; commit p50 | 0.55; 0.75 times | 0.41 against 0.94 ms; 1.71 against 3.24 ms | The same |
+| [4,500/s](paced-admission.md#further-attempts-at-4500s): per core, with no higher commit p50 or p99 | 2 times | **Missed.** It was 1.84 times, with a p99 of 14.3 against 12.4 ms, and no variant improved both. | |
+| 9,000/s with `--cache-mib=8`: commit p99 | No worse | **Not fixed.** It was 33 against 22 ms. | |
+| [An idle node with 1,000 shards](quiescent-shards.md#idle-agents) | 5% of a core | 3.6%, and 10.5% before | Three nodes on a busy host, side by side |
 
 ## 12 two-core nodes, 49de67c
 
