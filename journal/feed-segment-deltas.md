@@ -33,7 +33,17 @@ An earlier write of the same entry is ignored on both sides. Only a finalized cl
 
 ## Measurements
 
-Three nodes on four busy cores, `boards` at 8,000 transactions/s for 14 s with an unread feed, one run each. The bytes include the preload. The two changes were not measured apart.
+The benchmark of the problem, at 66d0b2e2, with the variants alternating:
+
+| Variant | Transactions/s | Node CPU per transaction | Commit p99 at 25,000/s | Core-seconds that the host withheld |
+|---|---|---|---|---|
+| No backup | 50,600; 56,500; 55,200 | 280; 268; 275 µs | 623; 36; 36 ms | 37; 15; 18 |
+| Continuous backup | 36,900; 47,500; 49,200 | 443; 347; 333 µs | 108; 87; 68 ms | 17; 4; 4 |
+
+The median costs 14%, within the target. The three pairs cost 27, 16 and 11%, and the host disturbed the runs without a backup more, so the margin is uncertain.
+No base was copied meanwhile, and runs of 25 s do not reach the feed's size limit or its steady merges. The cost for `commits`, and with the library's consumer, was not measured again.
+
+On three nodes that shared four busy cores, `boards` ran at 8,000 transactions/s for 14 s with an unread feed, one run each. The bytes include the preload. The two changes were not measured apart.
 
 | Variant | Written by the nodes | Node CPU | Commit p50 |
 |---|---|---|---|

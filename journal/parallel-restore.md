@@ -65,4 +65,13 @@ That is 117 MB/s, or 9.7 MB/s per node against the target of 15, with 6.7 core-s
 Their one shared disk is the likely limit, which I did not verify, and the host withheld 669 core-seconds during the run.
 
 Preparing the backup took 325 s, twice my estimate. The run's time limit then ended it before the comparison of the data, and before the second cluster size.
-The same comparison passed with 400,000 items.
+
+A second run, at 66d0b2e2 with `ITEMS=16200000 TMPDIR=/dev/shm`, kept all files in memory. The backup had 10.1 GB, and both restored clusters equalled the source.
+
+| Nodes; shards; processes | Seconds | MB/s | Per node | Core-seconds per GB: commands | Nodes |
+|---|---|---|---|---|---|
+| 3; 15; 1 | 46.9 | 216 | 72 | 5.3 | 26 |
+| 12; 60; 3 | 28.6 | 354 | 29 | 6.6 | 53 |
+
+So the disk had been the limit, and without it both sizes exceed 15 MB/s per node. Two targets are missed here. Four times the nodes gave only 1.6 times the rate, at twice the CPU time per GB.
+The VM's 32 cores are about 16 physical ones, which may explain that; only separate machines can tell. And with decompression and replay, the command takes more than a third of the 12 to 15 core-seconds per GB of 0.4.0.
