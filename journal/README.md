@@ -9,6 +9,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 
 | Entry | Subject |
 |---|---|
+| [400-nodes-with-1000-clients.md](400-nodes-with-1000-clients.md) | 1,000 clients on 400 machines in three zones |
 | [agent-components.md](agent-components.md) | Components of the agent |
 | [assume-no-disk-rollback.md](assume-no-disk-rollback.md) | Standard Raft availability for disks that are never restored |
 | [asynchronous-log-writes.md](asynchronous-log-writes.md) | Asynchronous log writes |
@@ -21,7 +22,10 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [continuous-backup.md](continuous-backup.md) | Continuous backup |
 | [coordinator-rebalancing.md](coordinator-rebalancing.md) | Coordinators behind a load balancer |
 | [cycle-pacing.md](cycle-pacing.md) | Fewer and cheaper cycles |
+| [degraded-service.md](degraded-service.md) | Service on a degraded network or disk: targets and results |
+| [descending-pages.md](descending-pages.md) | Descending pages |
 | [embedded-begin.md](embedded-begin.md) | Begin inside the home shard's Prepare |
+| [feed-segment-deltas.md](feed-segment-deltas.md) | Segments as deltas against the prepare records |
 | [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
 | [five-replicas.md](five-replicas.md) | Five replicas |
 | [hot-key-ceiling.md](hot-key-ceiling.md) | The ceiling of one key |
@@ -34,6 +38,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [link-quality.md](link-quality.md) | Leaders leave a node whose links lose packets |
 | [live-board.md](live-board.md) | Live updates of the example board |
 | [load-machines.md](load-machines.md) | Do the load machines limit 1,000 clients? |
+| [many-clients-at-full-load.md](many-clients-at-full-load.md) | 1,000 clients at the full load |
 | [memory-pool.md](memory-pool.md) | One memory pool per node |
 | [mutation-directives.md](mutation-directives.md) | Mutations that move with the code |
 | [offline-export.md](offline-export.md) | Exporting given-up data directories offline |
@@ -45,6 +50,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [packet-pacing.md](packet-pacing.md) | Fewer packets on a small machine with many connections |
 | [parallel-restore.md](parallel-restore.md) | A restore by many processes, without transactions |
 | [partial-items.md](partial-items.md) | A wide request keeps only the entries that it uses |
+| [peak-throughput.md](peak-throughput.md) | What bounds the peak of one machine |
 | [quiescent-shards.md](quiescent-shards.md) | Quiescent shards |
 | [recovery-decision.md](recovery-decision.md) | One decision function for recovery |
 | [referenced-keys.md](referenced-keys.md) | Opening a large board in one snapshot |
