@@ -27,3 +27,8 @@ Spaced writes alone only buy more cycles, 1,250 instead of 640 per second, which
 The signal is the share of the time that the stage Send takes. It measures the price of a packet on this machine, preemption included, so a cheap network is not paced.
 From 4 to 9% the write period grows from 0 to 10 ms. Writes in both directions leave three quarters of it, and cycles one quarter.
 It needs at most two cores and 48 connections: [eight-core nodes lost](small-clients.md#eight-core-nodes) by a longer interval, and a small cluster has too few packets per cycle.
+
+## Result
+
+The rule was not compared with its absence within one cluster. [Later rehearsals](many-clients-at-full-load.md#result) that had it held twice the load from 80 clients, on better VMs.
+[On 400 machines](400-nodes-with-1000-clients.md) the period was at its maximum, and 1,000 clients still took a node to 5,800 writes per second.
