@@ -3,18 +3,32 @@
 The first section is the latest. The others have the alternating runs after the [Raft partitions](raft-partitions.md), the [agent's hash tables](protocol-cache-misses.md) and the [reported queueing](reported-queueing.md).
 Latencies are p50/p99 in ms, and cells are the range of three runs. **Latency on separate machines is better than the release's. CPU per transaction at high load is worse.**
 
-## The unsaturated loads against 8b23ec4e
+## d3d5540f against 8b23ec4e
 
-`boards` on six nodes of an idle 32-core VM, unless a row says otherwise. Each linked entry has the gain of each change by itself.
+`boards` with 60,000 keys on six nodes of an idle 32-core VM, in three alternating, checked runs of 2.5 s. Cells are the median and the range. Each linked entry has the gain of each change by itself.
 
-| Load | Target | Result | Evidence |
+| Load | 8b23ec4e | d3d5540f | Target |
 |---|---|---|---|
-| [A killed node](immediate-elections.md): p99 of the affected commits | No worse | 31 to 65 ms against 61, and 160 before | Three nodes on a busy host; one run of the release |
-| [32 callers](latency-bound-callers.md) | 1.8 times, which is PostgreSQL's rate | 9,231/s against 4,832 | A prototype's median of three 1 s runs; one run of the release on that VM |
-| One caller: read; commit p50 | 0.55; 0.75 times | 0.41 against 0.94 ms; 1.71 against 3.24 ms | The same |
-| [4,500/s](paced-admission.md#further-attempts-at-4500s): per core, with no higher commit p50 or p99 | 2 times | **Missed.** It was 1.84 times, with a p99 of 14.3 against 12.4 ms, and no variant improved both. | |
-| 9,000/s with `--cache-mib=8`: commit p99 | No worse | **Not fixed.** It was 33 against 22 ms. | |
-| [An idle node with 1,000 shards](quiescent-shards.md#idle-agents) | 5% of a core | 3.6%, and 10.5% before | Three nodes on a busy host, side by side |
+| [A killed node](immediate-elections.md) at 6,000/s: p99 of the affected commits | 135 (122-148) | 35 (31-61) | No worse: met |
+| [One caller](latency-bound-callers.md): read p50 | 0.84 (0.81-0.94) | 0.39 (0.35-0.41) | 0.55 times: 0.46 |
+| The same: commit p50 | 2.95 (2.70-3.18) | 1.77 (1.69-1.80) | 0.75 times: 0.60 |
+| 32 callers: done/s; per core | 5,846 (5,422-5,895); 726 | 9,108 (9,073-9,335); 714 | |
+| The same in `benchmarks/compare`, for 2 s. PostgreSQL did 11,441 (9,756-11,549). | | 10,151 (9,342-10,602) | Its rate: **0.89 to 0.96** |
+| 2,048 callers: done/s | 48,810 (46,976-54,938) | 48,381 (45,486-52,172) | No worse: within the noise |
+| [4,500/s](paced-admission.md#further-attempts-at-4500s): per core | 570 (559-577) | 957 (950-979) | 2 times: **1.68** |
+| The same: commit p50 | 7.4 (7.0-8.1) | 8.0 (7.8-8.2) | No higher: **missed** |
+| The same: commit p99 | 13.7 (12.4-25.6) | 15.5 (15.0-16.1) | No higher: **missed** |
+| 9,000/s with `--cache-mib=8`: commit p99 | 23.6 (19.4-31.7) | 29.6 (26.9-32.5) | No worse: **missed** |
+| 64 nodes at 9,000/s, one run of 3 s: per core; commits | 344; 80/360 | 388; 33/72 | 2 times: **1.13**, on a saturated machine |
+| 256 callers, 20,000 keys, 1 s: the library | 22,713 (21,584-23,664) | 26,386 (24,024-28,060) | |
+| The same through gRPC; its share of that | 20,231 (19,041-21,741); 0.89 | 18,644 (16,454-18,704); 0.68 | The same share: **missed** |
+| The same through JSON | 17,249 (16,351-19,114); 0.76 | 18,163 (17,779-18,194); 0.69 | The same share: **missed** |
+| 4 callers, 1,000 keys of 10 B, 1 s | 266 (219-268) | 302 (277-327) | No worse: met |
+
+- 93ea65b9 had 1.84 times per core at 4,500/s, on another VM and with longer runs. I did not find out whether the difference is a regression, for example by io_uring.
+- gRPC is 8% slower than in the release, with 25% more transactions per core. I did not find the cause. Its callers probably do not count as latency-bound, because they spend much of their time outside the library.
+- The other shapes of `width.sh` were not run, and the run of 64 nodes did not record whether the clients used relays.
+- [An idle node with 1,000 shards](quiescent-shards.md#idle-agents) takes 3.6% of a core on a busy host, against a target of 5%.
 
 ## 12 two-core nodes, 49de67c
 
