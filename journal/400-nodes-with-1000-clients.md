@@ -60,7 +60,7 @@ Medians of the nodes. The first column is the mean of the 4 s in which the clien
 1. **The nodes of the hottest keys saturate first.** After 3 s, three of the seven slowest nodes had a key with 1,800 to 3,500 writes/s and as many reads or more, and queued for 0.13 to 0.8 s. After 7 s the list's node queued for 1.4 s.
    They took 12,000 to 18,000 requests/s, still led five shards each, and received 31,000 to 57,000 frames/s. Three more of the slowest had lost about one core to their hosts.
 2. **Latency makes work.** Versions stay undecided for longer, so readers query their status, and guards and orphan timeouts expire. For 58% of the offered transactions, a node finally served 1.6 times the requests that all should need.
-   On one node, a guard blocked up to 126,000 writes per second, far more than it received, so it must evaluate its waiting writes again and again.
+   One node counted up to 126,000 pairs of a guard and a waiting write per second, so that work grows with the product of both.
 3. **Clients leave the relays.** A client dials each node that is silent for 1 s, so all were finally connected to all. That followed the collapse, and did not start it.
 4. **Flow control does not end it.** 16% of all calls timed out on blocked keys or silent shards, and only 23% were refused. More offered load completed more calls, so 173,000/s is no limit of the CPU.
    It is not only a bad start, either: after a pause of 7 s, the same clients with open connections collapsed within 4 s again.
@@ -76,7 +76,7 @@ The rehearsals passed because a transaction's hottest key had a tenth of the rat
 ## What to try next
 
 - Rehearse on 42 machines with 1,008 clients and the four hot keys at 5,000/s each, starting at the full rate.
-- Take other work off a hot key's node at once: its other four shards, and its duty as a relay. Find the repeated evaluation behind a guard.
+- Take other work off a hot key's node at once: its other four shards, and its duty as a relay. Bound the work of a write that waits for many guards.
 - Let a full queue refuse only the calls of its hot key, early, so that they hold no versions on other shards.
 - Do not bypass a relay for a node that is merely slow.
 - In the next large run, raise the rate in steps, and run the fault rows at a rate that holds.
