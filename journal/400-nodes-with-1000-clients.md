@@ -80,3 +80,7 @@ The rehearsals passed because a transaction's hottest key had a tenth of the rat
 - Let a full queue refuse only the calls of its hot key, early, so that they hold no versions on other shards.
 - Do not bypass a relay for a node that is merely slow.
 - In the next large run, raise the rate in steps, and run the fault rows at a rate that holds.
+
+## A reproduction on 42 machines
+
+Question: do the hot keys' absolute rates suffice to cause the collapse, and does it need 1,000 clients?
