@@ -75,7 +75,7 @@ The rehearsals passed because a transaction's hottest key had a tenth of the rat
 
 ## What to try next
 
-- Rehearse on 42 machines with 1,008 clients and the four hot keys at 5,000/s each, starting at the full rate.
+- Iterate on [the reproduction below](#a-reproduction-on-42-machines).
 - Take other work off a hot key's node at once: its other four shards, and its duty as a relay. Bound the work of a write that waits for many guards.
 - Let a full queue refuse only the calls of its hot key, early, so that they hold no versions on other shards.
 - Do not bypass a relay for a node that is merely slow.
@@ -84,3 +84,16 @@ The rehearsals passed because a transaction's hottest key had a tenth of the rat
 ## A reproduction on 42 machines
 
 Question: do the hot keys' absolute rates suffice to cause the collapse, and does it need 1,000 clients?
+
+15a9c248 ran `boards` at 31,500/s from new clients, with the tuning of the earlier rehearsals. A patch, not kept, put the list into one transaction in 6.3, and replaced 8% of the drawn cards by one of three.
+That gives those four keys their rates of the full size. Far more transactions then have two of them. The runs are unchecked, one each, of 15 to 20 s.
+
+| Hot keys | Clients | Commit | Read | Failed |
+|---|---|---|---|---|
+| A tenth of their rates | 1,005 | 342/2,300 | 238/4,053 | 0.7% |
+| The same, last of these runs, for 48 s after a warm-up | 1,005 | 197/474 | 109/399 | 0 |
+| **Full rates** | **1,005** | 840/4,809 | 573/4,805 | **31%** |
+| Full rates | 75 | 128/273 | 84/253 | 0 |
+
+**The collapse needs both.** It looks like the large one, with more timeouts than refusals. The hottest key was read 20,000 times per second, over four times its share, so repeated reads multiply the load of exactly the node that is slowest.
+The last row suggests that few large clients still hold the full load.

@@ -30,5 +30,13 @@ It needs at most two cores and 48 connections: [eight-core nodes lost](small-cli
 
 ## Result
 
-The rule was not compared with its absence within one cluster. [Later rehearsals](many-clients-at-full-load.md#result) that had it held twice the load from 80 clients, on better VMs.
+42 other VMs, 1,005 clients, 31,500/s, unchecked. The variants took turns every 4 s, four times, and no call failed.
+
+| Longest write period | Commit p50/p99, ms | Read | Busy cores of the VM | Of the process |
+|---|---|---|---|---|
+| None | 171/373 | 93/303 | 1.38 | 0.55 |
+| **10 ms** | 178/411 | 103/308 | 1.15 | 0.49 |
+| 20 ms | 229/562 | 131/402 | 1.07 | 0.46 |
+
+So the rule frees a sixth of the VM for up to a tenth more latency.
 [On 400 machines](400-nodes-with-1000-clients.md) the period was at its maximum, and 1,000 clients still took a node to 5,800 writes per second.
