@@ -41,7 +41,7 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 | [Segments as deltas](feed-segment-deltas.md) | Sound, also for a source that the same entry writes, or that a follower has only as a patch. |
 | [Handovers, guards and relayed queries](many-clients-at-full-load.md) | Sound. A repeated Prepare can now get a shorter guard, but the earlier guard stays. No test sends a leader query from a client through a relay to a node. |
 | [Idle agents](quiescent-shards.md#idle-agents), [slow reads](bug-slow-reads-keep-leader.md), and the rates of a catch-up | They change no rule. |
-| [A returning zone](bug-returning-zone-declares-nodes-dead.md), the list of proposed records, early copies, and the new types of a replica | They change no rule. |
+| [A returning zone](bug-returning-zone-declares-nodes-dead.md), the list of proposed records, early copies, relays under loss, busy indexes, the schedule of trims, stalls on all disks, and the new types of a replica | They change no rule. |
 
 All 100 mutations that were added up to d3d5540f are detected.
 
@@ -53,7 +53,7 @@ The rows of [test-changes-0.5.md](test-changes-0.5.md) from the omitted values o
 |---|---|
 | `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | It writes for half as long again, and a copy of one round satisfies it. The replica still cannot vote. |
 | The oracle of the store's simulation | As strict. It exempts only replicas of a superseded history, and still checks their answers. |
-| `TestLeaderStaysIfAllDisksHaveSlowReads` | **Weaker** after 4fba384c, which removed a case that failed: reads of 900 ms with 8 loaders caused 148 elections. |
+| `TestLeaderStaysIfAllDisksHaveSlowReads` | **Weaker** after 4fba384c, which removed a case that failed: reads of 900 ms with 8 loaders caused 148 elections. b0e0b0fb fixed that, and restored the case with a limit of three. |
 | The profile `references` | After a closure has followed an index, the oracle accepts any later key from its snapshot. Only a scripted test covers the session token there. |
 
 ## New promises
@@ -81,7 +81,7 @@ The [previous](review-of-five-replicas-and-feeds.md#runs) [checks](audit-of-0.5.
 | Values | 110 values of 700 KB on one shard, with `GOMEMLIMIT=384MiB` and those faults. Each commit writes all. |
 | Backup | Two processes publish a point per second, with a base every 12 s and a retention of 30 s. Nodes are killed, paused or erased. The processes are killed, paused or doubled, and SeaweedFS is paused. Random points are compared with the history of eight writers. |
 
-The counts are checked calls, including those that failed. For Bench and Feeds they are transactions, and for Backup points. No run had a violation.
+The counts are checked calls. Those of the audit include calls that failed. For Bench and Feeds they are transactions, and for Backup points. No run had a violation.
 
 | Commit | Kind: count |
 |---|---|
@@ -93,6 +93,10 @@ The counts are checked calls, including those that failed. For Bench and Feeds t
 | b3c732aa | Disks with a feed: 61,631. Feeds: 77,403. References: 12,050. Backup: 59. |
 | d797ad12 | Audit: 43,996. Relays: 41,790. |
 | 2b5c2102 | Audit: 37,531. Five: 21,942. Overlap: 43,658. Relays: 29,073. Count: 87,242. Zones of 15: 20,177. Mixed: 48,298. Power: 28,155. etcd: 18,387. PostgreSQL: 21,776. Bench: 94,528. References: 11,479. Backup: 48. |
+| 4244c1c5 | Audit with `-race`: 17,611. Values on three shards: 1,553. |
+| **c98cda03, the last pass** | Audit: 37,584. Five: 24,671. Overlap: 33,811. Relays: 32,021. Zones of 15: 16,205. Mixed: 54,967. Power: 22,810. etcd: 25,951. PostgreSQL: 15,309. Bench: 79,679. References: 7,669. Backup: 39. |
+
+At d3d5540f, 40,000 new seeds of the simulation passed, and 28,000 of the profiles `references`, `descending-pages`, `feeds` and `restores`.
 
 | Planted anomaly | Result |
 |---|---|
