@@ -54,6 +54,9 @@ The check is in the node, before the agent, so it also counts the load: four cou
 
 On an idle machine of 32 cores, `boards` at 60,000/s ran five times with and without the change. Two runs without it and one with it were overloaded by their host. The others made 2,647 to 2,705 transactions per core-second without it,
 and 2,552 to 2,656 with it: the medians differ by 2.2%, with overlapping ranges. A profile of a node had none of its 401 samples in the check. But the new field had moved `Message` from 176 bytes to the size class of 192, which a reordering of its fields has since undone.
-That build has not run on the idle machine. Twelve pairs on a host with a load of 100 decide nothing: 2,026 to 2,808 without the check, and 1,855 to 2,590 with it, where one or more runs were overloaded. So the target of 2% is not confirmed.
+Twelve pairs on a host with a load of 100 decide nothing: 2,026 to 2,808 without the check, and 1,855 to 2,590 with it, where one or more runs were overloaded.
+
+On the idle machine, 35bd9a34 then ran `boards` at 25,000/s with and without the call of the check, in eight alternating, checked runs of 5 s. It made 2,132 (2,063 to 2,226) against 2,159 (2,065 to 2,241) transactions per core-second.
+The medians differ by 1.3%, which is within the target of 2%, and within the noise. The clients had the default certificate.
 
 On real processes, a node was paused during `revoke`. The command took 3 s and named it, and six scans right after its return were all denied.
