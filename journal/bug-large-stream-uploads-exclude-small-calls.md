@@ -15,7 +15,7 @@ HTTP/2 interleaved all uploads. Each held 512 KiB while it waited for a large sh
 ## Fix
 
 - A message waits as soon as its envelope gives its size.
-- The incomplete requests of one connection are [limited](../docs/tuning.md#fixed-values), and so is the number that wait.
+- The incomplete requests of one connection are [limited](../docs/internals/constants.md), and so is the number that wait.
 - What messages use of their extra quarter does not count against calls, and larger messages are refused first.
 - The TypeScript client starts a large request only while less than 16 MiB are unsent. An upload counts for at most 2 s, so a hung coordinator does not stop the queue.
   With only the coordinator fixed, no commit succeeded in the first 10 s, which is the default timeout.

@@ -10,7 +10,7 @@ Later entries continue this one: the [hand-over](lock-hand-over.md), [wide closu
 
 ## Results
 
-The [workloads](../docs/contention.md#workloads) ran on three nodes of an otherwise idle 32-core VM, three times each, alternating. Cells are ranges. *Before* is 6395bc0, which also lacks the
+The [workloads](../docs/internals/verification.md#contention) ran on three nodes of an otherwise idle 32-core VM, three times each, alternating. Cells are ranges. *Before* is 6395bc0, which also lacks the
 rules for real-time order. *After* is 9b7af55, and 85720cc in the last two rows.
 
 | Workload | Before | After |

@@ -1,5 +1,5 @@
 // Package placement keeps the placement table: the Follower of each process tracks it, and the
-// Controller changes it. docs/membership.md describes the design.
+// Controller changes it. docs/internals/placement.md describes the design.
 package placement
 
 import (

@@ -3,7 +3,7 @@
 //
 //	go run ./internal/verify/contention --binary ./jubilee transfers lists
 //
-// docs/contention.md describes the workloads.
+// docs/internals/verification.md describes the workloads.
 package main
 
 import (
