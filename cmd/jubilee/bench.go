@@ -28,6 +28,8 @@ type benchCommand struct {
 	Members            int     `group:"Workload" default:"1500" help:"Size of the hot list."`
 	KeysPerTransaction int     `group:"Workload" placeholder:"N" help:"Fixed number of keys in a transaction (default: the workload's distribution)."`
 	ValueBytes         int     `group:"Workload" placeholder:"N" help:"Fixed size of values (default: the workload's distribution)."`
+	HotKeyFactor       float64 `group:"Workload" default:"1" help:"Give the hot list and the hottest cards of boards and commits their rates of a load this many times as high."`
+	HotCards           int     `group:"Workload" default:"3" help:"Number of cards to which --hot-key-factor applies."`
 	ReadBackFraction   float64 `group:"Workload" default:"1" help:"Part of the keys that the final read-back samples. Every answer of the run is checked in any case."`
 
 	Via            string        `group:"Load" default:"library" enum:"library,grpc,grpc-unary,json" help:"Interface: library, grpc (one stream per client and coordinator), grpc-unary or json."`
@@ -85,7 +87,8 @@ func (c *benchCommand) Validate() error {
 		requirePositive("id-retention", c.IDRetention), requirePositive("members", c.Members),
 		requirePositive("max-outstanding", *cmp.Or(c.MaxOutstanding, new(1))), requirePositive("clients", c.Clients),
 		requirePositive("storage-nodes", c.StorageNodes), requirePositive("load-factor", c.LoadFactor),
-		requirePositive("search-duration", c.SearchDuration), requirePositive("read-back-fraction", c.ReadBackFraction), c.validatePeers(),
+		requirePositive("search-duration", c.SearchDuration), requirePositive("read-back-fraction", c.ReadBackFraction),
+		requirePositive("hot-key-factor", c.HotKeyFactor), c.validatePeers(),
 	)
 }
 
@@ -156,7 +159,7 @@ func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, fault
 	result, err := bench.Run(ctx, bench.Options{
 		Workload: workload.Config{
 			Name: c.Workload, Seed: c.Seed, KeyCount: c.Keys, MemberCount: c.Members,
-			KeysPerTransaction: c.KeysPerTransaction, ValueBytes: c.ValueBytes,
+			KeysPerTransaction: c.KeysPerTransaction, ValueBytes: c.ValueBytes, HotKeyFactor: c.HotKeyFactor, HotCardCount: c.HotCards,
 			ProcessIndex: c.ProcessIndex, ProcessCount: c.ProcessCount,
 		},
 		ConfigPath: c.Config, Distribution: distribution,

@@ -143,8 +143,9 @@ func (r *runner) openLeader(ctx context.Context, config *topology.Config) (plan 
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 	}
-	plan.hub = newHub(ctx, data.Workload, r.logf)
 	shown := &plan.runner.options.Workload
+	data.Workload.HotKeyFactor, data.Workload.HotCardCount = shown.HotKeyFactor, shown.HotCardCount // The data does not depend on them.
+	plan.hub = newHub(ctx, data.Workload, r.logf)
 	shown.Seed, shown.KeyPrefix, shown.KeyCount = data.Workload.Seed, data.Workload.KeyPrefix, data.Workload.KeyCount
 	r.logf("data of workload %s, seed %d, key prefix %s, %d keys", data.Workload.Name, shown.Seed, shown.KeyPrefix, shown.KeyCount)
 	results, err := os.OpenFile(filepath.Join(directory, resultsFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

@@ -13,10 +13,13 @@ const (
 // each board has an access list.
 type boardsTraffic struct {
 	*Generator
-	list *hotList
+	list    *hotList
+	hotKeys hotKeyProbabilities
 }
 
-func newBoardsTraffic(g *Generator) traffic { return boardsTraffic{g, newHotList(g)} }
+func newBoardsTraffic(g *Generator) traffic {
+	return boardsTraffic{g, newHotList(g), g.config.getHotKeyProbabilities(g.definition)}
+}
 
 // getMeanPopularCardCount returns the mean number of Zipf draws in a transaction of boardsTraffic.
 // An update draws uniform cards, and one key of a conditional commit is an access list.
@@ -56,7 +59,7 @@ func (b boardsTraffic) generateRead() *Transaction {
 	if b.drawBoolean(b.definition.contractorFraction) {
 		return b.generateContractorRead()
 	}
-	return b.buildRead(b.drawPopularCards(0))
+	return b.buildRead(b.addHotCard(b.drawPopularCards(0), b.hotKeys.cardInRead))
 }
 
 func (b boardsTraffic) generateCommit() *Transaction {
@@ -84,17 +87,16 @@ func (b boardsTraffic) generateOrphan() *Transaction {
 }
 
 func (b boardsTraffic) generatePlainCommit() *Transaction {
-	shareOfTransactions := (1 - b.definition.readFraction) * plainFraction * (1 - b.definition.contractorFraction)
-	if b.drawBoolean(b.definition.maxKeyShare / shareOfTransactions) {
+	if b.drawBoolean(b.hotKeys.listInPlainCommit) {
 		return b.buildCommit(b.drawPopularCards(1), b.list.generateChange())
 	}
-	return b.buildCommit(b.drawPopularCards(0))
+	return b.buildCommit(b.addHotCard(b.drawPopularCards(0), b.hotKeys.cardInCommit))
 }
 
 // generateConditionalCommit writes cards if the author is on the access list of the first card's
 // board. A contractor's condition races with the contractor case, and is usually false.
 func (b boardsTraffic) generateConditionalCommit() *Transaction {
-	cards := b.drawCards(max(1, b.drawKeyCount()-1), b.popularity)
+	cards := b.addHotCard(b.drawCards(max(1, b.drawKeyCount()-1), b.popularity), b.hotKeys.cardInCommit)
 	commit := b.buildCommit(cards)
 	board, member := cards[0]/cardsPerBoard, b.formatMember(b.random.IntN(membersPerBoard))
 	if b.drawBoolean(b.definition.contractorFraction) {

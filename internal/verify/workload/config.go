@@ -47,6 +47,10 @@ type Config struct {
 	KeysPerTransaction int
 	// ValueBytes, if positive, replaces the workload's distribution of value sizes.
 	ValueBytes int
+	// HotKeyFactor, if above 1, multiplies the share of the hot list and of the HotCardCount most popular
+	// cards in the workloads that bound it. Those keys then have their rates of a load that many times as high.
+	HotKeyFactor float64
+	HotCardCount int
 	// ProcessCount generators that differ only in ProcessIndex share one key space. They preload
 	// disjoint parts of it, and never write equal values. A ProcessCount of zero means one.
 	ProcessIndex, ProcessCount int
@@ -105,6 +109,9 @@ func (c *Config) applyDefaults() {
 	if c.ProcessCount == 0 {
 		c.ProcessCount = 1
 	}
+	if c.HotKeyFactor == 0 {
+		c.HotKeyFactor = 1
+	}
 	if c.ValueBytes == 0 && definitions[c.Name].isPeer {
 		c.ValueBytes = fixedValueBytes
 	}
@@ -132,11 +139,15 @@ func (c *Config) validate() error {
 		{"member count", c.MemberCount, c.ProcessCount, maxMemberCount},
 		// Drawing distinct keys by rejection needs many more keys than one transaction has.
 		{"key count", c.KeyCount, max(minKeysPerProcess*c.ProcessCount, 4*largestKeyCount), 1 << 31},
+		{"hot card count", c.HotCardCount, 0, minKeysPerProcess},
 		{"value size times keys per transaction", c.ValueBytes * largestKeyCount, 0, maxTransactionBytes},
 	} {
 		if parameter.value < parameter.minimum || parameter.value > parameter.maximum {
 			return fmt.Errorf("%s %d is outside %d to %d", parameter.name, parameter.value, parameter.minimum, parameter.maximum)
 		}
+	}
+	if !(c.HotKeyFactor >= 1) || !c.getHotKeyProbabilities(definitions[c.Name]).areValid() {
+		return fmt.Errorf("hot key factor %g is below 1, or too high for one hot key per commit with %d hot cards", c.HotKeyFactor, c.HotCardCount)
 	}
 	return nil
 }

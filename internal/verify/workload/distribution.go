@@ -104,5 +104,9 @@ func (z *zipf) drawRank(random *rand.Rand) int {
 }
 
 func (z *zipf) drawIndex(random *rand.Rand) int {
-	return int((uint64(z.drawRank(random))*z.multiplier + z.offset) % uint64(z.count))
+	return z.getIndex(z.drawRank(random))
+}
+
+func (z *zipf) getIndex(rank int) int {
+	return int((uint64(rank)*z.multiplier + z.offset) % uint64(z.count))
 }
