@@ -50,7 +50,7 @@ func TestInvalidReferencesAreRefused(t *testing.T) {
 	commitWrites(t, session, append(writes, jubilee.PutValue("card/1", make([]byte, 1<<20)))...)
 	for expected, read := range map[string]jubilee.KeyRead{
 		"referenced key prefix is empty":        {Key: "binary", ReferencesByValue: true},
-		`field "a" refers to is not UTF-8`:      {Key: "binary", ReferencedKeyPrefix: "card/", ReferencesByValue: true},
+		`refers to a key that is not UTF-8`:     {Key: "binary", ReferencedKeyPrefix: "card/", ReferencesByValue: true},
 		"is not UTF-8 of at most 1024 bytes":    {Key: "long", ReferencedKeyPrefix: "card/"},
 		"exceeds MaxReplyBytes":                 {Key: "large", ReferencedKeyPrefix: "card/", ReferencesByValue: true},
 		`referenced key prefix "\xff" is not v`: {Key: "long", ReferencedKeyPrefix: "\xff"},

@@ -25,7 +25,7 @@ Each argument was read against its code. "Sound" means that no counterexample wa
 
 | Change | Verdict, and the counterexamples tried |
 |---|---|
-| [References](referenced-keys.md), R8 | Sound, also after a restart for an old snapshot, and beside buffered writes. Not fixed: the error for an invalid reference quotes a field's name, from a state of the index that the conditions may not permit. |
+| [References](referenced-keys.md), R8 | Sound, also after a restart for an old snapshot, and beside buffered writes. The error for an invalid reference quoted a field's name, from a state of the index that the conditions may not permit. So did the errors for a referenced key that was blocked, too large or denied. Both are fixed: the first has no name, and the others only the prefix. |
 | [Omitted values](bug-whole-items-exceed-load-budget.md), L4 | Sound, also if a put, a spill or a reload comes between the second read of a record and its use. Every fold marks its key as dirty. |
 | The session token in R8 | **I missed this bug**, which its author then found: a closure that followed an index twice missed its session's write. The fix is sound. |
 | L5 | It only lengthens timeouts, by a mechanism that existed. |

@@ -104,3 +104,7 @@ The test now waits until that node serves a shard, and then makes the same asser
 | Test | Change |
 |---|---|
 | `TestClientUsesRelaysOnlyWhileItSendsManyRequestsOrNodesAreBusy` | Its steps are 10 s apart, the least time on relays. A very small client of busy nodes must now use relays. |
+
+## With [errors that omit referenced names](review-of-backups-and-references.md#review)
+
+`TestInvalidReferencesAreRefused` no longer expects the field's name in the error.

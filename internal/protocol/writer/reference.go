@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -110,9 +112,9 @@ func (r *Read) followIndex(read *indexRead) (err error) {
 		//mutation:R8.changedValue false 2 of 3
 		if !hasLookup || read.UsesValue && r.snapshot.lookups[lookupIndex].selection.Key[len(read.Prefix):] != string(entry.Field) {
 			key := read.buildKey(entry)
-			if ValidateKey(key) != nil { // Its error would have a stored value.
-				return newInvalidError("keys[%d]: the key that field %q refers to is not UTF-8 of at most %d bytes",
-					read.keyIndex, entry.Name, record.MaxNameBytes)
+			if ValidateKey(key) != nil { // The conditions may not permit this state of the index, so the error quotes nothing of it.
+				//mutation:R8.invalidName before return newInvalidError("field %q", entry.Name)
+				return newInvalidError("keys[%d]: a field refers to a key that is not UTF-8 of at most %d bytes", read.keyIndex, record.MaxNameBytes)
 			}
 			lookupIndex = r.addReferencedLookup(key)
 			read.lookupsByName[entry.Name] = lookupIndex
@@ -120,6 +122,27 @@ func (r *Read) followIndex(read *indexRead) (err error) {
 		read.lookupIndexes = append(read.lookupIndexes, lookupIndex)
 	}
 	return nil
+}
+
+// maskReferencedKey replaces a key in failure that the caller has not named by its prefix and "*", if r has conditions.
+// Until the snapshot is consistent, the key may come from a state of its index that they do not permit.
+func (r *Read) maskReferencedKey(failure *message.Failure) *message.Failure {
+	if len(r.conditions) == 0 || len(r.indexReads) == 0 || failure.Key == "" {
+		return failure
+	}
+	isNamed := func(lookupIndex int) bool { return r.snapshot.lookups[lookupIndex].selection.Key == failure.Key }
+	if slices.ContainsFunc(r.keyLookups, isNamed) || slices.ContainsFunc(r.conditionLookups, isNamed) {
+		return failure
+	}
+	prefix := ""
+	for _, read := range r.indexReads {
+		if strings.HasPrefix(failure.Key, read.Prefix) {
+			prefix = read.Prefix
+		}
+	}
+	masked := proto.CloneOf(failure)
+	masked.Key = prefix + "*"
+	return masked
 }
 
 func (reference Reference) buildKey(entry *record.Entry) string {

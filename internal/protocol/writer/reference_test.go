@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -47,6 +48,33 @@ func TestDeniedReadDoesNotFollowReferences(t *testing.T) {
 	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
 	require.ErrorIs(t, read.Err, ErrConditionFailed)
 	h.requireIdle()
+}
+
+func TestErrorOfInvalidReferenceOmitsTheFieldName(t *testing.T) {
+	h := newHarness(t)
+	read := h.startIndexRead()
+	entry := &record.Entry{Name: "secret", HasField: true, Field: []byte{0xff}}
+	reply := &message.ReadReply{MinSnapshotTs: 5, ValidUntilTs: 10, States: []*message.KeyState{{Exists: true, Version: 5, Entries: []*record.Entry{entry}}}}
+	h.sendReply(h.expectMessages("Read 0")[0], &message.Message{Body: &message.Message_ReadReply{ReadReply: reply}})
+	require.ErrorIs(t, read.Err, ErrInvalidArgument)
+	require.NotContains(t, read.Err.Error(), entry.Name)
+}
+
+func TestErrorOfConditionalReadOmitsReferencedKey(t *testing.T) {
+	reasons := []message.Failure_Reason{
+		message.Failure_BLOCKED, message.Failure_IN_PROGRESS, message.Failure_OVERLOADED, message.Failure_PERMISSION_DENIED,
+	}
+	for _, reason := range reasons {
+		t.Run(reason.String(), func(t *testing.T) {
+			h := newHarness(t)
+			read := h.startIndexRead(Condition{Key: findKey(0), Kind: record.Condition_FIELD_EXISTS, Name: "a"})
+			h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
+			h.replyFailure(h.expectMessages("Read 1")[0], &message.Failure{Reason: reason, Key: findKey(1), BlockingShard: 2})
+			h.writer.Cancel(read, context.Canceled)
+			require.ErrorContains(t, read.Err, findKey(1)[:1]+"*")
+			require.NotContains(t, read.Err.Error(), findKey(1))
+		})
+	}
 }
 
 func TestReferencesAreSynchronizedOnlyAfterAReadOfABusyItem(t *testing.T) {

@@ -22,6 +22,8 @@ var readMutations = []mutation{
 	{name: "R8.bufferedWrites", detector: "references"},
 	{name: "R8.changedValue", detector: "TestReadFollowsAFieldWhoseValueChangesBetweenRounds", testPackage: writerPackage},
 	{name: "R8.conditions", detector: "TestDeniedReadDoesNotFollowReferences", testPackage: writerPackage},
+	{name: "R8.invalidName", detector: "TestErrorOfInvalidReferenceOmitsTheFieldName", testPackage: writerPackage},
+	{name: "R8.maskedKey", detector: "TestErrorOfConditionalReadOmitsReferencedKey", testPackage: writerPackage},
 	{name: "R8.token", detector: "TestClosureSeesItsSessionsWriteOfAReferencedKey", testPackage: "."},
 	{name: "R8.busyItems", detector: "TestReferencesAreSynchronizedOnlyAfterAReadOfABusyItem", testPackage: writerPackage},
 	{name: "R8.busyIndex", detector: "TestReferencesProfile"},
