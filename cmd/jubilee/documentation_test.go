@@ -78,3 +78,12 @@ func TestDocumentedQuickStart(t *testing.T) {
 	require.Contains(t, output, "Plan the launch")
 	require.Regexp(t, `"removals": ?"1"`, output)
 }
+
+func TestDocumentedRecipes(t *testing.T) {
+	t.Parallel()
+	up := startUp(t, filepath.Join(t.TempDir(), "data"), "--shards=4")
+	script := `jubilee() { "$binary" "$@"; }` + "\n" + strings.Join(readShellBlocks(t, "recipes.md"), "\n") +
+		`go test -v -count=1 ./examples/modeling -run '^TestRecipe' -config "$JUBILEE_CONFIG"`
+	output := runScript(t, "../..", script, "binary="+testbinary.GetPath(t), "JUBILEE_CONFIG="+up.Config)
+	require.Equal(t, 5, strings.Count(output, "--- PASS: TestRecipe"), output)
+}

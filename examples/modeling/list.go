@@ -1,4 +1,4 @@
-// Package modeling has the code of docs/data-modeling.md, to copy into an application.
+// Package modeling has the code of docs/data-modeling.md and docs/recipes.md, to copy into an application.
 package modeling
 
 import (
@@ -41,7 +41,7 @@ func moveCard(ctx context.Context, tx *jubilee.Transaction, board, card, positio
 	)
 }
 
-// readPage returns at most limit cards after the position startAfter, and the startAfter of the next page, which is empty after the last.
+// readBoard returns the cards of page, or all cards if page is nil, and the StartAfter of the next page, which is empty after the last.
 func readBoard(ctx context.Context, session *jubilee.Session, user, board string, page *jubilee.FieldRange) ([]jubilee.Item, string, error) {
 	result, err := session.Read(ctx, jubilee.ReadRequest{
 		Conditions: []jubilee.Condition{jubilee.RequireFieldExists("acl/"+board, user)},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -34,19 +35,23 @@ func readItem(t *testing.T, session *jubilee.Session, key string) jubilee.Item {
 	return result.Items[0]
 }
 
-func TestGuideQuotesThisCode(t *testing.T) {
+func TestGuidesQuoteThisCode(t *testing.T) {
+	paths, err := filepath.Glob("*.go")
+	require.NoError(t, err)
 	var source []byte
-	for _, name := range []string{"list.go", "index.go", "quota.go", "idempotency.go"} {
-		content, err := os.ReadFile(name)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		source = append(source, content...)
 	}
-	guide, err := os.ReadFile("../../docs/data-modeling.md")
-	require.NoError(t, err)
-	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllSubmatch(guide, -1)
-	require.NotEmpty(t, blocks)
-	for _, block := range blocks {
-		require.Contains(t, string(source), string(block[1]))
+	for _, pageName := range []string{"data-modeling.md", "recipes.md"} {
+		guide, err := os.ReadFile("../../docs/" + pageName)
+		require.NoError(t, err)
+		blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllSubmatch(guide, -1)
+		require.NotEmpty(t, blocks)
+		for _, block := range blocks {
+			require.Contains(t, string(source), string(block[1]))
+		}
 	}
 }
 

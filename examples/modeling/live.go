@@ -1,0 +1,32 @@
+package modeling
+
+import (
+	"context"
+	"errors"
+
+	"jubilee.example/jubilee"
+)
+
+func incrementRevision(board string) jubilee.Write {
+	return jubilee.AddCounter("revision/"+board, "count", 1)
+}
+
+func watchBoard(ctx context.Context, session *jubilee.Session, user, board string, showCards func([]jubilee.Item)) error {
+	request := jubilee.ReadRequest{
+		Conditions: []jubilee.Condition{jubilee.RequireFieldExists("acl/"+board, user)},
+		Keys:       jubilee.SelectKeys("revision/" + board),
+	}
+	for _, err := range session.WatchItems(ctx, request) {
+		if errors.Is(err, jubilee.ErrWatchInterrupted) {
+			continue // A shard is unavailable. The watch resumes by itself.
+		} else if err != nil {
+			return err
+		}
+		cards, _, err := readBoard(ctx, session, user, board, nil)
+		if err != nil {
+			return err
+		}
+		showCards(cards)
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package modeling
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/jubileetest"
+)
+
+var configPath = flag.String("config", "", "cluster.yaml of a new cluster with the feed \"search\", to use instead of an in-memory cluster")
+
+// openClient may return a cluster that other tests have used, so each test has its own board.
+func openClient(t *testing.T) *jubilee.Client {
+	if *configPath == "" {
+		cluster := newCluster(t)
+		require.NoError(t, cluster.CreateFeed(t.Context(), "search", jubileetest.FeedOptions{KeyPrefix: "card/"}))
+		return cluster.Client
+	}
+	client, err := jubilee.Open(*configPath, jubilee.Options{DefaultTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	return client
+}
+
+func commitWrites(t *testing.T, session *jubilee.Session, writes ...jubilee.Write) {
+	_, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: writes})
+	require.NoError(t, err)
+}
+
+func getValues(items []jubilee.Item) (values []string) {
+	for _, item := range items {
+		values = append(values, string(item.Value))
+	}
+	return values
+}
+
+// createBoard stores cardCount cards for the member "ana", with the keys "card/BOARD-INDEX", and returns their texts in order.
+func createBoard(t *testing.T, session *jubilee.Session, board, textPrefix string, cardCount int) (texts []string) {
+	writes := []jubilee.Write{jubilee.SetField("acl/"+board, "ana", nil)}
+	for index := range cardCount {
+		card := fmt.Sprint(board, "-", index)
+		texts = append(texts, textPrefix+card)
+		writes = append(writes, jubilee.PutValue("card/"+card, []byte(texts[index])), jubilee.SetField("cards/"+board, fmt.Sprintf("%06d", index), []byte(card)))
+	}
+	for batch := range slices.Chunk(writes, 1000) {
+		commitWrites(t, session, batch...)
+	}
+	return texts
+}
+
+func TestRecipeOpensABoardAboveTheKeyLimit(t *testing.T) {
+	session := openClient(t).NewSession()
+	expected := createBoard(t, session, "large", "", 2500)
+	cards, _, err := readBoard(t.Context(), session, "ana", "large", nil)
+	require.NoError(t, err)
+	require.Equal(t, expected, getValues(cards))
+	_, _, err = readBoard(t.Context(), session, "eve", "large", nil)
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
+}
+
+func TestRecipeShowsEditsUntilTheMemberIsRemoved(t *testing.T) {
+	client := openClient(t)
+	manager := client.NewSession()
+	createBoard(t, manager, "live", "", 1)
+	transactions := [][]jubilee.Write{
+		{jubilee.PutValue("card/live-0", []byte("edited")), incrementRevision("live")},
+		{jubilee.DeleteField("acl/live", "ana"), jubilee.PutValue("card/live-0", []byte("confidential")), incrementRevision("live")},
+	}
+	var shown []string
+	err := watchBoard(t.Context(), client.NewSession(), "ana", "live", func(cards []jubilee.Item) {
+		shown = append(shown, getValues(cards)...)
+		commitWrites(t, manager, transactions[len(shown)-1]...)
+	})
+	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
+	require.Equal(t, []string{"live-0", "edited"}, shown)
+}
+
+func TestRecipeIndexesTheSnapshotAndLaterChanges(t *testing.T) {
+	client, index := openClient(t), newSearchIndex()
+	session := client.NewSession()
+	createBoard(t, session, "search", "", 2)
+	require.NoError(t, updateIndex(t.Context(), client, index, false))
+	require.True(t, index.isReady)
+	require.Subset(t, index.documents, map[string]string{"card/search-0": "search-0", "card/search-1": "search-1"})
+
+	commitWrites(t, session, jubilee.DeleteKey("card/search-0"), jubilee.PutValue("card/search-1", []byte("edited")))
+	require.NoError(t, updateIndex(t.Context(), client, index, false))
+	require.NotContains(t, index.documents, "card/search-0")
+	require.Equal(t, "edited", index.documents["card/search-1"])
+}
+
+func TestIndexIsRebuiltAfterItsCursorExpires(t *testing.T) {
+	cluster, index := newCluster(t), newSearchIndex()
+	session, options := cluster.Client.NewSession(), jubileetest.FeedOptions{KeyPrefix: "card/"}
+	require.NoError(t, cluster.CreateFeed(t.Context(), "search", options))
+	createBoard(t, session, "7", "", 2)
+	require.NoError(t, updateIndex(t.Context(), cluster.Client, index, false))
+
+	require.NoError(t, cluster.DeleteFeed(t.Context(), "search"))
+	commitWrites(t, session, jubilee.DeleteKey("card/7-0"))
+	require.NoError(t, cluster.CreateFeed(t.Context(), "search", options))
+	require.NoError(t, updateIndex(t.Context(), cluster.Client, index, false))
+	require.Equal(t, map[string]string{"card/7-1": "7-1"}, index.documents)
+}
+
+func TestRecipePagesActivityFromTheNewestEvent(t *testing.T) {
+	session := openClient(t).NewSession()
+	createBoard(t, session, "activity", "", 0)
+	var newestFirst []string
+	var endPosition string
+	for index := range 70 {
+		if index == 10 {
+			endPosition = fmt.Sprintf("%016d", time.Now().UnixMicro())
+		}
+		newestFirst = slices.Insert(newestFirst, 0, fmt.Sprint(index))
+		commitWrites(t, session, newActivityWrites("activity", newestFirst[0])...)
+	}
+	readTwoPages := func() []string {
+		first, next, err := readActivity(t.Context(), session, "ana", "activity", "")
+		require.NoError(t, err)
+		second, next, err := readActivity(t.Context(), session, "ana", "activity", next)
+		require.NoError(t, err)
+		require.Empty(t, next)
+		return getValues(slices.Concat(first, second))
+	}
+	require.Equal(t, newestFirst, readTwoPages())
+	require.NoError(t, deleteActivityBefore(t.Context(), session, "activity", endPosition))
+	require.Equal(t, newestFirst[:60], readTwoPages())
+}
+
+func TestRecipeMigrationResumesAndKeepsAConcurrentEdit(t *testing.T) {
+	client := openClient(t)
+	session := client.NewSession()
+	createBoard(t, session, "migration", "v1:", 1200)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	conversionCount, isEdited := 0, false
+	convert := func(value []byte) ([]byte, bool) {
+		text, isOld := bytes.CutPrefix(value, []byte("v1:"))
+		if isOld && string(text) == "migration-0" && !isEdited {
+			isEdited = true // The closure has read this card, and has not committed yet.
+			commitWrites(t, client.NewSession(), jubilee.PutValue("card/migration-0", []byte("v2:edited")))
+		}
+		if isOld {
+			if conversionCount++; conversionCount == 1100 {
+				cancel()
+			}
+		}
+		return append([]byte("v2:"), text...), isOld
+	}
+	require.ErrorIs(t, migrateCards(ctx, client, "migration/v2", convert), context.Canceled)
+	require.True(t, readItem(t, session, "migration/v2").Exists)
+	for range 2 { // The second call finds the migration complete.
+		require.NoError(t, migrateCards(t.Context(), client, "migration/v2", convert))
+	}
+
+	cards, _, err := readBoard(t.Context(), session, "ana", "migration", nil)
+	require.NoError(t, err)
+	expected := []string{"v2:edited"}
+	for index := 1; index < 1200; index++ {
+		expected = append(expected, fmt.Sprint("v2:migration-", index))
+	}
+	require.Equal(t, expected, getValues(cards))
+}
