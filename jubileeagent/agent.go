@@ -66,7 +66,7 @@ type Options struct {
 	// ConfigPath and NodeID are required.
 	ConfigPath string
 	NodeID     uint32
-	// StateDirectory holds the file with which the node detects, after a restart, that the store has gone back.
+	// StateDirectory holds the file with which the node detects, after a restart, that the store has rolled back.
 	// It defaults to the directory of ConfigPath. Start fails if it cannot read or write the file.
 	StateDirectory string
 	// Listener, if set, is used instead of binding the node's address. The started Node closes it.

@@ -18,7 +18,7 @@ func init() {
 type agentCommand struct {
 	serverFlags
 	NodeID       topology.NodeID `name:"node-id" required:"" placeholder:"ID" help:"ID of this node in storage_nodes."`
-	StateDir     string          `placeholder:"DIR" help:"Writable, persistent directory of the file with which this node detects, after a restart, that the store has gone back (default: that of cluster.yaml)."`
+	StateDir     string          `placeholder:"DIR" help:"Writable, persistent directory of the file with which this node detects, after a restart, that the store has rolled back (default: that of cluster.yaml)."`
 	IgnoreLeases bool            `help:"Compete with the other nodes for every shard. For tests only."`
 }
 

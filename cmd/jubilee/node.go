@@ -338,7 +338,7 @@ type nodeUndoCommand struct {
 
 func (*nodeUndoCommand) Run() error {
 	return withExitCode(exitUsage, errors.New("`node undo` was removed: run `jubilee export FILE --from-data-dir DIR` "+
-		`on the given-up data directories, and import FILE; see "Exporting given-up data" in docs/recovery.md`))
+		`on the abandoned data directories, and import FILE; see "Exporting abandoned data" in docs/recovery.md`))
 }
 
 type nodePrintConfigCommand struct{ changeFlags }

@@ -86,7 +86,7 @@ func (c *exportCommand) exportDirectories(ctx context.Context, env *environment)
 	startTime, paths := time.Now(), slices.Concat(c.FromDataDir, c.MoreDirectories)
 	for _, directory := range paths {
 		if names, _ := fs.Glob(os.DirFS(directory), "retained-*"); len(names) > 0 {
-			env.Logger.Warn("reading the current data of a directory whose given-up data is in subdirectories",
+			env.Logger.Warn("reading the current data of a directory whose abandoned data is in subdirectories",
 				"directory", directory, "subdirectories", names)
 		}
 	}
@@ -113,7 +113,7 @@ func (c *exportCommand) exportDirectories(ctx context.Context, env *environment)
 		return err
 	}
 	return withExitCode(exitOutcomeUnknown, errors.New("the export was written, but may lack committed writes: "+
-		`see "Exporting given-up data" in docs/recovery.md`))
+		`see "Exporting abandoned data" in docs/recovery.md`))
 }
 
 func (r *offlineExportResult) formatText() string {

@@ -6,7 +6,7 @@ import "slices"
 type leaderPreference struct {
 	// preferred is the first assigned node that is not avoided, or zero.
 	preferred NodeID
-	// avoided is Assignment.AvoidedLeaders.
+	// avoided lists the nodes that lead the shard only while no other replica can.
 	avoided []NodeID
 }
 

@@ -84,7 +84,7 @@ type leaderMove struct {
 // loadPolicy decides which leaders leave a node. It does no I/O and reads no clock.
 type loadPolicy struct {
 	nodeLoad
-	// minRate is Config.MinBalancedRate.
+	// minRate is the rate of requests per second above which the node moves leaders to less busy replicas.
 	minRate float64
 	// jitter is random, so that nodes that became slow together take their shards back at different times.
 	jitter uint64

@@ -40,7 +40,7 @@ var errIncompatible = errors.New("data directory does not match the configuratio
 type Node struct {
 	config    Config
 	directory *dataDirectory
-	// trackedFS is config.FS.
+	// trackedFS wraps the configured file system, and counts the checks for which its operations have stalled.
 	trackedFS *stallfs.FS
 	// shards is indexed by shard. It includes those that the node does not host.
 	shards []*hostedShard

@@ -42,7 +42,7 @@ type replicaLog struct {
 	term, vote uint64
 	// The log holds the entries in (truncated, last]. applied is in the engine's memory or files.
 	truncated, applied, last position
-	// truncatedSample is storagepb.ReplicaMetadata.TruncatedSample.
+	// truncatedSample identifies the last entry that has been truncated, or replaced by a snapshot.
 	truncatedSample *storagepb.LogSample
 	// tail ends at last. Every entry before it has been written to disk.
 	tail []*raftpb.Entry

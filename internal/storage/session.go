@@ -42,7 +42,7 @@ type peerSession struct {
 	peerIncarnation uint64
 	// counter belongs to peerIncarnation. It is nil if that is zero.
 	counter *rollback.FrameCounter
-	// isEstablished is storagepb.Endpoint.IsEstablished.
+	// isEstablished is true once a report or a Raft message has arrived from some incarnation of the peer.
 	isEstablished bool
 	// refusedIncarnation is the last incarnation of a lost peer whose refusal was logged.
 	refusedIncarnation uint64

@@ -49,7 +49,7 @@ func Open(config *topology.Config, newRouter RouterFactory) (*Client, error) {
 // Close closes the connections.
 func (c *Client) Close() error { return c.Host.Close() }
 
-// CreateFeed is feed.Admin.CreateFeed.
+// CreateFeed creates the feed, unless it exists with those settings. It has every transaction that is submitted after the return.
 func (c *Client) CreateFeed(ctx context.Context, settings Settings) error {
 	definition := &record.Feed{
 		Name: settings.Name, KeyPrefix: settings.KeyPrefix, MaxShardBytes: settings.MaxShardBytes,
@@ -62,12 +62,12 @@ func (c *Client) CreateFeed(ctx context.Context, settings Settings) error {
 	return wrapError("create", settings.Name, err)
 }
 
-// DeleteFeed is feed.Admin.DeleteFeed.
+// DeleteFeed removes the feed from every shard. It fails with feed.ErrNotFound if none had it.
 func (c *Client) DeleteFeed(ctx context.Context, name string) error {
 	return wrapError("delete", name, c.Host.AdministerFeeds(ctx, func(admin feed.Admin, done func(error)) { admin.DeleteFeed(name, done) }))
 }
 
-// ListFeeds is feed.Admin.ListFeeds.
+// ListFeeds returns every feed that any shard has, including partly created or deleted ones.
 func (c *Client) ListFeeds(ctx context.Context) (feeds []Status, err error) {
 	err = c.Host.AdministerFeeds(ctx, func(admin feed.Admin, done func(error)) {
 		admin.ListFeeds(func(listed []feed.Status, err error) {

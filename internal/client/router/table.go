@@ -127,7 +127,7 @@ func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Durat
 	return t.network.Send(current.target, transport.ChannelProtocol, request, maxDelay)
 }
 
-// GetLeader is Router.GetLeader.
+// GetLeader returns the node that last served shard, and the longest expected interval between its replies.
 func (t *Table) GetLeader(shard int) (topology.NodeID, time.Duration) {
 	leader := t.shards[shard].leader.Load()
 	return leader.node, leader.getExpectedReplyInterval()

@@ -101,10 +101,10 @@ func (h *Host) isOverloadGeneral(now time.Duration) bool {
 	return h.gate.hasRefused(now) || h.nodes.summarizeLoad(now).hasRefusingMajority
 }
 
-// reserveRoom adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
+// reserveCapacity adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
 // count too. If gates are full, it first waits at the one with the longest queue: waiting at several would leave the room in
 // the first unused. It appends the nodes to the empty buffer reserved, and the caller passes the result to releaseRoom.
-func (h *Host) reserveRoom(ctx context.Context, reserved []*node, shards []int, arrivedAt, deadline time.Duration) ([]*node, error) {
+func (h *Host) reserveCapacity(ctx context.Context, reserved []*node, shards []int, arrivedAt, deadline time.Duration) ([]*node, error) {
 	if len(shards) == 0 { // It ends work that others wait for.
 		return reserved, nil
 	}

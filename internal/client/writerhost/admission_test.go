@@ -81,7 +81,7 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 func (c *modelCluster) startCall() {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		reserved, err := c.host.reserveRoom(context.Background(), nil, []int{0}, now, now+defaultTimeout)
+		reserved, err := c.host.reserveCapacity(context.Background(), nil, []int{0}, now, now+defaultTimeout)
 		if errors.Is(err, errShed) {
 			c.refusedCount.Add(1)
 			return nil
@@ -191,7 +191,7 @@ func TestOverloadOfASlowNodeIsRefusedAtOnceAfterAQueueTimeout(t *testing.T) {
 			time.Sleep(time.Second / 16)
 			c.group.Go(func() error {
 				now := c.getElapsed()
-				reserved, err := c.host.reserveRoom(context.Background(), nil, []int{0}, now, now+2*time.Second)
+				reserved, err := c.host.reserveCapacity(context.Background(), nil, []int{0}, now, now+2*time.Second)
 				if err == nil {
 					c.serveCall()
 					c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay}, c.getElapsed())
@@ -232,7 +232,7 @@ func TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes(t *testing.T) {
 			now := c.getElapsed()
 			c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay, ClientCount: 16}, now)
 			for _, timeout := range []time.Duration{shortTimeout, defaultTimeout} {
-				reserved, err := c.host.reserveRoom(t.Context(), nil, []int{0}, now, now+timeout)
+				reserved, err := c.host.reserveCapacity(t.Context(), nil, []int{0}, now, now+timeout)
 				releaseRoom(reserved)
 				if err != nil {
 					refusalCounts[timeout]++

@@ -78,7 +78,7 @@ type receivedProbe struct {
 type ControllerStatus struct {
 	// Version is that of the table for which the plan was computed.
 	Version uint64
-	// PendingWork is Plan.PendingWork.
+	// PendingWork is empty if the placement is final, and otherwise says what the controller waits for.
 	PendingWork string
 }
 

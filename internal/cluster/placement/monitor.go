@@ -37,7 +37,7 @@ type nodeRecord struct {
 	unansweredSince time.Duration
 	// inheritedOutage is how long the node had been out of service at changedAt, under earlier controllers.
 	inheritedOutage time.Duration
-	// previousOutage is Health.PreviousOutage.
+	// previousOutage is how long a node in service was out of it before.
 	previousOutage time.Duration
 }
 

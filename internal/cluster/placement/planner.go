@@ -164,7 +164,7 @@ func newPlanner(table *topologypb.Table, observation Observation) *planner {
 	}
 	for index, shard := range table.Shards {
 		if configuration := observation.NewHistories[uint32(index)]; configuration != nil {
-			shard.Configuration = configuration // Any node can then tell a given-up replica of it.
+			shard.Configuration = configuration // Any node can then tell an abandoned replica of it.
 		}
 		if convergence := observation.Convergences[index]; shard.Move != nil && convergence.Version >= shard.Move.Version {
 			shard.Move, shard.Configuration = nil, convergence.Configuration

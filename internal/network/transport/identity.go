@@ -177,7 +177,7 @@ func (t *Transport) acceptDeployment(peer nodeProcess, address string, claimed n
 // data of the table's shard in between.
 const maxVersionsPerHistory = 1 << 19
 
-// checkHistory protects a client from given-up nodes, which can serve old data while they reach no current node.
+// checkHistory protects a client from abandoned nodes, which can serve old data while they reach no current node.
 // An administrator must reach them.
 func (t *Transport) checkHistory(s *tlsSession) error {
 	version := max(t.placementVersion.Load(), t.config.KnownPlacementVersion)

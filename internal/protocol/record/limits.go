@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// ErrInvalidArgument is jubilee.ErrInvalidArgument.
+// ErrInvalidArgument means that a request is malformed or exceeds a limit. Package jubilee exports it.
 var ErrInvalidArgument = errors.New("invalid argument")
 
 // Limits of the data model. The size of an item is that of its value, plus the name and field of

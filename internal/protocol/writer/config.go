@@ -48,8 +48,8 @@ type Config struct {
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
 	// traffic of each Peer. MinTimeout also bounds the backoff between attempts.
 	MinTimeout, MaxTimeout time.Duration
-	// MaxEarlyCopies bounds the copies of a request that precede its timeout, while other transactions wait for its commit (Q9).
-	MaxEarlyCopies int
+	// MaxHedgeCount bounds the copies of a request that precede its timeout, while other transactions wait for its commit (Q9).
+	MaxHedgeCount int
 	// MaxEmbeddingBytes is the size from which a Prepare carries no Begin (C12), since it may wait behind other large ones.
 	MaxEmbeddingBytes int
 	// MaxOrdinaryRounds is the number of rounds of a read after which the next is synchronized (V5). It is also the number of
@@ -82,7 +82,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,
-		MaxEarlyCopies:    3,
+		MaxHedgeCount:     3,
 		MaxEmbeddingBytes: 32 << 10,
 		MaxOrdinaryRounds: 3,
 		MaxNarrowKeys:     1000,

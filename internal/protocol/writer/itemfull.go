@@ -9,7 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// ErrItemFull is jubilee.ErrItemFull.
+// ErrItemFull means that a write could take an item beyond its size or entry limit. Package jubilee exports it.
 var ErrItemFull = errors.New("item is full")
 
 // ItemFullError reports a write that could take an item beyond a limit.

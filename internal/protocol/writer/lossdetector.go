@@ -10,7 +10,7 @@ const (
 	// Losses less than minLossInterval apart count as one, since a failed connection or relay loses many requests at once.
 	minLossInterval = time.Second
 	// The network counts as lossy for lossMemory after a loss that has followed another within twice that time.
-	// Early copies hide the losses meanwhile, so the time doubles, up to maxLossMemory, if they resume soon after its end.
+	// Hedged requests hide the losses meanwhile, so the time doubles, up to maxLossMemory, if they resume soon after its end.
 	lossMemory, maxLossMemory = 30 * time.Second, 8 * time.Minute
 )
 

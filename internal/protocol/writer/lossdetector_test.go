@@ -26,20 +26,20 @@ func (h *harness) retransmitOvertakenRead(serviceTimeMs uint32) {
 
 func TestEarlyCopiesFollowOnlyRepeatedLosses(t *testing.T) {
 	for name, test := range map[string]struct {
-		serviceTimeMs                              uint32
-		lossInterval, quietDuration                time.Duration
-		isCongested, isOvertaken, expectsEarlyCopy bool
+		serviceTimeMs                          uint32
+		lossInterval, quietDuration            time.Duration
+		isCongested, isOvertaken, expectsHedge bool
 	}{
-		"repeated losses": {lossInterval: minLossInterval, expectsEarlyCopy: true},
+		"repeated losses": {lossInterval: minLossInterval, expectsHedge: true},
 		"one burst":       {},
 		"slow requests":   {lossInterval: minLossInterval, serviceTimeMs: 50},
 		"old losses":      {lossInterval: minLossInterval, quietDuration: lossMemory},
 		"congested node":  {lossInterval: minLossInterval, isCongested: true},
-		"congested node that answers a later request": {lossInterval: minLossInterval, isCongested: true, isOvertaken: true, expectsEarlyCopy: true},
+		"congested node that answers a later request": {lossInterval: minLossInterval, isCongested: true, isOvertaken: true, expectsHedge: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			h.writer.config.MaxEarlyCopies = 1
+			h.writer.config.MaxHedgeCount = 1
 			h.retransmitOvertakenRead(test.serviceTimeMs)
 			h.advanceTime(test.lossInterval)
 			h.retransmitOvertakenRead(test.serviceTimeMs)
@@ -53,7 +53,7 @@ func TestEarlyCopiesFollowOnlyRepeatedLosses(t *testing.T) {
 				h.replyRead(h.takeMessages("Read 0")[0], 5, 10)
 			}
 			h.advanceTime(h.writer.config.MinTimeout / 2)
-			require.Equal(t, test.expectsEarlyCopy, len(h.takeMessages("Read 0")) > 0)
+			require.Equal(t, test.expectsHedge, len(h.takeMessages("Read 0")) > 0)
 		})
 	}
 }

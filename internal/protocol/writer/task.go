@@ -94,10 +94,10 @@ func (t *task) runTimers() {
 		default:
 			r.handleTimeout()
 		}
-		if r.earlyCopyAt <= w.now {
-			r.sendEarlyCopy()
+		if r.hedgeAt <= w.now {
+			r.sendHedge()
 		}
-		timerAt = min(timerAt, r.retransmitAt, r.earlyCopyAt)
+		timerAt = min(timerAt, r.retransmitAt, r.hedgeAt)
 	}
 	t.timerAt = timerAt
 	heap.Fix(&w.tasks, t.heapIndex)

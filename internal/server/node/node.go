@@ -48,9 +48,9 @@ type Config struct {
 	CacheBytes int64
 	// External separates the agents from the store. An agent node needs no DataDirectory.
 	External ExternalConfig
-	// RebuildBytesPerSecond is storage.Config.RebuildBytesPerSecond.
+	// RebuildBytesPerSecond bounds the snapshot data that the node sends, and separately the data that it receives.
 	RebuildBytesPerSecond int64
-	// PurgeInterval is storage.Config.PurgeInterval.
+	// PurgeInterval is the time within which a deleted or replaced value leaves all files.
 	PurgeInterval time.Duration
 	// ListenAddress, if set, overrides the address that the node binds.
 	ListenAddress string

@@ -110,7 +110,7 @@ func (s *Source) openShard(ctx context.Context, shard int, replicas []*storage.O
 		switch first := replicas[0]; {
 		case other.HistoryID == first.HistoryID:
 		case slices.Contains(s.selectedShards, shard):
-			return fmt.Errorf("%s has history %d, but %s has history %d: name only the directories of the given-up history; "+
+			return fmt.Errorf("%s has history %d, but %s has history %d: name only the directories of the abandoned history; "+
 				"a later history has a higher ID", first.Path, first.HistoryID, other.Path, other.HistoryID)
 		default:
 			return nil

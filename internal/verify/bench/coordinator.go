@@ -22,7 +22,7 @@ type coordinatorDriver struct {
 	ids    string
 	// library generates random IDs locally. Unlike a UUID library, it tolerates a wrong wall clock.
 	library *libraryDriver
-	// recordRetry is runner.recordRetry.
+	// recordRetry states in the history that an update whose ID is aborted continues under the ID next.
 	recordRetry func(ctx context.Context, aborted, next uuid.UUID, transaction *workload.Transaction) error
 }
 

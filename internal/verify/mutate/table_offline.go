@@ -1,6 +1,6 @@
 package main
 
-// offlineMutations break the rules of "Exporting given-up data" in docs/recovery.md.
+// offlineMutations break the rules of "Exporting abandoned data" in docs/recovery.md.
 var offlineMutations = []mutation{
 	{name: "offline.attempt", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},
 	{name: "offline.duplicate", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},

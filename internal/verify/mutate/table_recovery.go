@@ -2,7 +2,7 @@ package main
 
 const recoveryPackage = storagePackage + "/recovery"
 
-// recoveryMutations break the rules of "Old disks", "A node that stays down" and "Commits that other nodes know" in docs/recovery.md.
+// recoveryMutations break the rules of docs/internals/rollback-detection.md for sync records, demotion and known commits.
 var recoveryMutations = []mutation{
 	{name: "bootstrap.lateReplica", detector: "TestLateReplicaOfABootstrapVotesWhenTheLeaderFails", testPackage: storagePackage},
 	{name: "bootstrap.lateIncarnation", detector: "TestReplicaThatIsErasedAfterABootstrapDoesNotJoinAsALateOne", testPackage: storagePackage},

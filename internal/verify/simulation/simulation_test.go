@@ -66,7 +66,7 @@ func runQuickProfile(t *testing.T, profileName string, pathNames ...string) {
 
 func TestQuickSeedsWithEarlyCopies(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
-	runQuickProfile(t, "early-copies", "writer: Q9 early copy sent")
+	runQuickProfile(t, "early-copies", "writer: Q9 hedged request sent")
 }
 
 func TestQuickSeedsWithForwarding(t *testing.T) {

@@ -46,8 +46,8 @@ func (s *simulation) startWriter() *writerHost {
 	if !s.embedsBegin {
 		config.MaxEmbeddingBytes = 0
 	}
-	if !s.sendsEarlyCopies {
-		config.MaxEarlyCopies = 0
+	if !s.hedgesRequests {
+		config.MaxHedgeCount = 0
 	}
 	if s.agentConfig.OutcomeRetention == 0 { // G12 is off.
 		config.ResolveLog = nil

@@ -6,30 +6,30 @@ import "time"
 // any request on a lossy network. They are no timeouts: they start no probe, and change neither the route nor the window.
 
 const (
-	// earlyCopyDivisor is the ratio of MinTimeout to the least delay of an early copy.
-	earlyCopyDivisor  = 16
-	maxEarlyCopyBytes = 16 << 10
+	// hedgeDivisor is the ratio of MinTimeout to the least delay of a hedged request.
+	hedgeDivisor  = 16
+	maxHedgeBytes = 16 << 10
 )
 
-func (r *request) scheduleEarlyCopy() {
+func (r *request) scheduleHedge() {
 	w := r.task.writer
 	isNeeded := r.task.hasLocks || w.config.LossDetector.isLossy(w.now)
-	if r.earlyCopyAt = Never; isNeeded && r.earlyCopyCount < w.config.MaxEarlyCopies && r.byteCount <= maxEarlyCopyBytes {
-		r.earlyCopyAt = w.now + max(w.config.MinTimeout/earlyCopyDivisor, 2*r.getMedianLatency())<<r.earlyCopyCount
-		r.task.scheduleTimer(r.earlyCopyAt)
+	if r.hedgeAt = Never; isNeeded && r.hedgeCount < w.config.MaxHedgeCount && r.byteCount <= maxHedgeBytes {
+		r.hedgeAt = w.now + max(w.config.MinTimeout/hedgeDivisor, 2*r.getMedianLatency())<<r.hedgeCount
+		r.task.scheduleTimer(r.hedgeAt)
 	}
 }
 
-// sendEarlyCopy sends nothing once the agent has reported that it has the request.
-func (r *request) sendEarlyCopy() {
-	if r.earlyCopyAt = Never; r.isLive && !r.isParked && !r.hasFailed && !r.hasWaited && r.timeoutCount == 0 {
+// sendHedge sends nothing once the agent has reported that it has the request.
+func (r *request) sendHedge() {
+	if r.hedgeAt = Never; r.isLive && !r.isParked && !r.hasFailed && !r.hasWaited && r.timeoutCount == 0 {
 		if !r.task.hasLocks && r.mayBeQueued() {
 			return
 		}
-		r.task.writer.countPath("Q9 early copy sent")
+		r.task.writer.countPath("Q9 hedged request sent")
 		r.task.sendMessage(&r.message, false)
-		r.earlyCopyCount++
-		r.scheduleEarlyCopy()
+		r.hedgeCount++
+		r.scheduleHedge()
 	}
 }
 
