@@ -225,6 +225,16 @@ func TestTimeoutAfterAnOutageNamesTheShardThatWasDown(t *testing.T) {
 	require.ErrorContains(t, read.Err, "shard 1")
 }
 
+func TestDeniedProbeResumesTheParkedRequests(t *testing.T) {
+	h := newHarness(t)
+	h.markShardOneDown()
+	read, denial := h.startRead(1), &message.Failure{Reason: message.Failure_PERMISSION_DENIED}
+	h.replyFailure(h.expectMessages("Probe 1")[0], denial)
+	h.replyFailure(h.expectMessages("Read 1")[0], denial)
+	require.ErrorIs(t, read.Err, ErrPermissionDenied)
+	h.requireIdle()
+}
+
 func TestDeadlineNamesTheShardThatDelayedTheClosureMost(t *testing.T) {
 	h := newHarness(t)
 	transaction, err := NewTransaction(testShardCount, h.session, TransactionOptions{})
