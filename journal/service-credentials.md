@@ -60,3 +60,11 @@ On the idle machine, 35bd9a34 then ran `boards` at 25,000/s with and without the
 The medians differ by 1.3%, which is within the target of 2%, and within the noise. The clients had the default certificate.
 
 On real processes, a node was paused during `revoke`. The command took 3 s and named it, and six scans right after its return were all denied.
+
+## Imports, and a denied probe
+
+`import --credential` needs a progress item, whose key begins with a zero byte that no `--write` argument can hold. A right to all progress items would let one service move another's position, and so skip its lines.
+A progress item under the service's own prefix would appear in its feeds and scans. So the key has the credential's name, and only that credential gets it. The import of an export still needs `client.key`, because it expires the IDs of all clients.
+
+A read with a revoked certificate timed out in [10 of 40 restarts](review-of-backups-and-references.md). The restart had marked its shard down, and only a result marked it up, which a denied probe never gets.
+A denial now resumes the parked requests too. That changes only when requests are sent, and each gets its own denial.

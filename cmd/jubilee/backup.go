@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/tools/backup"
 	"jubilee.example/jubilee/internal/verify/backupcheck"
 	"jubilee.example/jubilee/internal/verify/history"
@@ -96,7 +97,7 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 		return err
 	}
 	defer memlimit.AllocateBallast(loadBallastBytes)()
-	client, err := c.connectAsClient(config)
+	client, err := c.connectAsClient(config, &router.Factory{})
 	if err != nil {
 		return err
 	}

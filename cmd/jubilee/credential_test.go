@@ -151,6 +151,24 @@ func TestLibraryHasOnlyTheRightsOfItsCredential(t *testing.T) {
 	require.ErrorIs(t, <-watchErr, jubilee.ErrPermissionDenied)
 }
 
+func TestImportHasOnlyTheRightsOfItsCredential(t *testing.T) {
+	up, _ := startSearchService(t)
+	clientKey := filepath.Join(filepath.Dir(up.Config), "credentials", "client.key")
+	require.NoError(t, os.Rename(clientKey, clientKey+".moved"))
+	importLines := func(expectedExitCode int, lines string, flags ...string) processOutput {
+		return up.runClient(t, expectedExitCode, lines, "import", append([]string{"-", "--credential=search", "--json", "--log-level=error"}, flags...)...)
+	}
+	importLines(exitSuccess, `{"key": "outbox/1", "value": "YQ=="}`, "--source=other")
+	const deniedLine = `{"key": "card/1", "value": "YQ=="}`
+	require.Equal(t, "permission_denied", decodeObject(t, importLines(exitFailure, deniedLine, "--source=other").stderr)["code"])
+	require.Contains(t, importLines(exitFailure, `{"key": "outbox/2", "value": ""}`, "--source=old-export").stderr, "needs client.key")
+
+	require.NoError(t, os.Rename(clientKey+".moved", clientKey))
+	exported := up.runClient(t, exitSuccess, "", "export", "-").stdout
+	require.Contains(t, exported, "outbox/1")
+	require.NotRegexp(t, "card/1|outbox/2|progress", exported)
+}
+
 func TestCredentialCommandsNameTheCauseOfARefusal(t *testing.T) {
 	up, _ := startSearchService(t)
 	require.Contains(t, up.runCredential(t, exitUsage, "add", "other").stderr, "0 prefixes")

@@ -19,6 +19,7 @@ func init() {
 
 type importCommand struct {
 	transferFlags
+	credentialFlag
 	File       string                `arg:"" help:"File or s3:// URL with one item per line, plain or compressed with gzip, or - for standard input."`
 	Source     backup.Source         `env:"-" default:"" enum:",other,old-export" placeholder:"other|old-export" help:"Origin of a file without id_horizon: other for your own file or another store's dump, old-export for lines from 'jubilee export'."`
 	OnConflict backup.ConflictPolicy `default:"fail" enum:"fail,skip,overwrite" help:"What to do with an item whose key exists with different content: fail, skip or overwrite."`
@@ -26,12 +27,13 @@ type importCommand struct {
 
 func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	defer memlimit.AllocateBallast(loadBallastBytes)()
-	cluster, config, err := c.connectCluster(router.NewClient)
+	routers := &router.Factory{ServiceName: c.Credential}
+	cluster, config, err := c.connectCluster(routers.NewClient)
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	client, err := c.connectAsClient(config)
+	client, err := c.connectAsClient(config, routers)
 	if err != nil {
 		return err
 	}
@@ -40,6 +42,7 @@ func (c *importCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
+	options.CredentialName = c.Credential
 	var result backup.Result
 	if c.File == "-" {
 		result, err = cluster.ImportFromStream(ctx, client, env.Stdin, c.Source, c.OnConflict, options)

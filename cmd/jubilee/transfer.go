@@ -80,10 +80,10 @@ func (f *transferFlags) connectCluster(newRouter func(*topology.Config, router.R
 	return cluster, config, withExitCode(exitUsage, err)
 }
 
-// connectAsClient loads the client certificate. The caller closes the Client.
-func (f *transferFlags) connectAsClient(config *topology.Config) (*jubilee.Client, error) {
+// connectAsClient loads the certificate that routers selects. The caller closes the Client.
+func (f *transferFlags) connectAsClient(config *topology.Config, routers *router.Factory) (*jubilee.Client, error) {
 	client, err := backup.OpenClient(config.ShardCount, f.traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
-		return router.NewClient(config, receiver, nil)
+		return routers.NewClient(config, receiver, nil)
 	}))
 	return client, withExitCode(exitUsage, err)
 }
@@ -93,6 +93,8 @@ func classifyTransferError(err error) error {
 	switch {
 	case err == nil || errors.Is(err, backup.ErrInvalidInput):
 		return withExitCode(exitUsage, err)
+	case errors.Is(err, jubilee.ErrPermissionDenied):
+		return classifyLibraryError(err)
 	case errors.Is(err, backup.ErrSnapshotLost):
 		return fmt.Errorf("%w; delete the incomplete output and start again", err)
 	case errors.Is(err, backup.ErrInterrupted):

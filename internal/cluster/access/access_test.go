@@ -102,3 +102,14 @@ func TestInvalidCredentialsAreRefused(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "exceeds the limit 262144")
 }
+
+func TestCredentialWritesOnlyTheProgressOfItsOwnImports(t *testing.T) {
+	credential, _ := newSearchCredential(t)
+	ownKey := GetImportProgressPrefix(credential.Name) + "00"
+	require.True(t, canWrite(credential, ownKey))
+	for _, key := range []string{GetImportProgressPrefix(credential.Name+"2") + "00", ProgressKeyPrefix + "import/00", ProgressKeyPrefix + "restore/00"} {
+		require.False(t, canRead(credential, key), "%q", key)
+	}
+	credential.WritePrefixes = nil
+	require.False(t, canRead(credential, ownKey))
+}

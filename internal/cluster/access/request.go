@@ -27,9 +27,22 @@ func matchesAny(key string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
+// ProgressKeyPrefix begins the key of the progress item of an unfinished import or restore.
+const ProgressKeyPrefix = "\x00jubilee/progress/"
+
+// GetImportProgressPrefix returns the prefix of the progress items of the imports that use the credential credentialName.
+func GetImportProgressPrefix(credentialName string) string {
+	return ProgressKeyPrefix + "import/" + credentialName + "/"
+}
+
+func canWrite(credential *topologypb.Credential, key string) bool {
+	//mutation:A3.importProgress replace GetImportProgressPrefix(credential.Name) => ProgressKeyPrefix
+	return matchesAny(key, credential.WritePrefixes) || len(credential.WritePrefixes) > 0 && strings.HasPrefix(key, GetImportProgressPrefix(credential.Name))
+}
+
 // canRead also holds for a prefix if it holds for all its keys. A writer could learn a counter from the refusals of overflows.
 func canRead(credential *topologypb.Credential, key string) bool {
-	return matchesAny(key, credential.ReadPrefixes) || matchesAny(key, credential.WritePrefixes)
+	return matchesAny(key, credential.ReadPrefixes) || canWrite(credential, key)
 }
 
 func checkRead(credential *topologypb.Credential, action, key string) Denial {
@@ -82,7 +95,7 @@ func CheckRequest(credential *topologypb.Credential, request *message.Message) D
 func checkPrepare(credential *topologypb.Credential, prepare *message.PrepareRequest) Denial {
 	for _, key := range prepare.GetKeys() {
 		//mutation:A3.write false 2 of 2
-		if len(key.GetOperations()) > 0 && !matchesAny(key.Key, credential.WritePrefixes) {
+		if len(key.GetOperations()) > 0 && !canWrite(credential, key.Key) {
 			return Denial{actionWrite, key.Key}
 		}
 		//mutation:A3.condition false

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -125,6 +126,8 @@ func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard 
 			return nil, fmt.Errorf("%w on shard %d: %s", errFeedTrimmed, shard, failure.Detail)
 		case message.Failure_FEED_NOT_FOUND:
 			return nil, fmt.Errorf("shard %d: %w", shard, errFeedDeleted)
+		case message.Failure_PERMISSION_DENIED:
+			return nil, fmt.Errorf("%w: %s", jubilee.ErrPermissionDenied, failure.Detail)
 		case message.Failure_INVALID:
 			return nil, fmt.Errorf("shard %d %w: %s", shard, errRequestRefused, failure.Detail)
 		}

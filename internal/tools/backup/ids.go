@@ -97,7 +97,7 @@ func (c *Cluster) expireIDs(ctx context.Context, idHorizonMs int64, source Sourc
 	}
 	highest, err := c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_IDS})
 	if err != nil {
-		return err
+		return fmt.Errorf("expire the transaction IDs of the export, which needs client.key: %w", err)
 	}
 	if source == SourceOldExport {
 		//mutation:import.waitForOldExport replace unlistedIDLookahead.Milliseconds() => 1

@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/access"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/tools/objectstore"
 )
@@ -88,6 +89,9 @@ func (c *Cluster) importOpenFile(ctx context.Context, client *jubilee.Client, fi
 		return Result{}, fmt.Errorf("%w: the file has no items", ErrInvalidInput)
 	}
 	l := newLoader(client, "import", input.digest, policy, options)
+	if options.CredentialName != "" {
+		l.progressKey = fmt.Sprintf("%s%x", access.GetImportProgressPrefix(options.CredentialName), input.digest)
+	}
 	l.initialFields = map[string][]byte{idsExpiredField: []byte(source)}
 	expireIDs := func() error { return c.expireIDs(ctx, input.idHorizonMs, source, options) }
 	return l.runLoad(ctx, validation, expireIDs, func() error {

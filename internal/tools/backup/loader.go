@@ -107,7 +107,7 @@ func (l *loader) retryCall(ctx context.Context, itemCount int, call func(context
 	defer cancel()
 	for {
 		err := call(timeoutCtx, l.client.NewSession())
-		if err == nil || errors.Is(err, jubilee.ErrConditionFailed) || errors.Is(err, jubilee.ErrInvalidArgument) {
+		if err == nil || errors.Is(err, jubilee.ErrConditionFailed) || errors.Is(err, jubilee.ErrInvalidArgument) || errors.Is(err, jubilee.ErrPermissionDenied) {
 			return err
 		}
 		if wait.ForDuration(timeoutCtx, retryDelay) != nil {

@@ -37,7 +37,7 @@ func markInterrupted(err error) error {
 	return fmt.Errorf("%w: %w", ErrInterrupted, err)
 }
 
-// Options holds what all four operations share. Every field except Resume, Rate and IsClusterIdle must be positive.
+// Options holds what all four operations share. Concurrency, BatchSize and Timeout must be positive.
 type Options struct {
 	// Resume continues an interrupted operation, and fails if there is none.
 	Resume bool
@@ -49,6 +49,8 @@ type Options struct {
 	Concurrency, BatchSize int
 	// Timeout is the longest wait for one shard or one batch.
 	Timeout time.Duration
+	// CredentialName is the credential of the client of an import, or empty for the client certificate.
+	CredentialName string
 	// Logger receives the progress.
 	Logger *slog.Logger
 }

@@ -8,17 +8,18 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/cluster/access"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
 	// progressKeyPrefix begins the key of the progress item of an unfinished import or restore. Its
 	// field startedField always exists, and each numbered field is the position that one partition has reached.
-	progressKeyPrefix = "\x00jubilee/progress/"
+	progressKeyPrefix = access.ProgressKeyPrefix
 	startedField      = "started"
 )
 
-var progressKeyPattern = regexp.MustCompile("^" + progressKeyPrefix + "(import|restore)/[0-9a-f]{64}$")
+var progressKeyPattern = regexp.MustCompile("^" + progressKeyPrefix + "(import|import/[^/]+|restore)/[0-9a-f]{64}$")
 
 func formatProgressKey(operation string, digest []byte) string {
 	return fmt.Sprintf("%s%s/%x", progressKeyPrefix, operation, digest)

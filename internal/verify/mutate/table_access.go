@@ -19,6 +19,7 @@ var accessMutations = []mutation{
 	{name: "A3.relayed", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A3.read", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.write", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
+	{name: "A3.importProgress", detector: "TestCredentialWritesOnlyTheProgressOfItsOwnImports", testPackage: accessPackage},
 	{name: "A3.condition", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.feed", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
 	{name: "A3.feedSnapshot", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
