@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
 # Applies faults to one zone of three under checked load. For each phase it prints the failed share, and each second's
 # commit p50, worse p99 in ms, and failed calls. A phase of over a minute has the worst second of each 60th instead.
-# Usage: benchmarks/zones.sh JUBILEE_BINARY FAULT..., where FAULT is kill, pause, cut, power-loss or packet-loss.
+# Usage: benchmarks/zones.sh JUBILEE_BINARY FAULT..., where FAULT is restart, kill, pause, cut, power-loss or packet-loss.
 # It needs root, iproute2, nftables and jq, and runs in its own network namespaces. With at least 4 more cores than
-# STORAGE_NODES, each node has one core, and the clients have the others. The variables below set the size and the load.
+# STORAGE_NODES, each node has one core, and the clients have the others. Otherwise each zone and the clients have a quarter
+# of the cores, so that a returning zone takes none from the others. The variables below set the size and the load.
 set -euo pipefail
 [ "${1:-}" = --isolated ] || exec unshare --net "$0" --isolated "$@"
 binary=$(realpath "$2") faults=("${@:3}") node_count=${STORAGE_NODES:-6} loss_percent=${LOSS_PERCENT:-3}
 normal_seconds=${NORMAL_SECONDS:-8} fault_seconds=${FAULT_SECONDS:-15} return_seconds=${RETURN_SECONDS:-15}
 bench_flags=(--workload boards --rate "${RATE:-2500}" --clients "${CLIENT_COUNT:-16}" --keys "${KEY_COUNT:-100000}" --max-outstanding 65536)
 for fault in "${faults[@]}"; do
-  [[ $fault =~ ^(kill|pause|cut|power-loss|packet-loss)$ ]] || { echo "fault $fault is unknown" >&2; exit 2; }
+  [[ $fault =~ ^(restart|kill|pause|cut|power-loss|packet-loss)$ ]] || { echo "fault $fault is unknown" >&2; exit 2; }
 done
 hash ip nft jq
 directory=$(mktemp -d)
@@ -19,7 +20,8 @@ zone_pids=()
 export JUBILEE_CONFIG=$directory/cluster/cluster.yaml
 mapfile -t cores < <(taskset -pc $$ | sed 's/.* //' | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done)
 join_words() { local IFS=,; echo "$*"; }
-is_pinned=$((${#cores[@]} >= node_count + 4)) all_cores=$(join_words "${cores[@]}")
+is_pinned=$((${#cores[@]} >= node_count + 4)) quarter=$((${#cores[@]} / 4))
+((quarter > 0)) || { echo "4 cores are required, but ${#cores[@]} are available" >&2; exit 2; }
 
 # Zone c is behind one virtual link.
 unshare --net sleep infinity &
@@ -36,7 +38,7 @@ set_loss() {
 }
 
 start_node() {
-  local prefix=(taskset -c "$all_cores")
+  local prefix=(taskset -c "$(join_words "${cores[@]:$1 % 3 * quarter:quarter}")")
   if ((is_pinned)); then prefix=(taskset -c "${cores[$1 - 1]}"); fi
   if (($1 % 3 == 0)); then prefix+=("${in_zone[@]}"); fi
   GOMEMLIMIT=${NODE_MEMORY:-1000MiB} GOMAXPROCS=1 "${prefix[@]}" "$binary" storage --node-id "$1" \
@@ -48,6 +50,7 @@ kill_zone() { kill -KILL "${zone_pids[@]}" && zone_pids=(); }
 
 start_fault() {
   case $1 in
+    restart) kill -TERM "${zone_pids[@]}" && zone_pids=() ;;
     kill) kill_zone ;;
     pause) kill -STOP "${zone_pids[@]}" ;;
     cut) set_loss 100 ;;
@@ -72,7 +75,7 @@ until "$binary" status --check >/dev/null 2>&1; do
   sleep 0.5
 done
 
-taskset -c "$(join_words "${cores[@]:is_pinned * node_count}")" "$binary" bench --config "$JUBILEE_CONFIG" "${bench_flags[@]}" --warmup 3s \
+taskset -c "$(join_words "${cores[@]:is_pinned ? node_count : 3 * quarter}")" "$binary" bench --config "$JUBILEE_CONFIG" "${bench_flags[@]}" --warmup 3s \
   --duration $((normal_seconds + ${#faults[@]} * (fault_seconds + return_seconds)))s --data-dir "$directory" \
   --read-back-fraction 0.05 --progress --json >"$directory/bench.json" 2>"$directory/bench.log" &
 bench_pid=$!

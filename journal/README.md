@@ -28,6 +28,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [feed-segment-deltas.md](feed-segment-deltas.md) | Segments as deltas against the prepare records |
 | [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
 | [five-replicas.md](five-replicas.md) | Five replicas |
+| [hot-and-saturated-nodes.md](hot-and-saturated-nodes.md) | Relieving a hot or saturated node within two seconds |
 | [hot-key-ceiling.md](hot-key-ceiling.md) | The ceiling of one key |
 | [immediate-elections.md](immediate-elections.md) | The failover after a killed process |
 | [import-from-standard-input.md](import-from-standard-input.md) | Import from standard input |

@@ -50,6 +50,11 @@ func (f *serverFlags) runNode(ctx context.Context, env *environment, kind string
 	env.Logger.Info(kind+" node stopping", "node_id", id)
 	closeErr := make(chan error, 1)
 	go func() {
+		if fatalErr == nil {
+			drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.ShutdownTimeout/2)
+			started.Drain(drainContext)
+			cancel()
+		}
 		err := started.Close()
 		release()
 		closeErr <- err

@@ -21,9 +21,14 @@ type failover struct {
 	mayRepeatCampaign bool
 }
 
-// detectSilentLeader replaces Raft's random timeout, of up to twice electionTicks.
-func (f *failover) detectSilentLeader(r *replica) {
-	if leader := r.findPeer(r.leader); leader != nil && r.incarnation.tickCount == leader.receiveTick+electionTicks {
+// tickFollower replaces Raft's random timeout, of up to twice electionTicks.
+func (f *failover) tickFollower(r *replica) {
+	leader := r.findPeer(r.leader)
+	//mutation:electionGrace.follower true 2 of 2
+	if leader == nil || !leader.isWithinGrace() {
+		r.raft.Tick()
+	}
+	if leader != nil && r.incarnation.tickCount == leader.receiveTick+leader.session.grace.tickCount+electionTicks {
 		f.handlePeerLoss(r, r.leader)
 	}
 }
@@ -75,9 +80,6 @@ func (f *failover) campaignIfDue(r *replica) {
 		_ = r.raft.Campaign()
 	}
 }
-
-// isTermAfterLoss reports whether the election of term has replaced a lost leader.
-func (f *failover) isTermAfterLoss(term uint64) bool { return f.lostTerm != 0 && term == f.lostTerm+1 }
 
 // abandonUnstableLeader precedes a vote request of candidate, which no longer hears the leader. If the link of r to the
 // leader is unstable too, r does not wait until both stall at once. It campaigns itself if it has the longer log.

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 const (
@@ -10,6 +11,7 @@ const (
 	drainTicks    = 4
 	handoverTicks = drainTicks + electionTicks + heartbeatTicks
 	// noticeTicks is the time from Config.OnHandoverPlanned to the handover. Config.IsReadyForHandover adds up to maxReadinessTicks.
+	// Both count elapsed time, because a saturated node takes fewer ticks.
 	noticeTicks, maxReadinessTicks = 15, 45
 	// handoverRetryTicks separates the attempts of one leader, since each one interrupts service.
 	handoverRetryTicks = 10 * electionTicks
@@ -60,10 +62,10 @@ func (d *handoverDriver) findSuccessor() (successor NodeID) {
 func (d *handoverDriver) planHandover(successor NodeID) {
 	r := d.replica
 	l, announce := r.leadership, r.incarnation.config.OnHandoverPlanned
-	if announce == nil || l.requestRate == 0 {
+	if announce == nil || l.requestRate.average == 0 {
 		d.startHandover(successor)
 	} else if successor != 0 {
-		l.plannedSuccessor, l.plannedTick = successor, r.incarnation.tickCount+noticeTicks
+		l.plannedSuccessor, l.plannedTime = successor, time.Now().Add(noticeTicks*r.incarnation.config.TickInterval)
 		r.quiescence.resumeTicks()
 		announce(int(r.shard))
 	}
@@ -73,11 +75,11 @@ func (d *handoverDriver) planHandover(successor NodeID) {
 func (d *handoverDriver) startPlannedHandover() {
 	r := d.replica
 	l := r.leadership
-	if l.plannedSuccessor == 0 || r.incarnation.tickCount < l.plannedTick {
+	if l.plannedSuccessor == 0 || time.Now().Before(l.plannedTime) {
 		return
 	}
 	isReady := r.incarnation.config.IsReadyForHandover
-	if isReady != nil && r.incarnation.tickCount < l.plannedTick+maxReadinessTicks && !isReady(int(r.shard)) {
+	if isReady != nil && time.Since(l.plannedTime) < maxReadinessTicks*r.incarnation.config.TickInterval && !isReady(int(r.shard)) {
 		return
 	}
 	if peer := r.findPeer(l.plannedSuccessor); peer != nil && peer.isVoter && r.getSuccessorMatch(peer) > 0 && !d.isSendingSnapshot() {
@@ -173,5 +175,5 @@ func (d *handoverDriver) isStableFollower() bool {
 	if leader := r.findPeer(r.leader); leader != nil && leader.session.link.HasRepeatedStalls() {
 		minTicks = lossyStableTicks
 	}
-	return !inc.links.IsDegraded() && !inc.balancer.readHealth.isUnfit && inc.tickCount >= max(d.stableSinceTick+minTicks, inc.catchUpTick+stableTicks)
+	return !inc.links.IsDegraded() && !inc.balancer.isUnfit() && inc.tickCount >= max(d.stableSinceTick+minTicks, inc.catchUpTick+stableTicks)
 }

@@ -103,7 +103,7 @@ func TestHotNodeMovesNoLeaderToAnAvoidedNode(t *testing.T) {
 		}
 		c.waitUntil("one node leads every shard", func() bool { return len(listLedTerms()) == shardCount })
 		expected := listLedTerms()
-		time.Sleep(5 * moveIntervalSamples * loadSampleTicks * testTick)
+		time.Sleep(5 * returnMeasurementTicks * testTick)
 		require.Equal(t, expected, listLedTerms())
 	})
 }

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -18,18 +20,17 @@ type leadership struct {
 	revokedPosition position
 	progress        []ReplicaProgress
 	quorumMonitor   quorumMonitor
-	// requestRate is a moving average of Config.TakeRequestCount, per second.
-	requestRate     float64
-	rateSampleCount int
+	// requestRate follows Config.TakeRequestCount.
+	requestRate shardRate
 
 	// successor is the target of the handover in progress, or zero. No new requests are admitted during one.
 	successor         NodeID
 	isTransferStarted bool
 	// handoverTick is the start of the latest handover, or zero.
 	handoverTick uint64
-	// plannedSuccessor is the target of the handover that is to start at plannedTick, or zero.
+	// plannedSuccessor is the target of the handover that is to start at plannedTime, or zero.
 	plannedSuccessor NodeID
-	plannedTick      uint64
+	plannedTime      time.Time
 }
 
 // isReadyLeader requires an applied entry of the leader's own term, which implies all earlier commits.

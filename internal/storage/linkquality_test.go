@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,15 +74,12 @@ func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
 			}
 			return terms
 		}
-		countLeaders := func(id NodeID) int {
-			return len(slices.DeleteFunc(c.getStatus(id).Shards, func(s ShardStatus) bool { return !s.IsReadyLeader }))
-		}
 		c.waitUntilBalanced()
 		advanceClock(t, observationTicks*testTick)
 		var isUniform atomic.Bool
 		c.stallLinks(func(l link) bool { return l.from == lossyNode || l.to == lossyNode || isUniform.Load() })
 		advanceClock(t, 200*testTick)
-		require.Equal(t, []int{3, 3, 0}, []int{countLeaders(1), countLeaders(2), countLeaders(lossyNode)})
+		require.Equal(t, []int{3, 3, 0}, []int{c.countLeaders(1), c.countLeaders(2), c.countLeaders(lossyNode)})
 		require.True(t, c.getNode(lossyNode).IsSlow())
 		terms := listTerms()
 		advanceClock(t, observationTicks*testTick)

@@ -13,13 +13,12 @@ import (
 
 const (
 	loadSampleTicks = 5
-	// A shard's request rate is averaged over rateWindowSamples. The shard can move after minRateSamples.
-	rateWindowSamples = 16
-	minRateSamples    = 8
+	// A shard can move after its leader has taken minRateSamples.
+	minRateSamples = 8
+	// returnMeasurementTicks is the time in which a peer that has caught up takes back its shards and measures them.
+	returnMeasurementTicks = 12 * loadSampleTicks
 	// For returnDurationTicks after a peer has caught up, it gets leaders in spaced steps.
 	returnDurationTicks = 6 * returnIntervalSamples * loadSampleTicks
-	// For failoverSamples after a failover, that average includes the backlog of the outage.
-	failoverSamples = 2 * rateWindowSamples
 )
 
 var unstableLinkFeature = version.Feature{Name: "the report of an unstable link in frames", Version: 5}
@@ -29,14 +28,17 @@ type loadBalancer struct {
 	loadPolicy
 	incarnation           *incarnation
 	startTime, sampleTime time.Time
+	sampleTick            uint64
 	// isDegraded is linkquality.Monitor.IsDegraded at the last sample.
 	isDegraded bool
 	readHealth readHealth
+	// isLeaving is set by Node.HandOverLeaders.
+	isLeaving bool
 	// isSlow is safe for concurrent use.
 	isSlow atomic.Bool
 }
 
-// IsSlow reports whether the node has recently answered much more slowly than its peers, or is unfit to lead, as while it catches up.
+// IsSlow reports whether the node has recently answered much more slowly than its peers, is much busier, or is unfit to lead, as while it catches up.
 func (n *Node) IsSlow() bool {
 	current := n.current.Load()
 	return current != nil && current.balancer.isSlow.Load()
@@ -78,10 +80,12 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 	s.link.ObserveHeader(header, s.incarnation.balancer.getTimestamp())
 }
 
+func (s *peerSession) isLive() bool { return s.incarnation.tickCount <= s.receiveTick+electionTicks }
+
 // acceptsMovedLeaders waits until a peer that has just returned has taken back its own shards and measured
 // them. Until then it reports no load.
 func (s *peerSession) acceptsMovedLeaders() bool {
-	return s.peerLoad.isEligible && s.incarnation.tickCount >= s.refusalTick+moveIntervalSamples*loadSampleTicks
+	return s.peerLoad.isEligible && s.incarnation.tickCount >= s.refusalTick+returnMeasurementTicks
 }
 
 // returnLeader plans a handover of r to peer, which is the preferred replica, if the link and the load permit it.
@@ -89,7 +93,7 @@ func (b *loadBalancer) returnLeader(r *replica, peer *replicaPeer) {
 	self := b.incarnation.config.NodeID
 	isPermitted := !slices.Contains(r.getAssignedNodes(), self)
 	if !isPermitted && !peer.session.link.IsUnstable() {
-		isPermitted = r.preference.isAvoided(self) || b.takeReturn(leaderMove{r.leadership.requestRate, &peer.session.peerLoad, true})
+		isPermitted = r.preference.isAvoided(self) || b.takeReturn(leaderMove{r.leadership.requestRate.average, &peer.session.peerLoad, true})
 	}
 	if isPermitted {
 		r.handovers.planHandover(peer.session.peer)
@@ -98,9 +102,12 @@ func (b *loadBalancer) returnLeader(r *replica, peer *replicaPeer) {
 
 func (b *loadBalancer) handleTick() {
 	inc := b.incarnation
-	if inc.config.TakeRequestCount == nil || inc.tickCount%loadSampleTicks != 0 {
+	// A saturated node takes fewer ticks.
+	isDue := inc.tickCount >= b.sampleTick+loadSampleTicks || time.Since(b.sampleTime) >= loadSampleTicks*inc.config.TickInterval
+	if inc.config.TakeRequestCount == nil || !isDue {
 		return
 	}
+	b.sampleTick = inc.tickCount
 	b.minRate, b.jitter = inc.config.MinBalancedRate, inc.id
 	b.followLinkQuality()
 	b.readHealth.takeSample(inc)
@@ -111,8 +118,9 @@ func (b *loadBalancer) handleTick() {
 	delay, peers := b.sampleDelay()
 	isCatchingUp := inc.node.catchUpPacer.IsActive()
 	b.hasReturnedPeer = slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.hasJustReturned && (peer.isEligible || isCatchingUp) })
-	b.addSample(loadPoint{b.sampleRequestRate(time.Now()), delay}, peers)
-	b.isSlow.Store(b.slowPoint.delay != 0 || !b.isEligible)
+	averageRate, latestRate := b.sampleRequestRate(time.Now())
+	b.addSample(loadPoint{averageRate, delay}, latestRate, peers)
+	b.isSlow.Store(!b.acceptsLeaders)
 	hasPlannedHandover := b.hasPlannedHandover()
 	//mutation:leaders.evacuation skip
 	b.evacuateAvoidedLeaders()
@@ -121,7 +129,7 @@ func (b *loadBalancer) handleTick() {
 }
 
 // isUnfit reports whether the node gives up all its shards, and asks for none.
-func (b *loadBalancer) isUnfit() bool { return b.isDegraded || b.readHealth.isUnfit }
+func (b *loadBalancer) isUnfit() bool { return b.isDegraded || b.readHealth.isUnfit || b.isLeaving }
 
 // hasPlannedHandover reports whether the samples do not yet show the effect of the previous moves.
 func (b *loadBalancer) hasPlannedHandover() bool {
@@ -144,38 +152,39 @@ func (b *loadBalancer) followLinkQuality() {
 	b.isDegraded = b.incarnation.links.IsDegraded()
 }
 
-// sampleDelay returns the least delay of the node's links, or zero, and the loads of the peers whose link has one.
+// sampleDelay returns the least delay of the node's links, or zero, and the loads of the live peers.
 // A slow node raises the delay of all its links, and a healthy one has a link to another healthy one.
 func (b *loadBalancer) sampleDelay() (minDelay time.Duration, peers []*nodeLoad) {
 	for _, s := range b.incarnation.sessions {
 		delay := s.link.TakeDelay()
+		if b.isIdleWith(&s.peerLoad) {
+			s.grace = electionGrace{}
+		} else if delay != 0 && b.incarnation.tickCount <= s.receiveTick+heartbeatTicks {
+			s.grace.addDelay(delay, b.incarnation.config.TickInterval)
+		}
 		if delay == 0 {
 			s.peerLoad.delay = 0 // The peer may be down.
-			continue
-		}
-		if peers = append(peers, &s.peerLoad); minDelay == 0 || delay < minDelay {
+		} else if minDelay == 0 || delay < minDelay {
 			minDelay = delay
+		}
+		if delay != 0 || s.isLive() {
+			peers = append(peers, &s.peerLoad)
 		}
 	}
 	return minDelay, peers
 }
 
-func (b *loadBalancer) sampleRequestRate(now time.Time) (requestRate float64) {
+func (b *loadBalancer) sampleRequestRate(now time.Time) (averageRate, latestRate float64) {
 	inc := b.incarnation
 	elapsed := max(now.Sub(b.sampleTime), loadSampleTicks*inc.config.TickInterval)
 	b.sampleTime = now
 	for _, r := range inc.replicas {
 		if l := r.leadership; l != nil {
-			// The first sample of a leader covers only a part of elapsed, so the second replaces it.
-			weight := 1 / float64(min(max(l.rateSampleCount, 1), rateWindowSamples))
-			l.requestRate += weight * (float64(inc.config.TakeRequestCount(int(r.shard)))/elapsed.Seconds() - l.requestRate)
-			if l.rateSampleCount++; r.failover.isTermAfterLoss(l.term) && l.rateSampleCount < failoverSamples {
-				b.rateSpikeSample = b.sampleCount
-			}
-			requestRate += l.requestRate
+			l.requestRate.addSample(float64(inc.config.TakeRequestCount(int(r.shard))) / elapsed.Seconds())
+			averageRate, latestRate = averageRate+l.requestRate.average, latestRate+l.requestRate.latest
 		}
 	}
-	return requestRate
+	return averageRate, latestRate
 }
 
 // evacuateAvoidedLeaders plans a handover of each shard that avoids this node, or of all if it is unfit, whatever the load.
@@ -186,14 +195,14 @@ func (b *loadBalancer) evacuateAvoidedLeaders() {
 			continue
 		}
 		// A node that is leaving may have given up the leadership to unblock its move.
-		isLeaving := func(s *peerSession) bool { return !slices.Contains(r.getAssignedNodes(), s.peer) }
-		recipients := slices.DeleteFunc(listLeaderRecipients(r), isLeaving)
+		isUnassigned := func(s *peerSession) bool { return !slices.Contains(r.getAssignedNodes(), s.peer) }
+		recipients := slices.DeleteFunc(listLeaderRecipients(r), isUnassigned)
 		if b.readHealth.isUnfit {
 			recipients = slices.DeleteFunc(recipients, func(s *peerSession) bool { return s.peerHasSlowReads })
 		}
 		if len(recipients) > 0 {
 			recipient := chooseRecipient(recipients, r.preference.preferred)
-			recipient.peerLoad.addedRate += r.leadership.requestRate + 1 // Idle shards are spread too.
+			recipient.peerLoad.addedRate += r.leadership.requestRate.average + 1 // Idle shards are spread too.
 			if b.readHealth.isUnfit {
 				r.handovers.startHandover(recipient.peer)
 			} else {
@@ -219,11 +228,11 @@ func (b *loadBalancer) moveLeader() bool {
 	var replicas []*replica
 	var recipients []NodeID
 	for _, r := range b.incarnation.replicas {
-		if r.leadership == nil || r.leadership.rateSampleCount < minRateSamples || !r.description.IsStable {
+		if r.leadership == nil || r.leadership.requestRate.sampleCount < minRateSamples || !r.description.IsStable {
 			continue
 		}
 		for _, s := range listLeaderRecipients(r) {
-			moves = append(moves, leaderMove{r.leadership.requestRate, &s.peerLoad, !r.isPreferred})
+			moves = append(moves, leaderMove{r.leadership.requestRate.average, &s.peerLoad, !r.isPreferred})
 			replicas, recipients = append(replicas, r), append(recipients, s.peer)
 		}
 	}

@@ -125,10 +125,10 @@ func TestReturningPeerReceivesNoMovedLeaderUntilItHasMeasuredItsOwn(t *testing.T
 	s := &peerSession{incarnation: inc}
 	inc.links.AddLink(&s.link)
 	s.observeLoad(&storagepb.Frame{})
-	for elapsedTicks := 1; elapsedTicks <= moveIntervalSamples*loadSampleTicks; elapsedTicks++ {
+	for elapsedTicks := 1; elapsedTicks <= returnMeasurementTicks; elapsedTicks++ {
 		inc.tickCount++
 		s.observeLoad(&storagepb.Frame{IsEligible: true})
-		require.Equal(t, elapsedTicks == moveIntervalSamples*loadSampleTicks, s.acceptsMovedLeaders())
+		require.Equal(t, elapsedTicks == returnMeasurementTicks, s.acceptsMovedLeaders())
 	}
 }
 
@@ -137,13 +137,17 @@ func TestLeadersReturnInSpacedStepsToAPeerThatHasJustCaughtUp(t *testing.T) {
 	s := &peerSession{incarnation: inc}
 	inc.links.AddLink(&s.link)
 	s.observeLoad(&storagepb.Frame{})
+	busyPolicy := policy
+	otherSurvivor := &nodeLoad{loadPoint: loadPoint{requestRate: 10_000}, isEligible: true}
 	countSteps := func() (returnCount, moveCount int) {
 		for range 5 * returnIntervalSamples {
 			inc.tickCount += loadSampleTicks
 			s.observeLoad(&storagepb.Frame{IsEligible: true})
-			policy.addSample(loadPoint{requestRate: 10_000}, nil)
+			for _, sampled := range []*loadPolicy{&policy, &busyPolicy} {
+				sampled.addSample(loadPoint{requestRate: 10_000}, 10_000, []*nodeLoad{&s.peerLoad, otherSurvivor})
+			}
 			move := leaderMove{shardRate: 1000, recipient: &s.peerLoad}
-			if policy.reducesPeakLoad(move) {
+			if busyPolicy.reducesPeakLoad(move) {
 				moveCount++
 			}
 			if policy.takeReturn(move) {
@@ -157,20 +161,7 @@ func TestLeadersReturnInSpacedStepsToAPeerThatHasJustCaughtUp(t *testing.T) {
 	require.Equal(t, []int{5, 5}, []int{returnCount, moveCount})
 	returnCount, moveCount = countSteps()
 	require.Greater(t, min(returnCount, moveCount), returnIntervalSamples/2)
-	policy.hasReturnedPeer = true
+	policy.hasReturnedPeer, busyPolicy.hasReturnedPeer = true, true
 	returnCount, moveCount = countSteps()
 	require.Zero(t, returnCount+moveCount, "another peer has just returned")
-}
-
-func TestBacklogOfAFailoverMovesNoLeader(t *testing.T) {
-	for lostTerm, expectedSample := range map[uint64]uint64{4: failoverSamples - 1, 3: 1} {
-		config := &Config{TickInterval: time.Second, TakeRequestCount: func(int) uint64 { return 1000 }}
-		r := &replica{leadership: &leadership{term: 5}, failover: failover{lostTerm: lostTerm}}
-		b := loadBalancer{incarnation: &incarnation{config: config, replicas: map[uint32]*replica{0: r}}}
-		b.sampleCount, b.rateSpikeSample = 1, 1
-		for ; b.sampleCount < 2*failoverSamples; b.sampleCount++ {
-			b.sampleRequestRate(time.Now())
-		}
-		require.Equal(t, expectedSample, b.rateSpikeSample, "lostTerm %d", lostTerm)
-	}
 }

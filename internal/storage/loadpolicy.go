@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -23,9 +24,8 @@ const (
 	backoffFactor        = 4
 	maxRecurrenceSamples = 240
 
-	// These intervals let a recipient measure its new shards and report their effect before the next move.
-	evacuationIntervalSamples = 4
-	moveIntervalSamples       = 12
+	// stepIntervalSamples lets a recipient measure its new shards and report their effect before the next step.
+	stepIntervalSamples = 4
 	// returnIntervalSamples spreads the handovers of a zone that has returned, so that few calls meet one.
 	returnIntervalSamples = 40
 	// A node with a slow point takes at most maxStepBurst steps in succession, and then one per stepRefillSamples.
@@ -42,6 +42,11 @@ const (
 	// sender's present rate. The gap between them exceeds the noise of the samples.
 	maxRecipientShare = 0.75
 	maxReturnRatio    = 1.15
+	// Each sample adds the ratio of the node's rate to that of its least busy possible recipient, less 1/maxRecipientShare, to its imbalance.
+	// The node is busy from minBusyImbalance on. That takes at least minBusySamples, and 6 s at a ratio of 1.5.
+	minBusyImbalance, minBusySamples = 4.0, 3
+	// A busy node is hot if no peer has maxHotPeerShare of its rate.
+	maxHotPeerShare = 0.6
 	// minMovedShare is the share of a busy node's rate below which a shard does not repay a handover.
 	minMovedShare = 0.02
 	// idleShare of Config.MinBalancedRate is the rate of two nodes together below which their shards stay with the
@@ -99,16 +104,17 @@ type loadPolicy struct {
 	hasReturnedPeer bool
 	// moveSample is the sample of the last handover, and expirySample that at which slowPoint ends or ended.
 	moveSample, expirySample, backoffSamples uint64
-	// rateSpikeSample is the last one with a jump of the rate. A new leader first receives a burst of retransmissions.
-	rateSpikeSample uint64
+	// imbalance is a cumulative sum, so a large excess over the peers counts within a second, and a burst or noise never.
+	imbalance float64
+	isHot     bool
 	// refillSample is the one at which the node has maxStepBurst steps again.
 	refillSample uint64
 	// movedRate is the sum over the handovers since the last interval without any.
 	movedRate float64
 }
 
-// addSample records the load of this node in the last interval.
-func (p *loadPolicy) addSample(sample loadPoint, peers []*nodeLoad) {
+// addSample records the load of this node. sample has the average rate, and latestRate that of the last interval.
+func (p *loadPolicy) addSample(sample loadPoint, latestRate float64, peers []*nodeLoad) {
 	p.sampleCount++
 	copy(p.delays[:], p.delays[1:])
 	p.delays[delayWindowSamples-1], p.hasDisplacedShard = sample.delay, false
@@ -116,17 +122,34 @@ func (p *loadPolicy) addSample(sample loadPoint, peers []*nodeLoad) {
 	for _, delay := range p.delays {
 		delaySum += delay
 	}
-	if sample.requestRate > maxReturnRatio*p.requestRate {
-		p.rateSpikeSample = p.sampleCount
-	}
 	p.loadPoint = loadPoint{sample.requestRate, delaySum / delayWindowSamples}
 	if slices.ContainsFunc(peers, p.isSlowerThan) {
 		p.recordSlowPoint()
 	} else if p.sampleCount >= p.expirySample {
 		p.slowPoint = loadPoint{}
 	}
-	isHot := p.requestRate >= p.minRate && !slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.requestRate >= maxRecipientShare*p.requestRate })
-	p.acceptsLeaders = p.isEligible && p.slowPoint.delay == 0 && !isHot
+	p.updateImbalance(latestRate, peers)
+	p.acceptsLeaders = p.isEligible && p.slowPoint.delay == 0 && !p.isHot
+}
+
+func (p *loadPolicy) updateImbalance(latestRate float64, peers []*nodeLoad) {
+	minPeerRate, maxPeerRate := math.Inf(1), 0.0
+	for _, peer := range peers {
+		if maxPeerRate = max(maxPeerRate, peer.requestRate); peer.isEligible && (peer.slowPoint.delay == 0 || p.slowPoint.delay != 0) {
+			minPeerRate = min(minPeerRate, peer.requestRate)
+		}
+	}
+	excess := latestRate/max(minPeerRate, 1) - 1/maxRecipientShare
+	isMeasuringStep := p.moveSample != 0 && p.sampleCount <= p.moveSample+stepIntervalSamples && !p.isHot
+	if isMeasuringStep || max(p.requestRate, latestRate) < p.minRate {
+		excess = -minBusyImbalance
+	}
+	p.imbalance = min(max(p.imbalance+min(excess, minBusyImbalance/minBusySamples), 0), minBusyImbalance)
+	p.isHot = (p.isHot || p.isBusy()) && p.requestRate >= p.minRate && maxPeerRate < maxHotPeerShare*p.requestRate
+}
+
+func (p *loadPolicy) isBusy() bool {
+	return p.imbalance >= minBusyImbalance && p.requestRate >= p.minRate
 }
 
 func (p *loadPolicy) recordSlowPoint() {
@@ -173,16 +196,19 @@ func (p *loadPolicy) isRecipientFast(move leaderMove) bool {
 		(peer.slowPoint.delay == 0 || p.slowPoint.delay != 0 && move.getRecipientRate() < maxRecipientShare*peer.slowPoint.requestRate)
 }
 
-func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
+func (p *loadPolicy) isWithinStep(move leaderMove) bool {
 	peer := move.recipient
-	isWithinStep := peer.addedRate == 0 || peer.addedRate+move.shardRate <= maxStepShare*(idleShare*p.minRate+peer.requestRate) || move.getRecipientRate() <= p.minRate
-	return isWithinStep && p.isSlowerThan(peer) &&
+	return peer.addedRate == 0 || peer.addedRate+move.shardRate <= maxStepShare*(idleShare*p.minRate+peer.requestRate)
+}
+
+func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
+	return (p.isWithinStep(move) || move.getRecipientRate() <= p.minRate) && p.isSlowerThan(move.recipient) &&
 		min(p.delay, p.delays[delayWindowSamples-1]) > slowDelayRatio*p.predictDelay(move)+slowDelayMargin
 }
 
 func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
-	return p.requestRate >= p.minRate && p.sampleCount >= p.rateSpikeSample+moveIntervalSamples && move.shardRate >= minMovedShare*p.requestRate &&
-		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move) && p.isStepDue(move)
+	return p.isBusy() && p.isWithinStep(move) && move.shardRate >= minMovedShare*p.requestRate &&
+		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move) && (p.isHot || p.isStepDue(move))
 }
 
 // isStepDue limits the moves to a node that has just returned to one sample of each returnIntervalSamples, which differs
@@ -195,18 +221,17 @@ func (p *loadPolicy) isStepDue(move leaderMove) bool {
 }
 
 // takeMove returns the index of the move to start, or -1. After each sample the caller repeats it, without the
-// shards that have moved. A slow node starts several moves at once, and a busy node one.
+// shards that have moved. The moves of one sample are a step.
 func (p *loadPolicy) takeMove(moves []leaderMove) (bestIndex int) {
 	elapsedSamples := p.sampleCount - p.moveSample
 	isLimitedStep := elapsedSamples > 0 && p.slowPoint.delay != 0
-	if isLimitedStep && p.refillSample > p.sampleCount+(maxStepBurst-1)*stepRefillSamples {
+	if elapsedSamples > 0 && elapsedSamples < stepIntervalSamples || isLimitedStep && p.refillSample > p.sampleCount+(maxStepBurst-1)*stepRefillSamples {
 		return -1
 	}
 	bestIndex, bestPeakRate := -1, 0.0
 	p.hasDisplacedShard = p.hasDisplacedShard || slices.ContainsFunc(moves, func(move leaderMove) bool { return move.isDisplaced && p.reducesPeakDelay(move) })
 	for index, move := range moves {
-		mayEvacuate := (move.isDisplaced || !p.hasDisplacedShard) && (elapsedSamples == 0 || elapsedSamples >= evacuationIntervalSamples)
-		if mayEvacuate && p.reducesPeakDelay(move) || elapsedSamples >= moveIntervalSamples && p.reducesPeakLoad(move) {
+		if (move.isDisplaced || !p.hasDisplacedShard) && p.reducesPeakDelay(move) || p.reducesPeakLoad(move) {
 			peakRate := max(p.requestRate-move.shardRate, move.getRecipientRate())
 			if bestIndex < 0 || peakRate < bestPeakRate || peakRate == bestPeakRate && move.getRecipientRate() < moves[bestIndex].getRecipientRate() {
 				bestIndex, bestPeakRate = index, peakRate
@@ -227,7 +252,7 @@ func (p *loadPolicy) takeReturn(move leaderMove) bool {
 	if p.isIdleWith(move.recipient) {
 		return true
 	}
-	if p.sampleCount >= p.moveSample+evacuationIntervalSamples {
+	if p.sampleCount >= p.moveSample+stepIntervalSamples {
 		p.movedRate = 0
 	}
 	isWithinStep := p.movedRate == 0 || p.movedRate+move.shardRate <= maxReturnShare*p.requestRate

@@ -25,12 +25,14 @@ type modelNode struct {
 	peers []int
 	// speed is 1 for a healthy machine. stallDelay, backlog (the queued work) and queueDelay (the true delay) are in seconds.
 	speed, stallDelay, backlog, queueDelay float64
+	latestRate                             float64
 }
 
 type modelShard struct {
-	replicas            []int // The first is preferred.
-	leader, sampleCount int
-	rate                float64
+	replicas []int // The first is preferred.
+	leader   int
+	rate     float64
+	estimate shardRate
 }
 
 // loadModel runs the policies of a cluster against a queueing model with noise and garbage collections.
@@ -64,9 +66,10 @@ func (m *loadModel) measureLoads() []loadPoint {
 			work[node] += modelFollowerCost * shard.rate
 		}
 		work[shard.leader] += (1 - modelFollowerCost) * shard.rate
-		if shard.sampleCount++; shard.sampleCount > 1 {
-			samples[shard.leader].requestRate += shard.rate * (0.96 + 0.08*m.random.Float64())
-		}
+		// The first sample of a leader is empty.
+		shard.estimate.addSample(float64(min(shard.estimate.sampleCount, 1)) * shard.rate * (0.8 + 0.4*m.random.Float64()))
+		samples[shard.leader].requestRate += shard.estimate.average
+		m.nodes[shard.leader].latestRate += shard.estimate.latest
 	}
 	for index, node := range m.nodes {
 		const serviceSeconds, maxBacklogSeconds, collectionSeconds = 0.0005, 0.5, 0.005
@@ -85,7 +88,7 @@ func (m *loadModel) measureLoads() []loadPoint {
 }
 
 func (m *loadModel) moveLeader(shard *modelShard, recipient int) {
-	shard.leader, shard.sampleCount = recipient, 0
+	shard.leader, shard.estimate = recipient, shardRate{}
 	m.moveCount++
 }
 
@@ -101,14 +104,15 @@ func (m *loadModel) runSample() {
 		for _, peer := range node.peers {
 			peers = append(peers, &received[peer])
 		}
-		node.addSample(sample, peers)
+		node.addSample(sample, node.latestRate, peers)
+		node.latestRate = 0
 		for selected := 0; selected >= 0; {
 			var moves []leaderMove
 			var actions []func()
 			for _, shard := range m.shards {
 				for _, peer := range shard.replicas {
-					if shard.leader == index && peer != index && shard.sampleCount >= minRateSamples && received[peer].isEligible {
-						moves, actions = append(moves, leaderMove{shard.rate, &received[peer], shard.replicas[0] != index}), append(actions, func() { m.moveLeader(shard, peer) })
+					if shard.leader == index && peer != index && shard.estimate.sampleCount >= minRateSamples && received[peer].isEligible {
+						moves, actions = append(moves, leaderMove{shard.estimate.average, &received[peer], shard.replicas[0] != index}), append(actions, func() { m.moveLeader(shard, peer) })
 					}
 				}
 			}
@@ -118,7 +122,7 @@ func (m *loadModel) runSample() {
 		}
 		for _, shard := range m.shards {
 			preferred := shard.replicas[0]
-			if shard.leader == index && preferred != index && shard.sampleCount >= modelSamplesPerSecond && node.takeReturn(leaderMove{shard.rate, &received[preferred], true}) {
+			if shard.leader == index && preferred != index && shard.estimate.sampleCount >= modelSamplesPerSecond && node.takeReturn(leaderMove{shard.estimate.average, &received[preferred], true}) {
 				m.moveLeader(shard, preferred)
 			}
 		}
@@ -209,7 +213,7 @@ func TestLoadBalancingDoesNotOscillate(t *testing.T) {
 
 func TestManySmallShardsReturnTogether(t *testing.T) {
 	policy, preferred := loadPolicy{minRate: 4000}, &nodeLoad{isEligible: true}
-	policy.addSample(loadPoint{requestRate: 11_000}, nil)
+	policy.addSample(loadPoint{requestRate: 11_000}, 11_000, nil)
 	returnCount := 0
 	for policy.takeReturn(leaderMove{shardRate: 10, recipient: preferred}) {
 		returnCount++
@@ -221,8 +225,77 @@ func TestStepsOfANodeThatStaysSlowAreRateLimited(t *testing.T) {
 	policy, stepCount := loadPolicy{minRate: 4000}, 0
 	for range 10 * stepRefillSamples {
 		peer := &nodeLoad{loadPoint: loadPoint{5000, time.Millisecond}}
-		policy.addSample(loadPoint{5000, time.Second}, []*nodeLoad{peer})
+		policy.addSample(loadPoint{5000, time.Second}, 5000, []*nodeLoad{peer})
 		stepCount += 1 + policy.takeMove([]leaderMove{{shardRate: 1000, recipient: peer}})
 	}
 	require.Equal(t, maxStepBurst+9, stepCount)
+}
+
+func (m *loadModel) scaleRates(factor float64, isSelected func(*modelShard) bool) {
+	for _, shard := range m.shards {
+		if isSelected(shard) {
+			shard.rate *= factor
+		}
+	}
+}
+
+func TestNodeOfANewHotShardMovesItsOtherShardsWithinASecond(t *testing.T) {
+	for seed := range uint64(50) {
+		for _, utilization := range []float64{0.2, 0.6} {
+			m := newLoadModel(seed, 3, utilization)
+			m.runSeconds(10)
+			m.shards[0].rate = 12 * modelShardRate
+			require.Equal(t, modelShardsPerNode-1, m.runSeconds(1), "seed %d, utilization %v", seed, utilization)
+			require.Equal(t, []int{0, 1, 7, 7}, []int{m.shards[0].leader, m.countLeaders(0), m.countLeaders(1), m.countLeaders(2)}, "seed %d", seed)
+			require.False(t, m.nodes[0].acceptsLeaders)
+		}
+	}
+}
+
+func TestTwoHotShardsOfOneNodeSeparate(t *testing.T) {
+	for seed := range uint64(50) {
+		m := newLoadModel(seed, 3, 0.2)
+		m.runSeconds(10)
+		m.shards[0].rate, m.shards[1].rate = 12*modelShardRate, 12*modelShardRate
+		m.runSeconds(1)
+		require.NotEqual(t, m.shards[0].leader, m.shards[1].leader, "seed %d", seed)
+		m.runSeconds(30)
+		require.LessOrEqual(t, m.runSeconds(120), 1, "seed %d", seed)
+	}
+}
+
+func TestStartOfTheLoadMovesNoLeader(t *testing.T) {
+	for seed := range uint64(50) {
+		m, isAnyShard := newLoadModel(seed, 3, 0.6), func(*modelShard) bool { return true }
+		m.scaleRates(0.001, isAnyShard)
+		m.runSeconds(10)
+		m.scaleRates(1000, isAnyShard)
+		require.Zero(t, m.runSeconds(10), "seed %d", seed)
+	}
+}
+
+func TestBurstOfOneNodeMovesNoLeader(t *testing.T) {
+	for seed := range uint64(50) {
+		m, isOnFirstNode := newLoadModel(seed, 3, 0.1), func(shard *modelShard) bool { return shard.leader == 0 }
+		m.runSeconds(10)
+		m.scaleRates(4, isOnFirstNode)
+		burstMoveCount := m.runSeconds(0.5)
+		m.scaleRates(0.25, isOnFirstNode)
+		require.Zero(t, burstMoveCount+m.runSeconds(10), "seed %d", seed)
+	}
+}
+
+func TestBacklogOfAFailoverMovesNoLeader(t *testing.T) {
+	for seed := range uint64(50) {
+		m, isDisplaced := newLoadModel(seed, 3, 0.2), func(shard *modelShard) bool { return shard.replicas[0] == 0 }
+		m.runSeconds(10)
+		m.nodes[0].isEligible = false
+		for index, shard := range m.shards[:modelShardsPerNode] {
+			m.moveLeader(shard, 1+index%2)
+		}
+		m.scaleRates(3, isDisplaced)
+		backlogMoveCount := m.runSeconds(3)
+		m.scaleRates(1.0/3, isDisplaced)
+		require.Zero(t, backlogMoveCount+m.runSeconds(10), "seed %d", seed)
+	}
 }

@@ -24,3 +24,21 @@ func (m *rateMeter) updateRate(now time.Time) {
 		m.operationCount, m.sampleTime = 0, now
 	}
 }
+
+// rateWindowSamples is the number of samples over which a shardRate averages.
+const rateWindowSamples = 16
+
+// shardRate estimates the requests per second of one shard.
+type shardRate struct {
+	// average is at least the lower of the last two samples, so it follows a sudden rise at once.
+	average, latest float64
+	sampleCount     int
+}
+
+func (r *shardRate) addSample(rate float64) {
+	// The first sample of a leader covers only a part of its interval, so the second replaces it.
+	weight := 1 / float64(min(max(r.sampleCount, 1), rateWindowSamples))
+	r.average = max(r.average+weight*(rate-r.average), min(rate, r.latest))
+	r.latest = rate
+	r.sampleCount++
+}

@@ -50,6 +50,7 @@ type peerSession struct {
 	keepAliveTick uint64
 	// isHealthy means that the peer answers over a stable link, and is neither slow, hot nor catching up.
 	isHealthy bool
+	grace     electionGrace
 	fragmentState
 
 	// mutex guards the remaining fields outside the control task.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,107 +188,4 @@ func (c *Client) WaitUntilEmpty(ctx context.Context, nodes []topology.NodeID) er
 			})
 		})
 	})
-}
-
-// WaitUntilStoppable waits until every shard keeps serving if the nodes stop together, and every one of
-// them can recover when it restarts.
-func (c *Client) WaitUntilStoppable(ctx context.Context, nodes []topology.NodeID) error {
-	return repeatUntilSuccess(ctx, func() error {
-		if err := c.follower.FetchUntil(ctx, placement.ListsNodes(nodes...)); err != nil && c.GetPlacement().GetVersion() <= topology.InitialVersion {
-			return err
-		}
-		current := c.GetPlacement()
-		var peers []topology.Node
-		for _, node := range current.GetNodes() {
-			if slices.Contains(nodes, node.ID) || slices.ContainsFunc(current.GetPeers(node.ID), func(peer topology.NodeID) bool { return slices.Contains(nodes, peer) }) {
-				peers = append(peers, node)
-			}
-		}
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		reports := c.querySomeNodes(attemptContext, peers, &adminpb.StatusOptions{ProbePeers: true}, func(*adminpb.NodeStatus) {})
-		return cmp.Or(c.checkUnchanged(current), checkStoppable(current, reports, nodes))
-	})
-}
-
-func checkStoppable(current *topology.Placement, reports []NodeReport, nodes []topology.NodeID) error {
-	replicas := map[int]map[topology.NodeID]*adminpb.ReplicaStatus{}
-	for _, node := range nodes {
-		if topology.FindNode(current.GetTable(), node) == nil {
-			return fmt.Errorf("%w: the cluster has no node with id %d", ErrRefused, node)
-		}
-		for _, shard := range current.GetShards(node) {
-			replicas[shard] = map[topology.NodeID]*adminpb.ReplicaStatus{}
-		}
-	}
-	var unverifiedErr error
-	connectedNodes := map[topology.NodeID][]topology.NodeID{}
-	for _, report := range reports {
-		connectedNodes[report.ID] = report.Status.GetConnectedNodes()
-		for _, replica := range report.Status.GetReplicas() {
-			if shardReplicas := replicas[int(replica.Shard)]; shardReplicas != nil {
-				if report.Status.RecurringDiskError != "" && !slices.Contains(nodes, report.ID) {
-					return fmt.Errorf("the disk of node %d fails repeatedly: %s", report.ID, report.Status.RecurringDiskError)
-				}
-				if report.Status.HasUnverifiedFiles && !slices.Contains(nodes, report.ID) {
-					unverifiedErr = fmt.Errorf("node %d has not verified its table files since its start", report.ID)
-				}
-				shardReplicas[report.ID] = replica
-			}
-		}
-	}
-	for shard := range current.GetShardCount() {
-		if replicas[shard] != nil {
-			if err := cmp.Or(checkShardSurvives(current, shard, replicas[shard], nodes), checkSurvivorsConnected(replicas[shard], connectedNodes, nodes)); err != nil {
-				return err
-			}
-		}
-	}
-	return unverifiedErr
-}
-
-// checkSurvivorsConnected requires that the voters that stay receive each other's frames. Their leader cannot know that.
-func checkSurvivorsConnected(replicas map[topology.NodeID]*adminpb.ReplicaStatus, connectedNodes map[topology.NodeID][]topology.NodeID, stoppedNodes []topology.NodeID) error {
-	for node, replica := range replicas {
-		for _, voter := range replica.Voters {
-			if voter != node && !slices.Contains(stoppedNodes, node) && !slices.Contains(stoppedNodes, voter) && !slices.Contains(connectedNodes[node], voter) {
-				return fmt.Errorf("node %d receives nothing from node %d, with which it shares shard %d", node, voter, replica.Shard)
-			}
-		}
-	}
-	return nil
-}
-
-func checkShardSurvives(current *topology.Placement, shard int, replicas map[topology.NodeID]*adminpb.ReplicaStatus, stoppedNodes []topology.NodeID) error {
-	if entry := current.GetTable().Shards[shard]; topology.IsResizing(entry) {
-		return fmt.Errorf("shard %d is changing to %d replicas", shard, len(entry.Replicas))
-	} else if entry.Move != nil {
-		return fmt.Errorf("shard %d is moving from node %d to node %d", shard, entry.Move.Source, entry.Move.Target)
-	}
-	holders := current.GetHolders(shard)
-	survivors := slices.DeleteFunc(slices.Clone(holders), func(node topology.NodeID) bool { return slices.Contains(stoppedNodes, node) })
-	if len(survivors) <= len(holders)/2 {
-		limit := map[int]string{topology.DefaultReplicaCount: "one", topology.MaxReplicaCount: "two"}[len(holders)]
-		return fmt.Errorf("%w: shard %d has replicas %v, of which only %s may stop at a time", ErrRefused, shard, holders, limit)
-	}
-	var leader *adminpb.ReplicaStatus
-	for _, replica := range replicas {
-		if replica.IsServing && replica.Term >= leader.GetTerm() {
-			leader = replica
-		}
-	}
-	for _, node := range survivors {
-		switch replica := replicas[node]; {
-		case replica == nil:
-			return fmt.Errorf("node %d reports no replica of shard %d", node, shard)
-		case !replica.IsVoting():
-			return fmt.Errorf("the replica of shard %d on node %d is %s", shard, node, replica.Role)
-		case slices.Contains(leader.GetLaggingNodes(), node):
-			return fmt.Errorf("the replica of shard %d on node %d is behind its leader", shard, node)
-		}
-	}
-	if leader == nil {
-		return fmt.Errorf("shard %d is not serving", shard)
-	}
-	return nil
 }

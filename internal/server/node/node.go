@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/base/cores"
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/base/memory"
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/clustertime"
@@ -34,6 +35,11 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 
 // minBalancedRatePerCore is the rate of protocol messages, per second, from which a node moves leaders away.
 const minBalancedRatePerCore = 2000
+
+// holdTimeout covers a handover between two saturated nodes, whose six steps take a cycle each.
+const holdTimeout = 700 * time.Millisecond
+
+const redirectDuration = time.Second
 
 // Config configures a Node. Cluster, NodeID and DataDirectory are required.
 type Config struct {
@@ -209,6 +215,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
 			return agent.New(agentConfig, environment)
 		},
+		HoldTimeout:   holdTimeout,
 		GetSyncTime:   n.getSyncTime,
 		GetLeaderHint: func(shard int) uint32 { return n.leaders[shard].Load() },
 		IsShardCutOff: func(shard int) bool { return n.cutOffShards[shard].Load() },
@@ -290,6 +297,14 @@ func (n *Node) handleLeaderChange(shard int, leader storage.NodeID, isReadyLeade
 	default:
 		n.agents.StopAgent(shard)
 		n.agents.ReleaseRequests(shard)
+	}
+}
+
+// Drain precedes Close under load. It hands over the node's leaderships without a jump of the clocks, and then redirects
+// and relays for redirectDuration, so that most clients learn the successors and other relays before their connections end.
+func (n *Node) Drain(ctx context.Context) {
+	if store := n.store.Load(); store != nil && store.HandOverLeaders(ctx) {
+		_ = wait.ForDuration(ctx, redirectDuration)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxRoundTrip caps a sample, so that one long stall does not outweigh all others.
-	maxRoundTrip = 250 * time.Millisecond
+	maxRoundTrip = time.Second
 	// minRoundTripSamples is the number of samples below which there is no estimate.
 	minRoundTripSamples = 8
 	maxDelayRepeats     = 2

@@ -13,6 +13,8 @@ var linkMutations = []mutation{
 	{name: "sendWindow.peerRestart", detector: "TestWaitingAppendsDoNotReachARestartedPeer", testPackage: storagePackage},
 	{name: "sendWindow.earlyAcknowledgment", detector: "TestHalfAWindowIsAcknowledgedBeforeItsSync", testPackage: storagePackage},
 	{name: "leaders.unstableLeader", detector: "TestFollowerAbandonsALeaderOnlyIfItsOwnLinkIsUnstableToo", testPackage: storagePackage},
+	{name: "electionGrace.follower", detector: "TestSilenceOfASaturatedLeaderCausesAnElectionOnlyLater", testPackage: storagePackage},
+	{name: "electionGrace.leader", detector: "TestSilenceOfASaturatedLeaderCausesAnElectionOnlyLater", testPackage: storagePackage},
 	{name: "slowReads.saturation", detector: "TestSaturatedHealthyDiskHasNoReadBacklog", testPackage: storagePackage},
 	{name: "slowReads.newProbe", detector: "TestLeaderStaysIfAllDisksHaveSlowReads", testPackage: storagePackage},
 	{name: "slowReads.stalledSuccessor", detector: "TestLeadersDoNotAlternateWhileReadsStallOnAllDisks", testPackage: storagePackage},

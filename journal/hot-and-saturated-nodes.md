@@ -1,0 +1,37 @@
+# Relieving a hot or saturated node within two seconds
+
+## Problem
+
+[On 400 machines](400-nodes-with-1000-clients.md), the nodes of the hottest keys took 12,000 to 18,000 requests/s against a normal 4,600, and saturated within 3 s. They still led five shards each.
+That run kept no record of the balancer's inputs, so these causes come from the code of [the balancer](leader-balancing.md):
+
+| Cause | Effect there | Replacement |
+|---|---|---|
+| A rate was a mean over 4 s, and each rise of 15% in one sample forbade moves for 3 s. | No move in the first 4 to 5 s | The estimate is at least the lower of the last two samples. |
+| A busy node moved one shard, waited for its announcement, and then for 3 s. | 16 s or more for four shards | One step moves all shards that add at most 40% to each recipient. |
+| No move by load for 11 s after a failover, and for a minute after a peer was ineligible. | A hot survivor kept half of a lost node's shards | A cumulative sum of the excess over the peers replaces the first rule, and a hot node is exempt from the second. |
+| Samples and the announcement counted ticks, and a loop takes at most one per cycle. | With cycles of 150 ms, each wait took three times as long | They count elapsed time. |
+| A round trip counted as at most 250 ms, and a slow node needs about 2.6 times a peer's delay. | Beside peers with 100 ms, no node could be slow | The cap is 1 s. |
+| A hot node reported itself slow to relay origins only once its delay was high. | It stayed a relay | It does so once it is hot. |
+
+The sum adds the ratio of the node's latest rate to that of its least busy peer, less 1.33, in each sample of 250 ms. At 4 the node is busy. That takes three samples at a ratio of 2.7 or more, and 6 s at 1.5.
+So one rule serves a new hot key, and ignores a burst of 0.5 s, the backlog of a failover, and a load that rises on all nodes. The model in `loadpolicy_test.go` has each case, now with 20% of noise per sample instead of 4%.
+
+**Wrong guess.** At first the sum restarted only in the sample of a move. A recovered node then received one shard too many by load, between two returns, and gave it back. It now stays zero while a recipient measures a step.
+
+Two hot shards of one node separate by the same rule. The sequencer and the aggregators need none of their own, since their requests count toward their shard's rate.
+A hot shard leaves a slow machine only if its delay is about 16 times a peer's, which the old cap never permitted. A lower factor was not tried: delay cannot tell a slow machine from a key that saturates any.
+
+## Elections
+
+An election advances all clocks by up to a second, and an announced handover does not. Yet a leader was replaced after 0.5 s of silence, also if it was merely saturated, and stepped down if its quorum was.
+The timeout now grows by 8 times the delay of a loaded link beyond 50 ms, up to 1.5 s. It takes the lower of two samples, so a single pause changes nothing. A healthy node that loses power is still replaced after 0.5 s, and a killed one at once.
+
+Only progress depends on it. A follower omits ticks of Raft, which is a slow clock. A leader repeats a heartbeat response without a context, which commits nothing and confirms no read.
+
+## Stopping a zone
+
+- **SIGTERM did not announce its handovers,** so the restart of a zone advanced the clocks like 667 elections, and its relays ended with their requests.
+  A node under load now reports itself slow, announces them, and redirects for 1 s. A node of 0.4.0 cannot.
+- **`wait-stoppable` required all shards to serve in one query.** While a zone takes back its leaders, 133 senders start a handover of about 200 ms every 10 s each, so two or three are always in progress.
+  It now queries the nodes of the failing shards again, up to four times.
