@@ -37,12 +37,14 @@ type zoneActivity struct {
 type activity struct {
 	node      topology.NodeID
 	repliedAt atomic.Int64
-	// unansweredAt is the time of the first request after repliedAt, or 0.
+	// heardAt is the time of the latest reply or answer to a ping.
+	heardAt atomic.Int64
+	// unansweredAt is the time of the first request after heardAt, or 0.
 	unansweredAt          atomic.Int64
 	expectedReplyInterval atomic.Int64
 	// probedAt is the time of the latest copy that the node got as a suspect.
 	probedAt atomic.Int64
-	// timedOutAt is the time of the latest timeout after repliedAt, or 0.
+	// timedOutAt is the time of the latest timeout after heardAt, or 0.
 	timedOutAt atomic.Int64
 	zone       *zoneActivity
 }
@@ -56,6 +58,12 @@ func newActivity(node topology.NodeID, zone *zoneActivity) *activity {
 func (a *activity) recordReply(now time.Duration) {
 	gap, mean := now-time.Duration(a.repliedAt.Swap(int64(now))), a.getExpectedReplyInterval()
 	a.expectedReplyInterval.Store(int64(mean + (min(replyGapCount*max(gap, 0), maxExpectedReplyInterval)-mean)/gapSmoothing))
+	a.recordLiveness(now)
+}
+
+// recordLiveness ends the silence of the node and its zone.
+func (a *activity) recordLiveness(now time.Duration) {
+	a.heardAt.Store(int64(now))
 	a.unansweredAt.Store(0)
 	a.timedOutAt.Store(0)
 	if a.zone.silentNodeCount.Load() != 0 { // A store for each reply would be contended.

@@ -104,7 +104,11 @@ func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Durat
 	switch {
 	case t.network.GetFailure(current.target) != nil:
 		t.view.Load().getActivity(current.target).recordTimeout(t.getElapsed())
-		current = t.replaceRoute(shard, current, t.findNextReplica(shard, current), current.suspect)
+		next := t.findNextReplica(shard, current)
+		if next == current.target {
+			t.network.CheckPath(next)
+		}
+		current = t.replaceRoute(shard, current, next, current.suspect)
 	case isRetry && t.isSilent(current):
 		t.network.CheckPath(current.target)
 		t.view.Load().getActivity(current.target).recordTimeout(t.getElapsed())
@@ -191,6 +195,11 @@ func (t *Table) Observe(from topology.NodeID, messages []*message.Message) {
 	}
 }
 
+// ObservePingAnswer records that node runs. If it is silent, its requests wait, and would gain nothing at another replica.
+func (t *Table) ObservePingAnswer(node topology.NodeID) {
+	t.view.Load().getActivity(node).recordLiveness(t.getElapsed())
+}
+
 func (t *Table) observeReply(sender *activity, shard int, failure *message.Failure) {
 	current, replicas := t.shards[shard].route.Load(), t.view.Load().GetHolders(shard)
 	from, hint := sender.node, failure.GetOwnerNode()
@@ -209,8 +218,10 @@ func (t *Table) observeReply(sender *activity, shard int, failure *message.Failu
 		if next := t.findNextReplica(shard, current); next != current.suspect {
 			t.replaceRoute(shard, current, next, current.suspect)
 		}
-	case hint == current.suspect && time.Duration(t.view.Load().getActivity(hint).repliedAt.Load()) < current.changedAt:
-	case t.network.GetFailure(hint) == nil:
+	case hint == current.suspect && time.Duration(t.view.Load().getActivity(hint).heardAt.Load()) < current.changedAt,
+		t.network.GetFailure(hint) != nil:
+		t.network.CheckPath(hint)
+	default:
 		t.replaceRoute(shard, current, hint, current.suspect)
 	}
 }

@@ -23,6 +23,7 @@ type tableFixture struct {
 	elapsed      time.Duration
 	failures     map[topology.NodeID]error
 	destinations []topology.NodeID
+	checkedNodes []topology.NodeID
 }
 
 func newTableFixture(t *testing.T) *tableFixture {
@@ -46,7 +47,9 @@ func (n fakeNetwork) Send(node topology.NodeID, _ transport.Channel, _ transport
 
 func (n fakeNetwork) GetFailure(node topology.NodeID) error { return n.fixture.failures[node] }
 
-func (fakeNetwork) CheckPath(topology.NodeID) {}
+func (n fakeNetwork) CheckPath(node topology.NodeID) {
+	n.fixture.checkedNodes = append(n.fixture.checkedNodes, node)
+}
 
 const (
 	firstCopy, afterTimeout = false, true
@@ -124,6 +127,29 @@ func TestKilledLeaderIsSkipped(t *testing.T) {
 	f.failures[2], f.failures[3] = f.failures[1], f.failures[1]
 	require.False(t, f.Send(&message.Message{}, firstCopy, 0))
 	delete(f.failures, 1)
+	f.expectDestinations(firstCopy, 1)
+}
+
+func TestPathIsCheckedOnlyForANodeThatNoReplicaReplaces(t *testing.T) {
+	f := newTableFixture(t)
+	f.failures[1] = errors.New("connection refused")
+	f.expectDestinations(firstCopy, 2)
+	f.observeNotOwner(2, 3)
+	require.Empty(t, f.checkedNodes)
+	f.observeNotOwner(3, 1)
+	require.Equal(t, []topology.NodeID{1}, f.checkedNodes, "a replica still names it")
+	f.failures[2], f.failures[3] = f.failures[1], f.failures[1]
+	f.expectDestinations(firstCopy, 3)
+	require.Equal(t, []topology.NodeID{1, 3}, f.checkedNodes, "no replica is reachable")
+}
+
+func TestSuspectThatAnswersAPingIsTrustedAgain(t *testing.T) {
+	f := newTableFixture(t)
+	f.suspectLeader()
+	f.observeNotOwner(2, 1)
+	f.expectDestinations(firstCopy, 2)
+	f.ObservePingAnswer(1)
+	f.observeNotOwner(2, 1)
 	f.expectDestinations(firstCopy, 1)
 }
 

@@ -19,11 +19,8 @@ const (
 	// maxRelayTimeout. The mean covers waitSmoothing waits.
 	minRelayTimeout, maxRelayTimeout = 40 * time.Millisecond, 250 * time.Millisecond
 	relayWaitCount, waitSmoothing    = 4, 16
-	// destinationTimeout is longer. A silent destination is more often busy than unreachable, and direct requests
-	// would cost it more packets.
-	destinationTimeout = time.Second
-	// bypassDuration is how long requests then go directly, unless a relayed reply arrives.
-	bypassDuration = 2 * time.Second
+	// An origin dials standbyDialBurst new standbys of one cell in succession, and then one per standbyDialInterval.
+	standbyDialBurst, standbyDialInterval = 4, 2 * time.Second
 	// directDialInterval separates an origin's first direct dials to the members of one cell.
 	directDialInterval = time.Second
 	// An origin compares its relay, its standby and another member about once per meanReviewInterval, and
@@ -69,6 +66,7 @@ func appendCells(cells [][]topology.NodeID, nodes []topology.NodeID, cellSize in
 type links interface {
 	GetFailure(node topology.NodeID) error
 	Connect(node topology.NodeID) (isConnected bool)
+	IsConnected(node topology.NodeID) bool
 }
 
 // cell is an origin's record of the nodes for which it uses one relay. Times are those of Sender.getElapsed.
@@ -82,14 +80,17 @@ type cell struct {
 	relay *member
 	// standby is nil, or the next relay. It is dialled in advance.
 	standby *member
-	// hasSilentStandby lasts from the failure of a relay, which becomes the standby, until its successor answers.
+	// hasSilentStandby lasts from the failure of a relay, which becomes the standby, until it or its successor answers.
 	hasSilentStandby bool
 	// waitingSince is the time of the first request since the last envelope from relay, or zero. requestedAt is that
 	// of the latest request.
 	waitingSince, requestedAt time.Duration
+	// hasPingedRelay means that a ping has followed waitingSince.
+	hasPingedRelay bool
 	// meanWait is the mean time from waitingSince to an envelope.
 	meanWait               time.Duration
 	reviewAt, directDialAt time.Duration
+	standbyDials           rateLimit
 }
 
 // member is an origin's record of one storage node.
@@ -99,8 +100,6 @@ type member struct {
 	load load
 	// loadExpiresAt is zero if the node has reported no load.
 	loadExpiresAt time.Duration
-	// waitingSince is the time of the first relayed request to the node since its last relayed reply, or zero.
-	waitingSince time.Duration
 	// isDialled means that requests go directly while the origin prefers that.
 	isDialled atomic.Bool
 }
@@ -112,8 +111,8 @@ type path struct {
 	relayLoad load
 	// failedRelay is zero, or the relay that has just been replaced, and has probably lost the requests in flight.
 	failedRelay topology.NodeID
-	// isDestinationSilent means that relayed requests to the destination have timed out.
-	isDestinationSilent bool
+	// needsRelayPing means that the relay has been silent for half of its timeout. Its destinations may merely be slow.
+	needsRelayPing bool
 }
 
 // newCell returns a cell with a random relay, or with the members that belong to selfIndex, which is the index of
@@ -137,23 +136,19 @@ func (m *member) choosePath(now time.Duration, prefersDirect, expectsReply bool,
 	c := m.cell
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if m.waitingSince != 0 && now-m.waitingSince > destinationTimeout+bypassDuration {
-		m.waitingSince = 0
-	}
-	chosen.isDestinationSilent = isSilent(m.waitingSince, now, destinationTimeout)
 	if prefersDirect && !m.isDialled.Load() && now >= c.directDialAt {
 		m.isDialled.Store(true)
 		c.directDialAt = now + directDialInterval
 	}
-	if (prefersDirect && m.isDialled.Load() || chosen.isDestinationSilent) && network.Connect(m.id) {
+	if prefersDirect && m.isDialled.Load() && network.Connect(m.id) {
 		return chosen
 	}
 	chosen.failedRelay = c.updateRelay(now, network)
-	if expectsReply {
-		// A slow handshake with the relay must not cause a dial of every member.
-		if c.waitingSince = cmp.Or(c.waitingSince, now); m.waitingSince == 0 && network.Connect(c.relay.id) {
-			m.waitingSince = now
-		}
+	if c.waitingSince == 0 && expectsReply {
+		c.waitingSince, c.hasPingedRelay = now, false
+	}
+	if halfTimeout := c.getRelayTimeout() / 2; !c.hasPingedRelay && isSilent(c.waitingSince, now, halfTimeout) {
+		c.waitingSince, c.hasPingedRelay, chosen.needsRelayPing = now-halfTimeout, true, true
 	}
 	chosen.relay, chosen.relayLoad = c.relay.id, c.relay.load
 	return chosen
@@ -163,10 +158,14 @@ func isSilent(waitingSince, now, timeout time.Duration) bool {
 	return waitingSince != 0 && now-waitingSince >= timeout
 }
 
+func (c *cell) getRelayTimeout() time.Duration {
+	return min(minRelayTimeout+relayWaitCount*c.meanWait, maxRelayTimeout)
+}
+
 // checkRelaySilence counts at most half of the timeout between two requests. After a stall of this process, the
 // replies are still in its sockets.
 func (c *cell) checkRelaySilence(now time.Duration) bool {
-	timeout := min(minRelayTimeout+relayWaitCount*c.meanWait, maxRelayTimeout)
+	timeout := c.getRelayTimeout()
 	if c.waitingSince != 0 {
 		c.waitingSince += max(now-c.requestedAt-timeout/2, 0)
 	}
@@ -192,9 +191,11 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 			failedRelay, c.meanWait, c.hasSilentStandby = c.standby.id, maxRelayTimeout/relayWaitCount, true
 			c.standby.load, c.standby.loadExpiresAt = worstLoad, now+loadLifetime
 		}
-	} else if isReviewDue || c.standby == nil {
-		if other := c.drawMember(now); other != c.relay && (c.standby == nil || hasFailed || c.shouldReplace(c.standby, other, now)) {
-			c.standby = other
+	} else if isReviewDue || c.standby == nil || c.relay.load.isSlow() && c.standby.load.isSlow() {
+		other := c.drawMember(now)
+		isBetter := other != c.relay && (c.standby == nil || hasFailed || c.shouldReplace(c.standby, other, now))
+		if isBetter && (network.IsConnected(other.id) || c.standbyDials.takeToken(now, standbyDialBurst, standbyDialInterval)) {
+			c.standby, c.hasSilentStandby = other, false
 			network.Connect(other.id)
 		}
 	}
@@ -223,6 +224,16 @@ func (c *cell) getRelay() topology.NodeID {
 	return c.relay.id
 }
 
+// getStandby returns the ID of the standby, or zero.
+func (c *cell) getStandby() topology.NodeID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.standby == nil {
+		return 0
+	}
+	return c.standby.id
+}
+
 func (c *cell) listOtherNodes(excluded topology.NodeID) (nodes []topology.NodeID) {
 	for _, m := range c.members {
 		if m.id != excluded {
@@ -239,29 +250,35 @@ func (c *cell) drawMember(now time.Duration) *member {
 	return slices.MinFunc([]*member{drawOther(), drawOther()}, func(a, b *member) int { return a.getCost(now) - b.getCost(now) })
 }
 
-// getCost takes a node of which nothing is known for a slow one: it may have given up its leaders.
+// getCost ranks a node of which nothing is known just before the slow ones: it may have given up its leaders.
 func (m *member) getCost(now time.Duration) int {
 	if now >= m.loadExpiresAt {
-		return slowFlag.getCost()
+		return int(slowFlag) - minCostGain
 	}
-	return m.load.getCost()
+	return int(m.load)
 }
 
-// observeEnvelope learns from a reply or a refusal concerning m, which the node relay has sent.
+// observeEnvelope learns from a reply or a refusal concerning m, which the node relay has sent. The answer to a ping has no loads.
 func (m *member) observeEnvelope(now time.Duration, relay topology.NodeID, received *envelope) {
 	c := m.cell
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.relay.id == relay {
-		if c.waitingSince != 0 {
-			c.meanWait += (min(now-c.waitingSince, maxRelayTimeout) - c.meanWait) / waitSmoothing
-		}
-		c.relay.load, c.relay.loadExpiresAt, c.waitingSince = received.relayLoad, now+loadLifetime, 0
-		c.hasSilentStandby = false
+	sender := c.relay
+	if sender.id != relay {
+		sender = c.standby
+	} else if c.waitingSince != 0 {
+		c.meanWait += (min(now-c.waitingSince, maxRelayTimeout) - c.meanWait) / waitSmoothing
+		c.waitingSince = 0
 	}
-	if received.hop == hopRefusal {
-		m.waitingSince = now - destinationTimeout
-	} else {
-		m.load, m.loadExpiresAt, m.waitingSince = received.destinationLoad, now+loadLifetime, 0
+	isKnownSender := sender != nil && sender.id == relay
+	c.hasSilentStandby = c.hasSilentStandby && !isKnownSender
+	if received.isPing() {
+		return
+	}
+	if isKnownSender {
+		sender.load, sender.loadExpiresAt = received.relayLoad, now+loadLifetime
+	}
+	if received.hop == hopReply {
+		m.load, m.loadExpiresAt = received.destinationLoad, now+loadLifetime
 	}
 }

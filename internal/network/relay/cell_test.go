@@ -47,6 +47,10 @@ func (l *fakeLinks) Connect(node topology.NodeID) (isConnected bool) {
 	return isConnected && node != l.failedNode && !l.isStalled
 }
 
+func (l *fakeLinks) IsConnected(node topology.NodeID) bool {
+	return l.dialled[node] && node != l.failedNode && !l.isStalled
+}
+
 // testCell is a cell of the nodes 1 to memberCount, whose relay is node 1. Its requests are for node 2.
 type testCell struct {
 	*cell
@@ -72,7 +76,7 @@ func (c *testCell) sendRequest(delay time.Duration) path {
 // exchangeMessages sends one request per 2 ms for duration. Each is answered after 1 ms. Node 1 reports firstLoad, and the others 10.
 func (c *testCell) exchangeMessages(duration time.Duration, firstLoad load) {
 	for end := c.now + duration; c.now < end; {
-		reply := &envelope{hop: hopReply, relayLoad: 10, destinationLoad: 10}
+		reply := &envelope{hop: hopReply, relayLoad: 10, destinationLoad: 10, encoded: []byte{0}}
 		relay := c.sendRequest(time.Millisecond).relay
 		if c.now += time.Millisecond; relay == 1 {
 			reply.relayLoad = firstLoad
@@ -111,7 +115,7 @@ func TestStandbyReplacesASilentRelayWithoutADial(t *testing.T) {
 		chosen = c.sendRequest(time.Millisecond)
 	}
 	require.Equal(t, path{relay: standby, relayLoad: chosen.relayLoad, failedRelay: 1}, chosen)
-	require.InDelta(t, minRelayTimeout+relayWaitCount*time.Millisecond, c.now-silentSince, float64(time.Millisecond))
+	require.InDelta(t, minRelayTimeout+relayWaitCount*time.Millisecond, c.now-silentSince, float64(2*time.Millisecond)) // The ping and the change each wait for a request.
 	require.Len(t, c.links.dialled, dialCount)
 }
 
@@ -120,13 +124,48 @@ func TestSilentRelayAndStandbyAreBothReplaced(t *testing.T) {
 	c := newTestCell(10)
 	c.exchangeMessages(2*meanReviewInterval, 10)
 	silentNodes := []topology.NodeID{c.relay.id, c.standby.id}
-	for c.reviewAt = c.now + time.Hour; ; {
-		chosen := c.sendRequest(time.Millisecond)
-		require.False(t, chosen.isDestinationSilent)
-		if !slices.Contains(silentNodes, chosen.relay) {
-			return
+	c.reviewAt = c.now + time.Hour
+	for end := c.now + time.Second; slices.Contains(silentNodes, c.sendRequest(time.Millisecond).relay); {
+		require.Less(t, c.now, end)
+	}
+}
+
+func TestRelayThatAnswersPingsIsKeptWhileItsDestinationsAreSilent(t *testing.T) {
+	c := newTestCell(10)
+	c.exchangeMessages(2*meanReviewInterval, 10)
+	c.reviewAt = c.now + time.Hour
+	dialCount, pingCount := len(c.links.dialled), 0
+	for range 1000 {
+		chosen := c.sendRequest(10 * time.Millisecond)
+		require.EqualValues(t, 1, chosen.relay)
+		if chosen.needsRelayPing {
+			pingCount++
+			c.members[0].observeEnvelope(c.now, 1, &envelope{hop: hopReply})
 		}
 	}
+	require.Len(t, c.links.dialled, dialCount)
+	require.Less(t, pingCount, 100)
+	require.EqualValues(t, 10, c.relay.load, "the answer to a ping has no load")
+}
+
+func TestSilentCellCausesFewDials(t *testing.T) {
+	c := newTestCell(40)
+	for range 1000 {
+		c.sendRequest(standbyDialInterval / 400)
+	}
+	require.LessOrEqual(t, len(c.links.dialled), standbyDialBurst+2)
+}
+
+func TestSlowRelayAndStandbyAreBothReplacedWithoutAReview(t *testing.T) {
+	c := newTestCell(3)
+	c.standby, c.reviewAt = c.members[1], c.now+time.Hour
+	for _, m := range c.members[:2] {
+		m.load, m.loadExpiresAt = slowFlag, c.now+loadLifetime
+	}
+	for range 100 {
+		c.sendRequest(0)
+	}
+	require.EqualValues(t, 3, c.getRelay())
 }
 
 func TestCellsOfLargeZonesHaveNoOtherNode(t *testing.T) {
@@ -148,7 +187,7 @@ func TestCellsOfLargeZonesHaveNoOtherNode(t *testing.T) {
 func TestStallOfTheOriginKeepsTheRelay(t *testing.T) {
 	c := newTestCell(10)
 	c.exchangeMessages(2*meanReviewInterval, 10)
-	for _, delay := range []time.Duration{0, destinationTimeout / 2, time.Millisecond} {
+	for _, delay := range []time.Duration{0, 500 * time.Millisecond, time.Millisecond} {
 		require.EqualValues(t, 1, c.sendRequest(delay).relay)
 	}
 }
@@ -161,11 +200,11 @@ func TestUnreachableRelayIsReplacedOnceAnotherMemberIsConnected(t *testing.T) {
 	require.Equal(t, path{relay: 2}, c.sendRequest(0))
 }
 
-func TestSlowHandshakesMakeNoDestinationSilent(t *testing.T) {
+func TestSlowHandshakesCauseNoFurtherDials(t *testing.T) {
 	c := newTestCell(10)
 	c.links.isStalled = true
 	for range 20 {
-		require.False(t, c.sendRequest(destinationTimeout/10).isDestinationSilent)
+		require.EqualValues(t, 1, c.sendRequest(100*time.Millisecond).relay)
 	}
 	require.LessOrEqual(t, len(c.links.dialled), 3)
 }
@@ -199,17 +238,17 @@ func measureLoad(period time.Duration, clientCount int, isSlow bool) load {
 	meter := loadMeter{isSlow: func() bool { return isSlow }, sampleTime: now, clients: map[uint64]struct{}{}}
 	for index := range 5000 {
 		now = now.Add(time.Millisecond)
-		meter.addRequests(now, period, uint64(index%(clientCount+1)))
+		meter.addRequests(now, period, requestBatch{clientID: uint64(index % (clientCount + 1))})
 	}
 	return meter.getLoad()
 }
 
 func TestLoadFollowsThePeriodOfTheLoop(t *testing.T) {
 	require.Zero(t, measureLoad(0, 1, false))
-	cost := measureLoad(2*time.Millisecond, 1, false).getCost()
-	require.Less(t, measureLoad(2500*time.Microsecond, 1, false).getCost(), cost+minCostGain)
-	require.GreaterOrEqual(t, measureLoad(4*time.Millisecond, 1, false).getCost(), cost+minCostGain)
-	require.Equal(t, int(slowFlag-1)+slowPenalty, measureLoad(time.Hour, 1, true).getCost())
+	reference := measureLoad(2*time.Millisecond, 1, false)
+	require.Less(t, measureLoad(2500*time.Microsecond, 1, false), reference+minCostGain)
+	require.GreaterOrEqual(t, measureLoad(4*time.Millisecond, 1, false), reference+minCostGain)
+	require.Equal(t, worstLoad, measureLoad(time.Hour, 1, true))
 }
 
 func TestBatchDelayNeedsABusyRelayWithManyClients(t *testing.T) {

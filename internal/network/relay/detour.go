@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,34 +22,46 @@ const (
 	// Without a request for a node, the search for a relay stops after maxSearchRounds, and all pings after maxIdleRounds.
 	maxSearchRounds = 15
 	maxIdleRounds   = 150
-	// In a large cluster, the search needs a request after largeClusterDelayRounds, which exceeds a failover. Otherwise
-	// every process would dial the peers of a dead node while those take over its shards.
-	largeClusterDelayRounds = 8
+	// In a large cluster, a search beyond the cell needs a call of markNeeded after largeClusterDelayRounds, which exceeds a
+	// failover, and lasts for neededRounds. Otherwise every process would dial the peers of a dead node while those take over its shards.
+	largeClusterDelayRounds, neededRounds = 8, 5
+	// Such searches try searchBurst candidates in succession, and then one per searchInterval. All nodes seem
+	// silent to a process that lacks CPU time.
+	searchBurst, searchInterval = 10, 200 * time.Millisecond
 	// relayCandidateCount is the number of nodes that one round tries as the relay.
 	relayCandidateCount = 2
 )
 
-// pathState exists from a timeout or a connection failure of a node until the node answers a direct ping.
+// pathState exists from a timeout or a connection failure of a node until the node answers a ping on its usual path.
 type pathState struct {
 	// relay is the node through which requests reach this one, or zero.
 	relay      atomic.Uint32
 	idleRounds atomic.Int32
-	// The remaining fields are guarded by detourTable.mutex. The first two are the result of the direct pings.
-	isDirect, hasTimedOut                    bool
-	roundCount, missedRounds, transferRounds int
+	// isRefused means that the relay of the usual path has returned a request or a ping.
+	isRefused atomic.Bool
+	// isNeeded is set by markNeeded, until the next round.
+	isNeeded atomic.Bool
+	// The remaining fields are guarded by detourTable.mutex. The first two are the result of the pings on the usual path.
+	hasAnswered, hasTimedOut                               bool
+	roundCount, missedRounds, transferRounds, searchRounds int
 }
 
-// detourTable routes around a partial partition. It pings a node that may be unreachable: directly, and after
-// a timeout also through other nodes. While only a relayed ping is answered, requests follow it. A ping and its
+// detourTable routes around a partial partition. It pings a node that may be unreachable: on the usual path of its requests,
+// which is direct or through the relay of its cell, and after a timeout also on others. While only one of those is answered, requests
+// follow it. A node answers as it reads, so one with a long queue of requests causes no detour and no dial. A ping and its
 // answer are envelopes with no body. Its methods are safe for concurrent use.
 type detourTable struct {
 	self topology.NodeID
-	// sendPing asks relay, which may be destination itself, for an answer of destination. It must not block.
+	// sendPing asks relay, which may be destination itself, for an answer of destination. relay 0 selects the usual path. It must not block.
 	sendPing       func(relay, destination topology.NodeID)
+	getCellRelays  func(topology.NodeID) (usual, standby topology.NodeID)
+	drawRelay      func() topology.NodeID
+	getElapsed     func() time.Duration
 	isClosed       func() bool
 	isTransferring func(topology.NodeID) bool
 	placement      atomic.Pointer[topology.Placement]
 	isLargeCluster atomic.Bool
+	searches       rateLimit
 
 	// pathCount is the size of paths, which maps a topology.NodeID to its *pathState. Both change under mutex.
 	pathCount atomic.Int32
@@ -85,7 +98,20 @@ func (d *detourTable) checkPath(node topology.NodeID) {
 	d.getRelay(node)
 }
 
-// startPings reports whether a direct ping to node has timed out. The caller holds the mutex.
+// markNeeded is checkPath for a node that, as far as the caller knows, no other can replace.
+func (d *detourTable) markNeeded(node topology.NodeID) {
+	d.checkPath(node)
+	if path := d.findPath(node); path != nil {
+		path.isNeeded.Store(true)
+	}
+}
+
+func (d *detourTable) isRefused(node topology.NodeID) bool {
+	path := d.findPath(node)
+	return path != nil && path.isRefused.Load()
+}
+
+// startPings reports whether a ping on the usual path to node has timed out. The caller holds the mutex.
 func (d *detourTable) startPings(node topology.NodeID) (hasTimedOut bool) {
 	if path := d.findPath(node); path != nil {
 		return path.hasTimedOut
@@ -95,7 +121,7 @@ func (d *detourTable) startPings(node topology.NodeID) (hasTimedOut bool) {
 		path.idleRounds.Store(maxSearchRounds)
 		d.paths.Store(node, path)
 		d.pathCount.Add(1)
-		d.sendPing(node, node)
+		d.sendPing(0, node)
 		time.AfterFunc(pingInterval, func() { d.runRound(node, path) })
 	}
 	return false
@@ -104,36 +130,54 @@ func (d *detourTable) startPings(node topology.NodeID) (hasTimedOut bool) {
 func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if path.isDirect || d.isClosed() || path.idleRounds.Add(1) > maxIdleRounds {
+	idleRounds, isLargeCluster := int(path.idleRounds.Add(1)), d.isLargeCluster.Load()
+	isDormant := isLargeCluster && path.relay.Load() == 0
+	if path.hasAnswered || d.isClosed() || idleRounds > maxIdleRounds || isDormant && idleRounds > maxSearchRounds {
 		d.paths.Delete(node)
 		d.pathCount.Add(-1)
 		return
 	}
 	time.AfterFunc(pingInterval, func() { d.runRound(node, path) })
-	if path.transferRounds < maxTransferRounds && d.isTransferring(cmp.Or(path.relay.Load(), node)) {
+	usual, standby := d.getCellRelays(node)
+	if path.transferRounds < maxTransferRounds && d.isTransferring(cmp.Or(path.relay.Load(), usual)) {
 		path.transferRounds++
-		d.sendPing(node, node)
-		if relay := path.relay.Load(); relay != 0 {
-			d.sendPing(relay, node)
-		}
+		d.pingCurrentPaths(node, path)
 		return
 	}
-	path.hasTimedOut, path.roundCount = true, path.roundCount+1
-	d.sendPing(node, node)
+	path.hasTimedOut, path.roundCount, path.searchRounds = true, path.roundCount+1, path.searchRounds-1
+	if path.isNeeded.Swap(false) && path.roundCount > largeClusterDelayRounds {
+		path.searchRounds = neededRounds
+	}
 	if path.missedRounds++; path.missedRounds > maxMissedRounds {
 		path.relay.Store(0)
 	}
-	relay := path.relay.Load()
-	if relay != 0 {
-		d.sendPing(relay, node)
+	if isDormant && idleRounds > 1 && path.searchRounds <= 0 { // The pings of 1,000 clients must not exceed their requests.
+		return
 	}
+	d.pingCurrentPaths(node, path)
 	// A search starts the pings of other nodes. Those that no request needs do not search in turn.
-	idleRounds := int(path.idleRounds.Load())
-	isNeeded := idleRounds <= maxSearchRounds && (!d.isLargeCluster.Load() || path.roundCount-idleRounds >= largeClusterDelayRounds)
-	if (relay == 0 || path.missedRounds > 1) && isNeeded {
-		for _, candidate := range d.drawRelayCandidates(node) {
+	if path.relay.Load() != 0 && path.missedRounds <= 1 || idleRounds > maxSearchRounds {
+		return
+	}
+	var candidates []topology.NodeID
+	switch {
+	case !isLargeCluster:
+		candidates = append(d.drawRelayCandidates(node), node)
+	case path.searchRounds > 0 && d.searches.takeToken(d.getElapsed(), searchBurst, searchInterval):
+		distant := append(slices.Clone(d.placement.Load().GetPeers(node)), node, d.drawRelay())
+		candidates = append(candidates, distant[path.roundCount%len(distant)])
+	}
+	for _, candidate := range append(candidates, standby) {
+		if candidate != 0 && candidate != usual && candidate != d.self {
 			d.sendPing(candidate, node)
 		}
+	}
+}
+
+func (d *detourTable) pingCurrentPaths(node topology.NodeID, path *pathState) {
+	d.sendPing(0, node)
+	if relay := path.relay.Load(); relay != 0 {
+		d.sendPing(relay, node)
 	}
 }
 
@@ -159,35 +203,71 @@ func (d *detourTable) drawRelayCandidates(node topology.NodeID) (candidates []to
 }
 
 // handleAnswer records that node has answered a ping through relay.
-func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isNewDetour bool) {
+func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isUsualPath, isNewDetour bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	usual, _ := d.getCellRelays(node)
 	switch path := d.findPath(node); {
-	case path == nil || path.isDirect:
-	case relay == node:
-		path.isDirect, path.hasTimedOut = true, false
+	case path == nil || path.hasAnswered:
+	case relay == usual:
+		path.hasAnswered, path.hasTimedOut = true, false
 		path.relay.Store(0)
+		path.isRefused.Store(false)
+		return true, false
 	case relay == path.relay.Load() || path.relay.Load() == 0 && path.missedRounds > 0 || path.missedRounds > 1:
 		path.missedRounds, path.transferRounds = 0, 0
-		return path.relay.Swap(relay) != relay
+		return false, path.relay.Swap(relay) != relay
 	}
-	return false
+	return false, false
 }
 
-// CheckPath makes the Sender look for a detour to node, unless that answers directly. It does not block.
-// In a large cluster, a relayed node is checked only after destinationTimeout, or every origin would dial a node that has stalled.
-func (s *Sender) CheckPath(node topology.NodeID) {
-	g := s.grid.Load()
-	if m := g.members[node]; m == nil || g.isOnlyForCrowds || m.isDialled.Load() && !s.isActive.Load() {
-		s.detours.checkPath(node)
+// handleRefusal records that relay cannot reach node, and reports whether node has become unreachable by that.
+func (d *detourTable) handleRefusal(relay, node topology.NodeID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if usual, _ := d.getCellRelays(node); relay != usual {
+		return false
 	}
+	isNew := d.findPath(node) == nil
+	d.startPings(node)
+	path := d.findPath(node)
+	if path == nil {
+		return false
+	}
+	if path.hasAnswered = false; isNew {
+		path.idleRounds.Store(0)
+	}
+	return !path.isRefused.Swap(true) && path.relay.Load() == 0
 }
+
+// CheckPath makes the Sender look for a detour to node, unless that answers on its usual path. It does not block.
+// The caller has found no other node that can serve its request.
+func (s *Sender) CheckPath(node topology.NodeID) { s.detours.markNeeded(node) }
 
 func (s *Sender) sendPing(relay, destination topology.NodeID) {
-	s.config.Transport.Send(relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: destination}, 0)
+	var maxDelay time.Duration
+	if g := s.grid.Load(); relay == 0 {
+		if m := s.findRelayedMember(g, destination); m != nil {
+			relay, maxDelay = s.choosePath(g, m, true, 0)
+		}
+	}
+	s.config.Transport.Send(cmp.Or(relay, destination), transport.ChannelRelay, newPing(destination), maxDelay)
 }
 
-func (e *envelope) isPing() bool { return len(e.encoded) == 0 }
+func (s *Sender) receivePingAnswer(relay, node topology.NodeID) {
+	switch isUsualPath, isNewDetour := s.detours.handleAnswer(relay, node); {
+	case isNewDetour && s.config.OnDetour != nil:
+		s.config.OnDetour(node)
+	case isUsualPath && s.config.OnPingAnswer != nil && s.detours.isLargeCluster.Load():
+		s.config.OnPingAnswer(node)
+	}
+}
+
+func newPing(destination topology.NodeID) *envelope {
+	return &envelope{hop: hopRequest, address: destination}
+}
+
+func (e *envelope) isPing() bool { return len(e.encoded) == 0 && e.decoded == nil }
 
 // answerPing handles a ping that has reached its destination.
 func answerPing(connection *transport.Connection, ping *envelope) {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,9 @@ type pingNetwork struct {
 	isDelivered      func(relay, destination topology.NodeID) bool
 	contactedNodes   map[topology.NodeID]bool
 	transferringNode atomic.Uint32
+	pingCount        int
+	// cellRelay and cellStandby are zero if the usual paths are direct.
+	cellRelay, cellStandby topology.NodeID
 }
 
 func newPingNetwork(t *testing.T) *pingNetwork {
@@ -26,9 +30,13 @@ func newPingNetwork(t *testing.T) *pingNetwork {
 	n.placement.Store(topology.NewPlacement(topology.NewConfig(2000, time.Minute, make([]string, 400), nil)))
 	n.isClosed = func() bool { return t.Context().Err() != nil }
 	n.isTransferring = func(node topology.NodeID) bool { return node == n.transferringNode.Load() }
+	origin := time.Now().Add(-time.Hour)
+	n.getElapsed, n.drawRelay = func() time.Duration { return time.Since(origin) }, func() topology.NodeID { return 400 }
+	n.getCellRelays = func(node topology.NodeID) (_, _ topology.NodeID) { return cmp.Or(n.cellRelay, node), n.cellStandby }
 	n.sendPing = func(relay, destination topology.NodeID) {
 		n.stateMutex.Lock()
 		defer n.stateMutex.Unlock()
+		relay, n.pingCount = cmp.Or(relay, n.cellRelay, destination), n.pingCount+1
 		if n.contactedNodes[relay] = true; n.isDelivered(relay, destination) {
 			go n.handleAnswer(relay, destination)
 		}
@@ -43,7 +51,7 @@ func (n *pingNetwork) requestNode(duration time.Duration, isDelivered func(relay
 	n.isDelivered = isDelivered
 	n.stateMutex.Unlock()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
-		n.checkPath(1)
+		n.markNeeded(1)
 	}
 	synctest.Wait()
 	return n.getRelay(1)
@@ -82,15 +90,69 @@ func TestPingsToADeadNodeInvolveOnlyItsPeersAndEnd(t *testing.T) {
 	})
 }
 
+func newLargePingNetwork(t *testing.T) *pingNetwork {
+	n := newPingNetwork(t)
+	n.cellRelay, n.cellStandby = 200, 201
+	n.isLargeCluster.Store(true)
+	return n
+}
+
 func TestLargeClusterSearchesOnlyForANodeThatIsStillNeededAfterAFailover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := newPingNetwork(t)
-		n.isLargeCluster.Store(true)
-		isRelayed := func(relay, _ topology.NodeID) bool { return relay != 1 }
-		n.requestNode(1500*time.Millisecond, isRelayed)
-		time.Sleep(maxSearchRounds * pingInterval)
+		n := newLargePingNetwork(t)
+		isOutsideCell := func(relay, _ topology.NodeID) bool { return relay != n.cellRelay && relay != n.cellStandby }
+		n.requestNode(1500*time.Millisecond, isOutsideCell)
+		for range 20 { // The shards of a small client find their new leaders one by one.
+			n.checkPath(1)
+			time.Sleep(500 * time.Millisecond)
+		}
 		synctest.Wait()
-		require.Len(t, n.contactedNodes, 1)
-		require.NotZero(t, n.requestNode(time.Second, isRelayed))
+		require.Equal(t, map[topology.NodeID]bool{n.cellRelay: true, n.cellStandby: true}, n.contactedNodes)
+		require.NotZero(t, n.requestNode(time.Second, isOutsideCell))
+	})
+}
+
+func TestLargeClusterFindsTheOnlyWorkingPath(t *testing.T) {
+	peers := topology.NewPlacement(topology.NewConfig(2000, time.Minute, make([]string, 400), nil)).GetPeers(1)
+	for _, expected := range []topology.NodeID{1, peers[0], 201, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newLargePingNetwork(t)
+			require.Equal(t, expected, n.requestNode(4*time.Second, func(relay, _ topology.NodeID) bool { return relay == expected }))
+		})
+	}
+}
+
+// A process that lacks CPU time finds every node silent.
+func TestPingsInALargeClusterFollowTheRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, requestCount = 100, 10
+		n := newLargePingNetwork(t)
+		n.isDelivered = func(_, _ topology.NodeID) bool { return false }
+		for range requestCount {
+			for node := range topology.NodeID(nodeCount) {
+				n.checkPath(node + 1)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep((maxSearchRounds + 1) * pingInterval)
+		synctest.Wait()
+		require.LessOrEqual(t, n.pingCount, nodeCount*(1+2*requestCount))
+		require.Zero(t, n.pathCount.Load())
+	})
+}
+
+func TestSearchesOfALargeClusterAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 20
+		n := newLargePingNetwork(t)
+		n.isDelivered = func(_, _ topology.NodeID) bool { return false }
+		for range roundCount {
+			for node := range topology.NodeID(400) {
+				n.markNeeded(node + 1)
+			}
+			time.Sleep(searchInterval)
+		}
+		synctest.Wait()
+		require.LessOrEqual(t, len(n.contactedNodes), 2+searchBurst+roundCount-largeClusterDelayRounds)
 	})
 }

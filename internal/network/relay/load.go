@@ -5,9 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// load is the service period of a node on a logarithmic scale, and the flag slowFlag. The service period is the time
+// load orders the nodes of a cell: the lower, the better as a relay. It is the service period of a node on a logarithmic scale, and the flag slowFlag. The service period is the time
 // in which the node can exchange one packet with each client that relays through it: the period of its event loop for
 // every clientsPerCycle of them. It shows both the work of a node and the speed of its machine. journal/relays.md
 // and journal/small-clients.md have the measurements.
@@ -18,7 +20,6 @@ const (
 	// A period above referencePeriod adds about loadPerDoubling each time that it doubles.
 	referencePeriod  = 500 * time.Microsecond
 	loadPerDoubling  = 8
-	slowPenalty      = 40
 	loadSamplePeriod = 250 * time.Millisecond
 
 	clientsPerCycle = 8
@@ -58,47 +59,71 @@ func (l load) getTickDelay(now, maxDelay time.Duration) time.Duration {
 
 func (l load) isSlow() bool { return l&slowFlag != 0 }
 
-// getCost orders the nodes of a cell: the lower, the better as a relay.
-func (l load) getCost() int {
-	if l.isSlow() {
-		return int(l&^slowFlag) + slowPenalty
-	}
-	return int(l)
+// encodeRatio returns ratio on the scale of a load.
+func encodeRatio(ratio float64) load {
+	return load(min(loadPerDoubling*math.Log2(1+ratio), float64(slowFlag-1)))
 }
 
 // loadMeter measures the load of this node. Its methods are safe for concurrent use.
 type loadMeter struct {
 	isSlow func() bool
-	latest atomic.Uint32
+	// latest is a load, and latestWork an ownWork.
+	latest, latestWork atomic.Uint32
 
 	mutex      sync.Mutex
 	sampleTime time.Time
-	// periodSum and periodCount cover the time since sampleTime, and meanPeriod about two earlier samples.
-	periodSum, meanPeriod time.Duration
-	periodCount           int
+	// periodSum, periodCount and requestCount cover the time since sampleTime, and the means about two earlier samples.
+	periodSum, meanServicePeriod, meanPeriod time.Duration
+	periodCount, requestCount                int
 	// clients holds the IDs of the clients' connections that have relayed since sampleTime.
-	clients map[uint64]struct{}
+	clients  map[uint64]struct{}
+	outliers outlierDetector
+}
+
+// requestBatch describes the requests of one read.
+type requestBatch struct {
+	// clientID is zero if a storage node has sent them.
+	clientID uint64
+	// ownCount is the number of those for this node.
+	ownCount int
+	// relay is zero, or the node that has forwarded them and has reported relayWork.
+	relay     topology.NodeID
+	relayWork ownWork
 }
 
 func (m *loadMeter) getLoad() load { return load(m.latest.Load()) }
 
-// addRequests records a batch of requests, and the period of the loop. clientID is zero if a storage node has sent it.
-func (m *loadMeter) addRequests(now time.Time, period time.Duration, clientID uint64) {
+func (m *loadMeter) getWork() ownWork {
+	packed := m.latestWork.Load()
+	return ownWork{requestRate: load(packed), period: load(packed >> 8)}
+}
+
+// addRequests records batch, and the period of the loop.
+func (m *loadMeter) addRequests(now time.Time, period time.Duration, batch requestBatch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if clientID != 0 {
-		m.clients[clientID] = struct{}{}
+	if batch.clientID != 0 {
+		m.clients[batch.clientID] = struct{}{}
 	}
-	if m.periodSum, m.periodCount = m.periodSum+period, m.periodCount+1; now.Sub(m.sampleTime) < loadSamplePeriod {
+	m.outliers.addReport(batch.relay, batch.relayWork)
+	m.periodSum, m.periodCount, m.requestCount = m.periodSum+period, m.periodCount+1, m.requestCount+batch.ownCount
+	elapsed := now.Sub(m.sampleTime)
+	if elapsed < loadSamplePeriod {
 		return
 	}
-	servicePeriod := m.periodSum / time.Duration(m.periodCount) * time.Duration(max(len(m.clients), clientsPerCycle)) / clientsPerCycle
-	m.meanPeriod = (m.meanPeriod + servicePeriod) / 2
+	period = m.periodSum / time.Duration(m.periodCount)
+	m.meanServicePeriod = (m.meanServicePeriod + period*time.Duration(max(len(m.clients), clientsPerCycle))/clientsPerCycle) / 2
+	m.meanPeriod = (m.meanPeriod + period) / 2
 	clear(m.clients)
-	sample := load(min(loadPerDoubling*math.Log2(1+float64(m.meanPeriod)/float64(referencePeriod)), float64(slowFlag-1)))
-	if m.isSlow() {
+	work := ownWork{
+		requestRate: encodeRatio(float64(m.requestCount) / elapsed.Seconds() / referenceRequestRate),
+		period:      encodeRatio(float64(m.meanPeriod) / float64(referencePeriod)),
+	}
+	sample := encodeRatio(float64(m.meanServicePeriod) / float64(referencePeriod))
+	if m.outliers.updateState(work) || m.isSlow() {
 		sample |= slowFlag
 	}
 	m.latest.Store(uint32(sample))
-	m.sampleTime, m.periodSum, m.periodCount = now, 0, 0
+	m.latestWork.Store(uint32(work.requestRate) | uint32(work.period)<<8)
+	m.sampleTime, m.periodSum, m.periodCount, m.requestCount = now, 0, 0, 0
 }

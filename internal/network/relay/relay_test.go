@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,11 +33,13 @@ type endpoint struct {
 	deliveries chan delivery
 	// relayLosses receives the arguments of Config.OnRelayLoss.
 	relayLosses chan []topology.NodeID
+	pingAnswers chan topology.NodeID
 	elapsed     atomic.Int64
 }
 
 func startEndpoint(t *testing.T, cluster *transporttest.Cluster, id topology.NodeID) *endpoint {
 	e, role := &endpoint{deliveries: make(chan delivery, 1024), relayLosses: make(chan []topology.NodeID, 16)}, credentials.RoleStorage
+	e.pingAnswers = make(chan topology.NodeID, 1024)
 	if id == 0 {
 		role = credentials.RoleClient
 	}
@@ -47,7 +50,8 @@ func startEndpoint(t *testing.T, cluster *transporttest.Cluster, id topology.Nod
 	t.Cleanup(e.transport.Close)
 	e.Server = NewServer(Config{
 		Transport: e.transport, Placement: topology.NewPlacement(cluster.Config), Self: id, Tuning: tuning.Values{RelayMinNodes: 1},
-		OnRelayLoss: func(nodes []topology.NodeID) { e.relayLosses <- nodes },
+		OnRelayLoss:  func(nodes []topology.NodeID) { e.relayLosses <- nodes },
+		OnPingAnswer: func(node topology.NodeID) { e.pingAnswers <- node },
 	}, func() bool { return false })
 	e.getElapsed = func() time.Duration { return time.Hour + time.Duration(e.elapsed.Load()) }
 	if id != 0 {
@@ -136,30 +140,75 @@ func TestRequestsAvoidASilentRelay(t *testing.T) {
 	require.Equal(t, []topology.NodeID{2, 3}, transporttest.Receive(t, client.relayLosses))
 }
 
-func TestRequestsGoDirectlyWhileTheRelayLosesThem(t *testing.T) {
-	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
-	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)
-	require.NoError(t, relay.transport.SetFaults(transport.Faults{BlockedDestinations: []topology.NodeID{2}}))
-	client := startClient(t, cluster, 1, 2)
-	client.sendRead(2, 1)
-	expectRoundTrip(t, client, relay, 2)
-	client.elapsed.Add(int64(destinationTimeout))
-	client.sendRead(2, 3)
-	require.Equal(t, delivery{requestID: 3, isDirect: true}, transporttest.Receive(t, destination.deliveries))
-
-	require.NoError(t, relay.transport.SetFaults(transport.Faults{}))
-	client.elapsed.Add(int64(bypassDuration) + 1)
-	expectRoundTrip(t, client, destination, 4)
+// waitForDetour reports timeouts of node until relay has become its detour.
+func (e *endpoint) waitForDetour(t *testing.T, node, relay topology.NodeID) {
+	transporttest.WaitUntil(t, "the detour has changed", func() bool {
+		e.CheckPath(node)
+		return e.detours.getRelay(node) == relay
+	})
 }
 
-func TestRelayReturnsARequestForANodeThatItDoesNotKnow(t *testing.T) {
+func TestRequestsTakeTheStandbyWhileTheRelayLosesThem(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)
+	startEndpoint(t, cluster, 3)
+	require.NoError(t, relay.transport.SetFaults(transport.Faults{BlockedDestinations: []topology.NodeID{2}}))
+	client := startClient(t, cluster, 1, 3)
+	first := client.grid.Load().members[1].cell
+	first.standby = first.members[2]
+	client.waitForDetour(t, 2, 3)
+	expectRoundTrip(t, client, destination, 1)
+
+	require.NoError(t, relay.transport.SetFaults(transport.Faults{}))
+	client.waitForDetour(t, 2, 0)
+	expectRoundTrip(t, client, destination, 2)
+}
+
+func TestDestinationThatHoldsItsRequestsIsNotDialled(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	startEndpoint(t, cluster, 1)
+	destination, client := startEndpoint(t, cluster, 2), startClient(t, cluster, 1)
+	for range 3 {
+		client.sendRead(2, 1)
+		require.False(t, transporttest.Receive(t, destination.deliveries).isDirect)
+		client.elapsed.Add(int64(time.Second))
+		client.CheckPath(2)
+		transporttest.WaitUntil(t, "the pings have ended", func() bool { return client.detours.pathCount.Load() == 0 })
+		require.EqualValues(t, 2, transporttest.Receive(t, client.pingAnswers))
+	}
+	require.EqualValues(t, 1, client.transport.GetStatistics().OpenedCount)
+}
+
+func TestNodeIsUnreachableWhileTheRelayRefusesIt(t *testing.T) {
 	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
 	relay, destination := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 2)
 	older := *cluster.Config
 	older.StorageNodes = older.StorageNodes[2:]
 	relay.transport.SetNodes(topology.NewPlacement(&older))
-	startClient(t, cluster).sendRead(2, 1)
-	require.Equal(t, delivery{requestID: 1, isDirect: true}, transporttest.Receive(t, destination.deliveries))
+	client := startClient(t, cluster)
+	client.sendRead(2, 1)
+	require.Equal(t, []topology.NodeID{2}, transporttest.Receive(t, client.relayLosses))
+	require.ErrorIs(t, client.GetFailure(2), errRefused)
+	require.ErrorContains(t, client.ExplainFailure(2), "through storage node 1")
+
+	relay.transport.SetNodes(topology.NewPlacement(cluster.Config))
+	transporttest.WaitUntil(t, "the node is reachable", func() bool { return client.GetFailure(2) == nil })
+	expectRoundTrip(t, client, destination, 2)
+	require.EqualValues(t, 1, client.transport.GetStatistics().OpenedCount)
+}
+
+func TestRequestsUseTheRelayAfterTheDirectConnectionHasFailed(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	startEndpoint(t, cluster, 1)
+	wrong := *cluster.Config
+	wrong.StorageNodes = slices.Clone(wrong.StorageNodes)
+	wrong.StorageNodes[1].Address = transporttest.ReserveAddress(t)
+	destination, client := startEndpoint(t, cluster, 2), startClient(t, &transporttest.Cluster{Config: &wrong}, 1)
+	transporttest.WaitUntil(t, "the dial has failed", func() bool { return !client.transport.Connect(2) && client.transport.GetFailure(2) != nil })
+	require.NoError(t, client.GetFailure(2))
+	expectRoundTrip(t, client, destination, 1)
+	client.Send(2, transport.ChannelProtocol, &message.Message{RequestId: 2, Body: &message.Message_Ticket{Ticket: &message.TicketRequest{}}}, 0)
+	require.True(t, IsReturnAddress(transporttest.Receive(t, destination.deliveries).returnAddress))
 }
 
 func TestDestinationDropsWhatMayNotBeRelayed(t *testing.T) {
@@ -225,15 +274,17 @@ func TestTryRelayDialsNoDestination(t *testing.T) {
 	require.False(t, client.TryRelay(1, &message.Message{RequestId: 2}), "a direct request needs no handshake")
 }
 
-func TestReportsOfLostRelaysAreLimited(t *testing.T) {
-	client := startEndpoint(t, transporttest.NewCluster(t, 3, 3), 0)
-	for range lossReportBurst {
-		require.True(t, client.takeLossReport())
+func TestRateLimitPermitsABurstAndThenOneTokenPerInterval(t *testing.T) {
+	var limit rateLimit
+	countTokens := func(now time.Duration) (tokenCount int) {
+		for limit.takeToken(now, lossReportBurst, lossReportInterval) {
+			tokenCount++
+		}
+		return tokenCount
 	}
-	require.False(t, client.takeLossReport())
-	client.elapsed.Add(int64(lossReportInterval))
-	require.True(t, client.takeLossReport())
-	require.False(t, client.takeLossReport())
+	require.Equal(t, lossReportBurst, countTokens(time.Hour))
+	require.Equal(t, 1, countTokens(time.Hour+lossReportInterval))
+	require.Equal(t, lossReportBurst, countTokens(2*time.Hour))
 }
 
 func FuzzParseEnvelope(f *testing.F) {

@@ -2,6 +2,8 @@ package relay
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -33,6 +35,8 @@ const (
 	lossReportBurst, lossReportInterval = 2, 5 * time.Second
 )
 
+var errRefused = errors.New("the relay cannot reach the node")
+
 // Config configures a Sender.
 type Config struct {
 	Transport *transport.Transport
@@ -41,6 +45,8 @@ type Config struct {
 	Self topology.NodeID
 	// OnDetour, if set, is called when requests to node start to use a detour. It must not block.
 	OnDetour func(node topology.NodeID)
+	// OnPingAnswer, if set, is called when node, in a cluster with cells, has answered on its usual path. It must not block.
+	OnPingAnswer func(node topology.NodeID)
 	// OnRelayLoss, if set, is called on a new goroutine when the relayed requests in flight to nodes are probably lost.
 	OnRelayLoss func(nodes []topology.NodeID)
 	Tuning      tuning.Values
@@ -57,11 +63,10 @@ type Sender struct {
 	requestCount, periodSum, sampledAt atomic.Int64
 	// activeUntil is the time.Duration before which isActive stays set.
 	activeUntil atomic.Int64
-	// lossRefilledAt is the time.Duration at which lossReportBurst reports are permitted again.
-	lossRefilledAt atomic.Int64
-	detours        detourTable
-	crowding       crowdDetector
-	getElapsed     func() time.Duration
+	lossReports rateLimit
+	detours     detourTable
+	crowding    crowdDetector
+	getElapsed  func() time.Duration
 }
 
 // grid is the part of a Sender that the set of nodes determines. It is empty in a node of a small cluster.
@@ -81,7 +86,8 @@ func NewSender(config Config) *Sender {
 	origin := time.Now().Add(-time.Hour) // Every initial time, 0, is long past.
 	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
-	s.detours.isTransferring = config.Transport.IsTransferring
+	s.detours.isTransferring, s.detours.getCellRelays, s.detours.drawRelay = config.Transport.IsTransferring, s.getCellRelays, s.DrawRelay
+	s.detours.getElapsed = func() time.Duration { return s.getElapsed() }
 	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
@@ -162,27 +168,56 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
 	}
 	m := s.findMember(g, node)
+	if m == nil || !isRelayable(request) {
+		return network.Send(node, channel, payload, maxDelay)
+	}
 	isTicket := request.GetTicket() != nil // Aggregators already merge these, and commits wait for their latency (N6).
-	if m == nil || isTicket || !isRelayable(request) || request.SizeVT() > maxRelayedBytes || network.GetFailure(node) != nil {
+	if (isTicket || request.SizeVT() > maxRelayedBytes) && network.GetFailure(node) == nil {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
-	now := s.getElapsed()
-	chosen := m.choosePath(now, !g.isOnlyForCrowds && !s.isActive.Load(), request.GetResolve() == nil, network)
-	if chosen.isDestinationSilent {
-		s.detours.checkPath(node)
+	relay, maxDelay := s.choosePath(g, m, message.ExpectsReply(request), maxDelay)
+	if s.config.Self == 0 && !g.isOnlyForCrowds {
+		s.countRequest(network.GetPeerPeriod(cmp.Or(relay, node)))
 	}
-	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil && s.takeLossReport() {
+	if relay == 0 {
+		return network.Send(node, channel, payload, maxDelay)
+	}
+	return sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
+}
+
+// choosePath returns the relay for a frame to m, or zero, and how long the frame waits. maxDelay is what it may wait anyway.
+func (s *Sender) choosePath(g *grid, m *member, expectsReply bool, maxDelay time.Duration) (topology.NodeID, time.Duration) {
+	now := s.getElapsed()
+	chosen := m.choosePath(now, s.prefersDirect(g), expectsReply, s.config.Transport)
+	if chosen.failedRelay != 0 && s.config.OnRelayLoss != nil && s.lossReports.takeToken(now, lossReportBurst, lossReportInterval) {
 		go s.config.OnRelayLoss(m.cell.listOtherNodes(chosen.failedRelay))
 	}
 	if s.config.Self == 0 && !g.isOnlyForCrowds { // With one relay, the requests of a round share a packet without a wait.
-		s.countRequest(network.GetPeerPeriod(cmp.Or(chosen.relay, node)))
 		maxDelay = chosen.relayLoad.getTickDelay(now, maxDelay)
 	}
-	if chosen.relay == 0 {
-		return network.Send(node, channel, payload, maxDelay)
+	if chosen.needsRelayPing {
+		s.config.Transport.Send(chosen.relay, transport.ChannelRelay, newPing(chosen.relay), maxDelay)
 	}
-	return network.Send(chosen.relay, transport.ChannelRelay, &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
+	return chosen.relay, maxDelay
+}
+
+func (s *Sender) prefersDirect(g *grid) bool { return !g.isOnlyForCrowds && !s.isActive.Load() }
+
+// findRelayedMember returns nil if the usual path to node is direct.
+func (s *Sender) findRelayedMember(g *grid, node topology.NodeID) *member {
+	if m := s.findMember(g, node); m != nil && (!m.isDialled.Load() || !s.prefersDirect(g)) {
+		return m
+	}
+	return nil
+}
+
+// getCellRelays returns the first hop of the usual path to node, which may be node itself, and the standby of that hop or zero.
+func (s *Sender) getCellRelays(node topology.NodeID) (usual, standby topology.NodeID) {
+	if m := s.findRelayedMember(s.grid.Load(), node); m != nil {
+		return m.cell.getRelay(), m.cell.getStandby()
+	}
+	return node, 0
 }
 
 // TryRelay sends request through a relay if node has a detour, or if a direct one would need a new connection,
@@ -195,21 +230,39 @@ func (s *Sender) TryRelay(node topology.NodeID, request *message.Message) bool {
 	return relay != 0 && sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, 0)
 }
 
-func (s *Sender) takeLossReport() bool {
-	now, refilledAt := int64(s.getElapsed()), s.lossRefilledAt.Load()
-	next := max(refilledAt, now) + int64(lossReportInterval)
-	return next <= now+int64(lossReportBurst*lossReportInterval) && s.lossRefilledAt.CompareAndSwap(refilledAt, next)
-}
-
-// GetFailure is transport.Transport.GetFailure, except that it returns nil for a node with a detour.
+// GetFailure returns nil, or the reason why requests cannot reach node. The failure of a direct connection does not count
+// while a relay or a detour works.
 func (s *Sender) GetFailure(node topology.NodeID) error {
 	err := s.config.Transport.GetFailure(node)
+	if err != nil {
+		usual, _ := s.getCellRelays(node)
+		err = s.config.Transport.GetFailure(usual)
+	}
+	if err == nil && s.detours.isRefused(node) {
+		err = errRefused
+	}
 	if err != nil {
 		if s.detours.checkPath(node); s.detours.getRelay(node) != 0 {
 			return nil
 		}
 	}
 	return err
+}
+
+// ExplainFailure returns nil, or what has failed on the direct or the usual path to node. It starts no ping.
+func (s *Sender) ExplainFailure(node topology.NodeID) error {
+	usual, _ := s.getCellRelays(node)
+	err := s.config.Transport.GetFailure(node)
+	if err != nil || usual == node {
+		return err
+	}
+	if err = s.config.Transport.GetFailure(usual); err == nil && s.detours.isRefused(node) {
+		err = errRefused
+	}
+	if err != nil {
+		return fmt.Errorf("through storage node %d: %w", usual, err)
+	}
+	return nil
 }
 
 // DrawRelay returns the relay of a random cell, or zero in a small cluster. A message to it rarely needs a new connection.
@@ -230,18 +283,20 @@ func (s *Sender) receiveReply(connection *transport.Connection, received *envelo
 	if received.hop != hopReply && received.hop != hopRefusal {
 		return
 	}
-	if received.isPing() {
-		if received.hop == hopReply && s.detours.handleAnswer(connection.GetPeer().NodeID, received.address) && s.config.OnDetour != nil {
-			s.config.OnDetour(received.address)
+	relay, node := connection.GetPeer().NodeID, received.address
+	if m := s.grid.Load().members[node]; m != nil {
+		m.observeEnvelope(s.getElapsed(), relay, received)
+	}
+	switch {
+	case received.hop == hopRefusal:
+		if s.detours.handleRefusal(relay, node) && s.config.OnRelayLoss != nil {
+			go s.config.OnRelayLoss([]topology.NodeID{node})
 		}
-		return
-	}
-	if m := s.grid.Load().members[received.address]; m != nil {
-		m.observeEnvelope(s.getElapsed(), connection.GetPeer().NodeID, received)
-	}
-	if received.hop == hopRefusal {
-		s.config.Transport.Send(received.address, transport.ChannelProtocol, transport.Bytes(received.encoded), 0)
-	} else if reply := received.decodeBody(); reply != nil {
-		consume(received.address, reply)
+	case received.isPing():
+		s.receivePingAnswer(relay, node)
+	default:
+		if reply := received.decodeBody(); reply != nil {
+			consume(node, reply)
+		}
 	}
 }

@@ -41,16 +41,17 @@ func NewServer(config Config, isSlow func() bool) *Server {
 
 // Receive forwards the envelopes among frames, or passes their messages to handler.
 func (s *Server) Receive(connection *transport.Connection, frames []transport.Frame, handler Handler) {
-	hasRequest := false
+	hasRequest, batch := false, requestBatch{}
 	visitEnvelopes(connection, frames, func(received *envelope) {
 		switch {
 		case received.isPing() && (received.hop == hopForward || received.hop == hopRequest && received.address == s.config.Self):
 			answerPing(connection, received)
 		case received.hop == hopForward:
-			hasRequest = true
+			hasRequest, batch.ownCount = true, batch.ownCount+1
+			batch.relay, batch.relayWork = connection.GetPeer().NodeID, ownWork{requestRate: received.relayLoad, period: received.destinationLoad}
 			executeRequest(connection, received.address, received, handler)
 		case received.hop == hopRequest && received.address == s.config.Self:
-			hasRequest = true
+			hasRequest, batch.ownCount = true, batch.ownCount+1
 			executeRequest(connection, 0, received, handler)
 		case received.hop == hopRequest:
 			hasRequest = true
@@ -63,15 +64,14 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 	})
 	if hasRequest {
 		s.connectNeighbors(s.grid.Load())
-		var clientID uint64
 		if isClient(connection) {
-			clientID = connection.GetID()
+			batch.clientID = connection.GetID()
 		}
-		s.meter.addRequests(time.Now(), s.config.Transport.GetLoop().GetPeriod(), clientID)
+		s.meter.addRequests(time.Now(), s.config.Transport.GetLoop().GetPeriod(), batch)
 	}
 }
 
-// executeRequest drops a request that it cannot answer. The origin then sends it directly.
+// executeRequest drops a request that it cannot answer. The origin then finds a detour.
 func executeRequest(connection *transport.Connection, originID uint32, received *envelope, handler Handler) {
 	request := received.decodeBody()
 	if isRelayable(request) && max(connection.GetID(), uint64(originID)) <= maxConnectionID {
@@ -82,8 +82,9 @@ func executeRequest(connection *transport.Connection, originID uint32, received 
 }
 
 func (s *Server) forwardRequest(origin *transport.Connection, received *envelope) {
-	network, node := s.config.Transport, received.address
+	network, node, work := s.config.Transport, received.address, s.meter.getWork()
 	received.hop, received.address = hopForward, uint32(origin.GetID())
+	received.relayLoad, received.destinationLoad = work.requestRate, work.period
 	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil && sendEnvelope(network.GetNodeConnection(node), received, 0) {
 		return
 	}
@@ -109,6 +110,9 @@ func sendToOrigin(origin *transport.Connection, reply *envelope) {
 	}
 	sendEnvelope(origin, reply, maxDelay)
 }
+
+// IsAvoided reports whether this node asks the origins to use other relays.
+func (s *Server) IsAvoided() bool { return s.meter.getLoad().isSlow() }
 
 // SendReply answers a request that Handler.HandleRequest has received.
 func (s *Server) SendReply(returnAddress uint64, reply *message.Message) {

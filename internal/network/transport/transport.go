@@ -297,6 +297,8 @@ func (t *Transport) logRefusal(err error) {
 // Statistics holds the gauges and counters of a Transport.
 type Statistics struct {
 	ConnectionCount int
+	// OpenedCount counts the dials and the authenticated incoming connections.
+	OpenedCount uint64
 	// DroppedFrameCount counts the calls of Send that returned false. WriteCount counts batches.
 	ReceivedFrameCount, DroppedFrameCount, WriteCount uint64
 }
@@ -305,6 +307,7 @@ type Statistics struct {
 func (t *Transport) GetStatistics() Statistics {
 	return Statistics{
 		ConnectionCount:    int(t.connectionCount.Load()),
+		OpenedCount:        t.lastConnectionID.Load(),
 		ReceivedFrameCount: t.receivedFrameCount.Load(),
 		DroppedFrameCount:  t.droppedFrameCount.Load(),
 		WriteCount:         t.writeCount.Load(),

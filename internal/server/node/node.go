@@ -197,7 +197,10 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		SaveVersionState: n.saveVersionState,
 		MemoryPool:       n.memoryPool,
 	})
-	n.relays = relay.NewServer(relay.Config{Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID}, n.isSlow)
+	n.relays = relay.NewServer(relay.Config{
+		Tuning: cluster.Tuning, Transport: n.transport, Placement: placement, Self: config.NodeID,
+		OnPingAnswer: func(node topology.NodeID) { n.routes.ObservePingAnswer(node) },
+	}, n.isSlow)
 	n.routes = router.NewTable(placement, n.relays)
 	n.initializeLeases()
 	n.agents = agenthost.New(agenthost.Config{
