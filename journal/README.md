@@ -175,6 +175,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [small-machines.md](small-machines.md) | Packets, syncs and wake-ups on two-core machines |
 | [relays.md](relays.md) | Every packet by kind; relays through cells of nodes; the lazy follower |
 | [small-clients.md](small-clients.md) | 600 small clients; a standby relay; cells of 20, a ring placement and other attempts against slow nodes; hot keys at the rates of 400 nodes |
+| [relays-under-stress.md](relays-under-stress.md) | Pings and dials that fed an overload; how a hot node stops relaying |
 | [hot-nodes.md](hot-nodes.md) | Moving leaders and status keys away from hot and slow nodes |
 | [leader-balancing.md](leader-balancing.md) | Moving leaders off slow nodes by predicted delay |
 | [handover.md](handover.md) | The latency of calls during a leader handover |

@@ -109,3 +109,12 @@ The test now waits until that node serves a shard, and then makes the same asser
 ## With [errors that omit referenced names](review-of-backups-and-references.md#review)
 
 `TestInvalidReferencesAreRefused` no longer expects the field's name in the error.
+
+## With [relays under stress](relays-under-stress.md)
+
+| Test | Change |
+|---|---|
+| `TestRequestsGoDirectlyWhileTheRelayLosesThem`, `TestRelayReturnsARequestForANodeThatItDoesNotKnow` | Those requests no longer go directly. They became `TestRequestsTakeTheStandbyWhileTheRelayLosesThem` and `TestNodeIsUnreachableWhileTheRelayRefusesIt`. |
+| `TestStandbyReplacesASilentRelayWithoutADial` | The tolerance is two request intervals instead of one, since the ping also waits for a request. |
+| `TestLargeClusterSearchesOnlyForANodeThatIsStillNeededAfterAFailover` | The usual path is a relay. Late first uses of the node's shards must start no search either. |
+| `TestReportsOfLostRelaysAreLimited` | It became the test of the shared token bucket. |

@@ -60,7 +60,8 @@ type detourTable struct {
 	isClosed       func() bool
 	isTransferring func(topology.NodeID) bool
 	placement      atomic.Pointer[topology.Placement]
-	isLargeCluster atomic.Bool
+	// hasManyOrigins reports whether hundreds of processes may be pinging the node in the same way.
+	hasManyOrigins func(topology.NodeID) bool
 	searches       rateLimit
 
 	// pathCount is the size of paths, which maps a topology.NodeID to its *pathState. Both change under mutex.
@@ -130,8 +131,8 @@ func (d *detourTable) startPings(node topology.NodeID) (hasTimedOut bool) {
 func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	idleRounds, isLargeCluster := int(path.idleRounds.Add(1)), d.isLargeCluster.Load()
-	isDormant := isLargeCluster && path.relay.Load() == 0
+	idleRounds, hasManyOrigins := int(path.idleRounds.Add(1)), d.hasManyOrigins(node)
+	isDormant := hasManyOrigins && path.relay.Load() == 0
 	if path.hasAnswered || d.isClosed() || idleRounds > maxIdleRounds || isDormant && idleRounds > maxSearchRounds {
 		d.paths.Delete(node)
 		d.pathCount.Add(-1)
@@ -161,10 +162,14 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 	}
 	var candidates []topology.NodeID
 	switch {
-	case !isLargeCluster:
+	case !hasManyOrigins:
 		candidates = append(d.drawRelayCandidates(node), node)
 	case path.searchRounds > 0 && d.searches.takeToken(d.getElapsed(), searchBurst, searchInterval):
 		distant := append(slices.Clone(d.placement.Load().GetPeers(node)), node, d.drawRelay())
+		distant = slices.DeleteFunc(distant, func(other topology.NodeID) bool { return other == usual || other == standby || other == d.self })
+		if len(distant) == 0 {
+			break
+		}
 		candidates = append(candidates, distant[path.roundCount%len(distant)])
 	}
 	for _, candidate := range append(candidates, standby) {
@@ -258,9 +263,15 @@ func (s *Sender) receivePingAnswer(relay, node topology.NodeID) {
 	switch isUsualPath, isNewDetour := s.detours.handleAnswer(relay, node); {
 	case isNewDetour && s.config.OnDetour != nil:
 		s.config.OnDetour(node)
-	case isUsualPath && s.config.OnPingAnswer != nil && s.detours.isLargeCluster.Load():
+	case isUsualPath && s.config.OnPingAnswer != nil && s.hasManyOrigins(node):
 		s.config.OnPingAnswer(node)
 	}
+}
+
+// hasManyOrigins is false in a small cluster, and for a node of the own cell.
+func (s *Sender) hasManyOrigins(node topology.NodeID) bool {
+	g := s.grid.Load()
+	return !g.isOnlyForCrowds && g.members[node] != nil
 }
 
 func newPing(destination topology.NodeID) *envelope {

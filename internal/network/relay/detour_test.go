@@ -32,6 +32,7 @@ func newPingNetwork(t *testing.T) *pingNetwork {
 	n.isTransferring = func(node topology.NodeID) bool { return node == n.transferringNode.Load() }
 	origin := time.Now().Add(-time.Hour)
 	n.getElapsed, n.drawRelay = func() time.Duration { return time.Since(origin) }, func() topology.NodeID { return 400 }
+	n.hasManyOrigins = func(topology.NodeID) bool { return n.cellRelay != 0 }
 	n.getCellRelays = func(node topology.NodeID) (_, _ topology.NodeID) { return cmp.Or(n.cellRelay, node), n.cellStandby }
 	n.sendPing = func(relay, destination topology.NodeID) {
 		n.stateMutex.Lock()
@@ -93,7 +94,6 @@ func TestPingsToADeadNodeInvolveOnlyItsPeersAndEnd(t *testing.T) {
 func newLargePingNetwork(t *testing.T) *pingNetwork {
 	n := newPingNetwork(t)
 	n.cellRelay, n.cellStandby = 200, 201
-	n.isLargeCluster.Store(true)
 	return n
 }
 

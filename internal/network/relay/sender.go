@@ -87,7 +87,7 @@ func NewSender(config Config) *Sender {
 	s := &Sender{config: config, tuning: config.Tuning.FillDefaults(), getElapsed: func() time.Duration { return time.Since(origin) }}
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
 	s.detours.isTransferring, s.detours.getCellRelays, s.detours.drawRelay = config.Transport.IsTransferring, s.getCellRelays, s.DrawRelay
-	s.detours.getElapsed = func() time.Duration { return s.getElapsed() }
+	s.detours.hasManyOrigins, s.detours.getElapsed = s.hasManyOrigins, func() time.Duration { return s.getElapsed() }
 	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)
@@ -106,7 +106,6 @@ func (s *Sender) SetPlacement(placement *topology.Placement) {
 	if current := s.grid.Load(); next.isOnlyForCrowds == current.isOnlyForCrowds && slices.EqualFunc(next.division, current.division, slices.Equal) {
 		return
 	}
-	s.detours.isLargeCluster.Store(len(next.division) > 0 && !next.isOnlyForCrowds)
 	selfIndex := -1
 	for _, nodes := range next.division {
 		selfIndex = max(selfIndex, slices.Index(nodes, s.config.Self))
@@ -172,7 +171,7 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	isTicket := request.GetTicket() != nil // Aggregators already merge these, and commits wait for their latency (N6).
-	if (isTicket || request.SizeVT() > maxRelayedBytes) && network.GetFailure(node) == nil {
+	if (isTicket || request.SizeVT() > maxRelayedBytes) && network.Connect(node) {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)

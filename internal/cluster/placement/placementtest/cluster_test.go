@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
@@ -55,6 +56,10 @@ func startCluster(t *testing.T, shardCount int, zones ...string) *testCluster {
 }
 
 func startClusterWithReplicas(t *testing.T, replicaCount, shardCount int, zones ...string) *testCluster {
+	return startTunedCluster(t, tuning.Values{}, replicaCount, shardCount, zones...)
+}
+
+func startTunedCluster(t *testing.T, values tuning.Values, replicaCount, shardCount int, zones ...string) *testCluster {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	binaryPath := testbinary.GetPath(t)
@@ -67,6 +72,7 @@ func startClusterWithReplicas(t *testing.T, replicaCount, shardCount int, zones 
 			for index, zone := range zones {
 				config.StorageNodes[index].Zone = zone
 			}
+			config.Tuning = values
 			_, err := credentials.InitializeCluster(directory, config)
 			return err
 		},

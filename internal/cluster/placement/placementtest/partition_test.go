@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
@@ -21,7 +22,7 @@ import (
 
 // runContendedTransactions overwrites and reads keys on all shards from several goroutines. The writers send no
 // Resolve, so each agent needs the statuses of the others. It logs the slowest call.
-func (c *testCluster) runContendedTransactions(description string, client *jubilee.Client) {
+func (c *testCluster) runContendedTransactions(description string, client *jubilee.Client, hasLargeWrite bool) {
 	const callerCount, callCount = 4, 15
 	var keys []string
 	var request jubilee.CommitRequest
@@ -29,7 +30,9 @@ func (c *testCluster) runContendedTransactions(description string, client *jubil
 		keys = append(keys, fmt.Sprint("contended/", index))
 		request.Writes = append(request.Writes, jubilee.PutValue(keys[index], []byte("value")))
 	}
-	request.Writes = append(request.Writes, jubilee.PutValue(getMarker(0))) // It exceeds the size that relays batch.
+	if hasLargeWrite {
+		request.Writes = append(request.Writes, jubilee.PutValue(getMarker(0))) // It exceeds the size that relays batch.
+	}
 	var callers sync.WaitGroup
 	latencies := make([]time.Duration, callerCount)
 	for caller := range callerCount {
@@ -58,7 +61,17 @@ func (c *testCluster) runContendedTransactions(description string, client *jubil
 }
 
 func TestServiceContinuesThroughPartialPartitions(t *testing.T) {
-	c := startCluster(t, 6, "", "", "", "", "", "")
+	startCluster(t, 6, "", "", "", "", "", "").runPartialPartitions()
+}
+
+func TestServiceContinuesThroughPartialPartitionsInAClusterWithCells(t *testing.T) {
+	values := tuning.Values{RelayMinNodes: 1, RelayStartRate: 1, RelayCellSize: 3}
+	startTunedCluster(t, values, topology.DefaultReplicaCount, 6, "", "", "", "", "", "").runPartialPartitions()
+}
+
+func (c *testCluster) runPartialPartitions() {
+	// With cells, a large request leaves a direct connection only when that fails. Injected faults keep it open.
+	t, hasCells := c.t, c.Config.Tuning.RelayMinNodes != 0
 	holders := c.admin.GetPlacement().GetReplicas(0)
 	leader, follower, otherNode := holders[0], holders[1], c.admin.GetPlacement().GetReplicas(1)[0]
 	withoutClients := &adminpb.Faults{BlocksSendingToClients: true, BlocksReceivingFromClients: true}
@@ -74,7 +87,7 @@ func TestServiceContinuesThroughPartialPartitions(t *testing.T) {
 		for id, fault := range faults {
 			require.NoError(t, c.admin.SetFaults(c.ctx, id, fault))
 		}
-		c.runContendedTransactions(description, client)
+		c.runContendedTransactions(description, client, !hasCells)
 		for id := range faults {
 			require.NoError(t, c.admin.SetFaults(c.ctx, id, nil))
 		}
@@ -85,6 +98,6 @@ func TestServiceContinuesThroughPartialPartitions(t *testing.T) {
 		config := *c.Config
 		config.StorageNodes = slices.Clone(config.StorageNodes)
 		config.StorageNodes[leader-1].Address = address
-		c.runContendedTransactions(description, c.openClient(c.writeConfig(&config)))
+		c.runContendedTransactions(description, c.openClient(c.writeConfig(&config)), true)
 	}
 }

@@ -1,0 +1,32 @@
+# Relays under stress
+
+## Problem
+
+[On 400 machines with 1,008 clients](400-nodes-with-1000-clients.md), an overload made the network layer add work of its own:
+
+- The nodes of the hottest keys kept relaying for about 100 clients each.
+- All clients ended up connected to all nodes.
+- Received frames per node rose from 11,200 to 42,900 per second, while requests only tripled.
+
+## Causes
+
+A build with counters, not kept, ran 21 nodes and 500 clients on four cores, with `relay_min_nodes: 1` and cells of 7. `boards` at 5,000/s is far above that machine's peak, and starves the clients too.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **Pings multiplied.** A client pinged each silent node directly five times per second for 30 s. Each search through two peers also started the pings of those. | Up to 26,000 pings per second, each due at once, beside 400 requests. | Pings take the path and the tick of the requests. To another cell, a round sends none unless a request has needed the node since the last. |
+| **A queue counted as a broken path.** After 1 s without a reply, a client dialled the destination. | Up to 856 such dials per second. | The ping through the relay tells the two apart. The bypass is deleted. |
+| **A slow destination counted against its relay,** since a small client has few other replies. | 238 changes of relay per second. | The relay gets a ping after half of its timeout. New standbys have a rate limit. |
+| **A dead node made every client dial its Raft peers.** The search waits for a failover, but a small client first uses a shard seconds later, and that counted as need. For a zone that is every surviving node. | From the code. | Need means that a replica still names the node, or that none is reachable. Such searches have a rate limit. |
+| **A returning node got a handshake from every client at once,** from their direct pings. | From the code. | A refusal by the relay replaces the failed dial as evidence. |
+| **A hot node's clients left only at their reviews,** every 20 s, and only until its service period equalled that of the others. | From the code. | See below. |
+
+## Which node stops relaying
+
+| Signal | Verdict |
+|---|---|
+| A threshold on queueing or utilization | Not built. In a general overload every node passes it, and all clients would search. |
+| Each client's own count of requests per member | Not built. A small client sends a cell too few. |
+| The node's own requests and period, against the median of those that forward to it | Chosen. The figures use two bytes of the envelope that 0.4.0 leaves zero and ignores. The rate does not depend on the relay duty, so it cannot oscillate. |
+
+The node sets the existing flag for a slow node, which origins of 0.4.0 obey too. They change to their standbys, which needs no handshake.
