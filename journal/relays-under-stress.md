@@ -30,3 +30,34 @@ A build with counters, not kept, ran 21 nodes and 500 clients on four cores, wit
 | The node's own requests and period, against the median of those that forward to it | Chosen. The figures use two bytes of the envelope that 0.4.0 leaves zero and ignores. The rate does not depend on the relay duty, so it cannot oscillate. |
 
 The node sets the existing flag for a slow node, which origins of 0.4.0 obey too. They change to their standbys, which needs no handshake.
+
+## Handshakes
+
+| Event | Before | Change |
+|---|---|---|
+| 1,000 clients start | The first requests wait for 39,000 handshakes, and as many follow for the standbys. | A client dials them from its creation on, one per 25 ms. |
+| A node is added or removed | Every client drew new relays for all cells. | New cells use the members that are connected. |
+| A zone restarts during an upgrade | A node of 0.4.0 answers no relayed leader query, so every client dialled every new leader within a second or two, and dropped its replies meanwhile. | Until the finalization, a client dials each node once in 15 s. |
+
+These are from the code, and were not timed. The large run's entry blamed `upgrade finalize` for closing connections. It closes only those of nodes that run 0.4.0.
+
+## The wait of replies
+
+A round from a small client waited about 15 ms for its tick, and 17 ms in the relay. Earlier comparisons had counted only writes. But TCP sends an acknowledgment of its own after 40 ms without data,
+so a reply that waits can cost a packet too.
+
+A model, not kept, ran 60 loopback connections per variant for 8 s, and read their segment counts from the kernel. Each had the traffic of one client and one cell among 400 nodes: 48 frames/s at random, of which 34 get a reply after about 20 ms.
+Cells are segments per second and connection, as data + acknowledgments.
+
+| Tick; wait of a reply, ms | To the relay | To the client | Sum | Mean of both waits, ms |
+|---|---|---|---|---|
+| 30; 20, as before | 25 + 4 | 20 + 7 | 56 | 32 |
+| 30; 10 | 25 + 4 | 24 + 5 | 58 | 24 |
+| 30; 5 | 25 + 4 | 28 + 5 | 61 | 20 |
+| 30; 0 | 25 + 6 | 33 + 4 | 69 | 15 |
+| 30; until the last reply to the same packet, at most 20 | 25 + 4 | 23 + 6 | 58 | 19 |
+| 15; 5 | 34 + 4 | 28 + 5 | 71 | 13 |
+| 1; 0 | 47 + 6 | 34 + 10 | 96 | 1 |
+
+A reply now waits at most 7 ms, which saves about 10 ms per round for 7% more segments on these links. Waiting for the last reply would gain 3 ms more, but needs state per request in the relay.
+Clearing `TCP_QUICKACK` after each read and write changed nothing.

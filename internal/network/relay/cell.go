@@ -131,6 +131,19 @@ func newCell(nodes []topology.NodeID, selfIndex int) *cell {
 	return c
 }
 
+// reuseConnections makes connected members the relay and the standby of a new cell. Otherwise a new node would make all
+// clients dial all cells at once.
+func (c *cell) reuseConnections(network links) {
+	connected := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return !network.IsConnected(m.id) })
+	rand.Shuffle(len(connected), func(i, j int) { connected[i], connected[j] = connected[j], connected[i] })
+	if len(connected) > 0 {
+		c.relay = connected[0]
+	}
+	if len(connected) > 1 {
+		c.standby = connected[1]
+	}
+}
+
 // choosePath returns the path for a request to m. It is direct only over an established connection.
 func (m *member) choosePath(now time.Duration, prefersDirect, expectsReply bool, network links) (chosen path) {
 	c := m.cell
@@ -243,11 +256,14 @@ func (c *cell) listOtherNodes(excluded topology.NodeID) (nodes []topology.NodeID
 	return nodes
 }
 
-// drawMember returns the better of two random members other than the relay, unless there is none.
+// drawMember returns the better of two results of drawOtherMember.
 func (c *cell) drawMember(now time.Duration) *member {
-	relayIndex := slices.Index(c.members, c.relay)
-	drawOther := func() *member { return c.members[(relayIndex+1+rand.IntN(max(len(c.members)-1, 1)))%len(c.members)] }
-	return slices.MinFunc([]*member{drawOther(), drawOther()}, func(a, b *member) int { return a.getCost(now) - b.getCost(now) })
+	return slices.MinFunc([]*member{c.drawOtherMember(), c.drawOtherMember()}, func(a, b *member) int { return a.getCost(now) - b.getCost(now) })
+}
+
+// drawOtherMember returns a random member other than the relay, unless there is none.
+func (c *cell) drawOtherMember() *member {
+	return c.members[(slices.Index(c.members, c.relay)+1+rand.IntN(max(len(c.members)-1, 1)))%len(c.members)]
 }
 
 // getCost ranks a node of which nothing is known just before the slow ones: it may have given up its leaders.

@@ -23,9 +23,12 @@ const (
 	loadSamplePeriod = 250 * time.Millisecond
 
 	clientsPerCycle = 8
-	// Frames between a client and its relay wait for the part of the service period that exceeds
+	// Frames from a client to its relay wait for the part of the service period that exceeds
 	// undelayedPeriod, at most maxBatchDelay.
 	undelayedPeriod, maxBatchDelay = 4 * time.Millisecond, 20 * time.Millisecond
+	// The replies to one packet arrive close together, and a late one no longer carries the TCP acknowledgment. So a
+	// longer wait than replyDelayPercent of that saves few packets.
+	replyDelayPercent = 35
 	// maxTickPeriod gives about as many packets as a wait of maxBatchDelay after the first frame.
 	maxTickPeriod = 30 * time.Millisecond
 )
@@ -39,8 +42,11 @@ var batchDelays = func() (delays [slowFlag]time.Duration) {
 	return delays
 }()
 
-// getBatchDelay returns how long a frame between a client and a relay with this load waits to share a packet.
+// getBatchDelay returns about how long a client's frame to a relay with this load waits to share a packet.
 func (l load) getBatchDelay() time.Duration { return batchDelays[l&^slowFlag] }
+
+// getReplyDelay returns how long a frame to a client waits in a relay with this load.
+func (l load) getReplyDelay() time.Duration { return l.getBatchDelay() * replyDelayPercent / 100 }
 
 // getTickDelay returns how long a client's frame to a relay with this load waits. maxDelay is what it may wait anyway.
 // All links of a client write at common ticks, so the requests of a round share one wait and one wake-up. The periods

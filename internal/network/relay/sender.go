@@ -73,6 +73,7 @@ type Sender struct {
 type grid struct {
 	// isOnlyForCrowds is set in a client of a small cluster.
 	isOnlyForCrowds bool
+	nodes           []topology.Node
 	division        [][]topology.NodeID
 	cells           []*cell
 	members         map[topology.NodeID]*member
@@ -97,8 +98,8 @@ func NewSender(config Config) *Sender {
 // SetPlacement replaces the set of nodes. Calls must be sequential.
 func (s *Sender) SetPlacement(placement *topology.Placement) {
 	s.detours.placement.Store(placement)
-	next := &grid{members: map[topology.NodeID]*member{}}
-	if nodes := placement.GetNodes(); len(nodes) >= s.tuning.RelayMinNodes {
+	next := &grid{nodes: placement.GetNodes()}
+	if nodes := next.nodes; len(nodes) >= s.tuning.RelayMinNodes {
 		next.division = divideNodes(nodes, s.tuning.RelayCellSize)
 	} else if s.config.Self == 0 && len(nodes) > 0 {
 		next.isOnlyForCrowds, next.division = true, divideNodes(nodes, crowdCellSize)
@@ -106,24 +107,32 @@ func (s *Sender) SetPlacement(placement *topology.Placement) {
 	if current := s.grid.Load(); next.isOnlyForCrowds == current.isOnlyForCrowds && slices.EqualFunc(next.division, current.division, slices.Equal) {
 		return
 	}
+	next.createCells(s.config.Self, s.config.Transport)
+	s.grid.Store(next)
+}
+
+// createCells completes g from its division. self is zero in a client.
+func (g *grid) createCells(self topology.NodeID, network links) {
 	selfIndex := -1
-	for _, nodes := range next.division {
-		selfIndex = max(selfIndex, slices.Index(nodes, s.config.Self))
+	for _, nodes := range g.division {
+		selfIndex = max(selfIndex, slices.Index(nodes, self))
 	}
-	for _, nodes := range next.division {
-		if slices.Contains(nodes, s.config.Self) {
-			next.neighbors = append(next.neighbors, nodes...)
+	g.members = map[topology.NodeID]*member{}
+	for _, nodes := range g.division {
+		if slices.Contains(nodes, self) {
+			g.neighbors = append(g.neighbors, nodes...)
 			continue
 		}
 		c := newCell(nodes, selfIndex)
 		for _, m := range c.members {
-			next.members[m.id] = m
+			g.members[m.id] = m
 		}
-		if next.cells = append(next.cells, c); c.isSticky {
-			next.neighbors = append(next.neighbors, c.relay.id)
+		if g.cells = append(g.cells, c); c.isSticky {
+			g.neighbors = append(g.neighbors, c.relay.id)
+		} else {
+			c.reuseConnections(network)
 		}
 	}
-	s.grid.Store(next)
 }
 
 // connectNeighbors dials at the first use of g, so that no later request waits for a new connection.

@@ -106,7 +106,7 @@ func isClient(connection *transport.Connection) bool {
 func sendToOrigin(origin *transport.Connection, reply *envelope) {
 	var maxDelay time.Duration
 	if isClient(origin) {
-		maxDelay = reply.relayLoad.getBatchDelay()
+		maxDelay = reply.relayLoad.getReplyDelay()
 	}
 	sendEnvelope(origin, reply, maxDelay)
 }
