@@ -6,6 +6,7 @@ Most entries name the tests that their change replaced. This one has the others.
 |---|---|
 | `TestReadmeListsExactlyTheOpenBugsWithTheirTests` | Now `TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests`, since the table moved. It also fails if its pattern matches no row. |
 | `TestLeaderWithoutAStableLinkRefusesNoSuccessor` | Its [rule](link-quality.md) was replaced. The last phase of `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` requires the same of whole nodes. |
+| `TestGuideQuotesThisCode` | Now `TestGuidesQuoteThisCode`, which also checks the recipes. |
 | The model of `loadpolicy_test.go` | Its rates have five times the noise, and pass through the production estimate. The assertions are unchanged. |
 
 ## Independent review
