@@ -68,7 +68,7 @@ type benchCommand struct {
 
 	peerFlags
 	HistoryDir string   `group:"Processes" placeholder:"DIR" help:"Directory for this process's histories, and for the results of process 0. A later run with the same directories continues on the same data."`
-	Phase      []string `group:"Processes" sep:"none" placeholder:"SETTINGS" help:"One timed run; repeatable. Comma-separated, all optional: name=TEXT, workload=NAME, rate=R, duration=D, search, write-ahead, restart-clients=D, nodes=ID+ID, shards=N+N."`
+	Phase      []string `group:"Processes" sep:"none" placeholder:"SETTINGS" help:"One timed run; repeatable. Comma-separated, all optional: name=TEXT, workload=NAME, rate=R, duration=D, search, trial, capped, write-ahead, restart-clients=D, nodes=ID+ID, shards=N+N."`
 	Finish     string   `group:"Processes" default:"check" enum:"settle,read-back,check" help:"Last step: settle, read-back or check."`
 
 	Progress   bool   `group:"Output" help:"Report throughput and latency for each second, not each tenth (implied by --faults and --peers)."`

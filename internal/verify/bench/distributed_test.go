@@ -146,7 +146,7 @@ func TestPhaseSettings(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, bench.Phase{Name: "a", Workload: "commits", Rate: 2.5, Duration: 1, ShouldSearch: true, IsWriteAhead: true,
 		FaultedNodes: []int{3, 7}, FaultedShards: []int{0}}, phase)
-	for _, text := range []string{"", "rate=NaN", "rate=0", "duration=5", "restart-clients=0s", "nodes=3,7", "shards=-1", "workload=x", "write-ahead=false"} {
+	for _, text := range []string{"trial", "rate=1,capped,search", "", "rate=NaN", "rate=0", "duration=5", "restart-clients=0s", "nodes=3,7", "shards=-1", "workload=x", "write-ahead=false"} {
 		_, err := bench.ParsePhase(text)
 		assert.ErrorContains(t, err, fmt.Sprintf("phase %q", text))
 	}

@@ -50,7 +50,12 @@ func (l *leader) runPlan(ctx context.Context) (results []*Result, err error) {
 			return nil, err
 		}
 	}
+	trials := rateTrials{}
 	for _, phase := range options.Distribution.listPhases(options) {
+		if phase.Rate = trials.selectRate(phase); phase.Rate == 0 && !phase.ShouldSearch {
+			l.runner.logf("skipped phase %s: a trial has failed at its rate or a lower one", phase.Name)
+			continue
+		}
 		result, err := l.runPhase(ctx, phase)
 		if errors.Is(err, errNoRate) { // The other phases are still worth their time.
 			l.runner.logf("phase %s: %v", phase.Name, err)
@@ -60,6 +65,7 @@ func (l *leader) runPlan(ctx context.Context) (results []*Result, err error) {
 		}
 		l.runner.logf("%s", result.formatPhase())
 		results = append(results, result)
+		trials.addResult(phase, result.Summary)
 	}
 	return results, l.finishRun(ctx)
 }

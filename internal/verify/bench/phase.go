@@ -17,7 +17,9 @@ type Phase struct {
 	// Rate is the total of all processes. With ShouldSearch, it is the first rate of the search.
 	Rate         float64
 	ShouldSearch bool
-	Duration     time.Duration
+	// IsTrial and IsCapped let a plan adapt to the capacity of the cluster. See rateTrials.
+	IsTrial, IsCapped bool
+	Duration          time.Duration
 	// IsWriteAhead keeps the history checkable if a process dies, at the cost of one sync before each commit.
 	IsWriteAhead bool
 	// Within the first RestartPeriod of the timed run, every library client is replaced once. Zero means never.
@@ -34,6 +36,9 @@ func ParsePhase(text string) (phase Phase, err error) {
 			return phase, fmt.Errorf("phase %q: setting %q: %w", text, setting, err)
 		}
 	}
+	if (phase.IsTrial || phase.IsCapped) && (phase.ShouldSearch || phase.Rate == 0) {
+		return phase, fmt.Errorf("phase %q: trial and capped need rate=, and cannot be combined with search", text)
+	}
 	return phase, nil
 }
 
@@ -41,6 +46,10 @@ func (p *Phase) applySetting(setting string) (err error) {
 	switch key, value, _ := strings.Cut(setting, "="); {
 	case setting == "search":
 		p.ShouldSearch = true
+	case setting == "trial":
+		p.IsTrial = true
+	case setting == "capped":
+		p.IsCapped = true
 	case setting == "write-ahead":
 		p.IsWriteAhead = true
 	case key == "name":
@@ -62,7 +71,7 @@ func (p *Phase) applySetting(setting string) (err error) {
 	case key == "shards":
 		p.FaultedShards, err = parseNumbers(value)
 	default:
-		return errors.New("expected name=, workload=, rate=, duration=, restart-clients=, nodes=, shards=, search or write-ahead")
+		return errors.New("expected name=, workload=, rate=, duration=, restart-clients=, nodes=, shards=, search, trial, capped or write-ahead")
 	}
 	return err
 }
