@@ -31,6 +31,9 @@ func (c *Client) removeCredential(ctx context.Context, id uint64) error {
 
 // changeCredentials names the cause of a refusal by a controller of release 0.4.0, which does not know change.
 func (c *Client) changeCredentials(ctx context.Context, change *topologypb.Change) error {
+	if c.cluster.Store != nil {
+		return fmt.Errorf("%w: a cluster with an outside store has no service credentials", ErrRefused)
+	}
 	err := c.ChangeMembership(ctx, change)
 	if gateErr := c.transport.GetVersionGate().CheckFeature(access.Feature); errors.Is(err, ErrRefused) && gateErr != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, gateErr)
