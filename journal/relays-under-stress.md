@@ -27,9 +27,19 @@ A build with counters, not kept, ran 21 nodes and 500 clients on four cores, wit
 |---|---|
 | A threshold on queueing or utilization | Not built. In a general overload every node passes it, and all clients would search. |
 | Each client's own count of requests per member | Not built. A small client sends a cell too few. |
-| The node's own requests and period, against the median of those that forward to it | Chosen. The figures use two bytes of the envelope that 0.4.0 leaves zero and ignores. The rate does not depend on the relay duty, so it cannot oscillate. |
+| The node's own requests or the period of its loop, against the median of those that forward to it | **Failed,** see below. |
+| Only the requests, against the upper quartile, in three successive samples | Chosen. The rate uses a byte of the envelope that 0.4.0 leaves zero and ignores. It does not depend on the relay duty. |
 
 The node sets the existing flag for a slow node, which origins of 0.4.0 obey too. They change to their standbys, which needs no handshake.
+
+**The first version (ac03f6da) made the overload worse.** On 42 two-core VMs, 1,005 new clients with the hottest keys at their full rates failed 67% of their calls, against 40% before. I had made four mistakes:
+
+- When the load started, a node compared its new rate with its peers' reports from before. Over half of all nodes set the flag in the second second.
+- The period depends on the relay duty and on handshakes. The nodes that took over the clients set the flag in turn, and 37 to 69% had it throughout.
+- I had made a slow node worse than any other, however overloaded. Its finite penalty is what bounds the concentration, and is back.
+- A client whose relay and standby were both slow dialled further members at once. A node had up to 438 handshakes per second, and finally 900 connections instead of 335.
+
+Now a client of crowded relays still draws a new standby only every 20 s, but compares it with its relay every 2 s, which needs no dial.
 
 ## Handshakes
 
@@ -39,7 +49,10 @@ The node sets the existing flag for a slow node, which origins of 0.4.0 obey too
 | A node is added or removed | Every client drew new relays for all cells. | New cells use the members that are connected. |
 | A zone restarts during an upgrade | A node of 0.4.0 answers no relayed leader query, so every client dialled every new leader within a second or two, and dropped its replies meanwhile. | Until the finalization, a client dials each node once in 15 s. |
 
-These are from the code, and were not timed. The large run's entry blamed `upgrade finalize` for closing connections. It closes only those of nodes that run 0.4.0.
+These are from the code, and were not timed.
+
+**`upgrade finalize` closed every idle connection.** A node announces its new state on each connection. That frame counted as a message that needs an answer, but the receiver consumed it without one.
+So 3 s later, the node closed all connections that had carried nothing else, also those to other nodes. With 12 local nodes and 200 clients at 700/s, that stopped most calls for 2 s. The frame no longer counts.
 
 ## The wait of replies
 

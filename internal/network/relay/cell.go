@@ -20,15 +20,16 @@ const (
 	minRelayTimeout, maxRelayTimeout = 40 * time.Millisecond, 250 * time.Millisecond
 	relayWaitCount, waitSmoothing    = 4, 16
 	// An origin dials standbyDialBurst new standbys of one cell in succession, and then one per standbyDialInterval.
-	standbyDialBurst, standbyDialInterval = 4, 2 * time.Second
+	standbyDialBurst, standbyDialInterval = 3, 4 * time.Second
 	// directDialInterval separates an origin's first direct dials to the members of one cell.
 	directDialInterval = time.Second
 	// An origin compares its relay, its standby and another member about once per meanReviewInterval, and
 	// prefers the later one if its cost is lower by minCostGain.
 	meanReviewInterval = 2 * time.Second
 	minCostGain        = 5
-	// crowdedReviewInterval applies while the relay has many clients. A review can cost each of them a handshake.
-	crowdedReviewInterval = 20 * time.Second
+	// While the relay has many clients, a review draws another member only once per crowdedDrawInterval, since that can
+	// cost each of them a handshake.
+	crowdedDrawInterval = 20 * time.Second
 	// loadLifetime is how long a reported load is used.
 	loadLifetime = 10 * time.Second
 )
@@ -88,9 +89,9 @@ type cell struct {
 	// hasPingedRelay means that a ping has followed waitingSince.
 	hasPingedRelay bool
 	// meanWait is the mean time from waitingSince to an envelope.
-	meanWait               time.Duration
-	reviewAt, directDialAt time.Duration
-	standbyDials           rateLimit
+	meanWait                       time.Duration
+	reviewAt, drawAt, directDialAt time.Duration
+	standbyDials                   rateLimit
 }
 
 // member is an origin's record of one storage node.
@@ -189,7 +190,7 @@ func (c *cell) checkRelaySilence(now time.Duration) bool {
 // updateRelay runs before each relayed request. It returns the ID of a relay that it has replaced after a failure, or zero.
 func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topology.NodeID) {
 	if c.reviewAt == 0 {
-		c.scheduleReview(now)
+		c.reviewAt, c.drawAt = addJitteredInterval(now, meanReviewInterval), addJitteredInterval(now, crowdedDrawInterval)
 	}
 	hasFailed, isReviewDue := c.checkRelaySilence(now) || network.GetFailure(c.relay.id) != nil, now >= c.reviewAt
 	if !hasFailed && !isReviewDue && !c.relay.load.isSlow() {
@@ -204,7 +205,8 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 			failedRelay, c.meanWait, c.hasSilentStandby = c.standby.id, maxRelayTimeout/relayWaitCount, true
 			c.standby.load, c.standby.loadExpiresAt = worstLoad, now+loadLifetime
 		}
-	} else if isReviewDue || c.standby == nil || c.relay.load.isSlow() && c.standby.load.isSlow() {
+	} else if c.standby == nil || isReviewDue && (hasFailed || now >= c.drawAt || c.relay.load.getBatchDelay() == 0) {
+		c.drawAt = addJitteredInterval(now, crowdedDrawInterval)
 		other := c.drawMember(now)
 		isBetter := other != c.relay && (c.standby == nil || hasFailed || c.shouldReplace(c.standby, other, now))
 		if isBetter && (network.IsConnected(other.id) || c.standbyDials.takeToken(now, standbyDialBurst, standbyDialInterval)) {
@@ -213,18 +215,12 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 		}
 	}
 	if isReviewDue && failedRelay == 0 { // Otherwise the next request looks for a better standby.
-		c.scheduleReview(now)
+		c.reviewAt = addJitteredInterval(now, meanReviewInterval)
 	}
 	return failedRelay
 }
 
-func (c *cell) scheduleReview(now time.Duration) {
-	interval := meanReviewInterval
-	if c.relay.load.getBatchDelay() > 0 && !c.relay.load.isSlow() && c.standby != nil {
-		interval = crowdedReviewInterval
-	}
-	c.reviewAt = now + interval/2 + rand.N(interval)
-}
+func addJitteredInterval(now, mean time.Duration) time.Duration { return now + mean/2 + rand.N(mean) }
 
 func (c *cell) shouldReplace(current, other *member, now time.Duration) bool {
 	return other.getCost(now)+minCostGain <= current.getCost(now) && (!c.isSticky || current.load.isSlow())
@@ -266,12 +262,16 @@ func (c *cell) drawOtherMember() *member {
 	return c.members[(slices.Index(c.members, c.relay)+1+rand.IntN(max(len(c.members)-1, 1)))%len(c.members)]
 }
 
-// getCost ranks a node of which nothing is known just before the slow ones: it may have given up its leaders.
+// getCost takes a node of which nothing is known for a slow one: it may have given up its leaders. Such a node does not
+// count as better than a relay that is merely crowded.
 func (m *member) getCost(now time.Duration) int {
-	if now >= m.loadExpiresAt {
-		return int(slowFlag) - minCostGain
+	if now < m.loadExpiresAt {
+		return m.load.getCost()
 	}
-	return int(m.load)
+	if relayLoad := m.cell.relay.load; m != m.cell.relay && !relayLoad.isSlow() {
+		return max(slowFlag.getCost(), relayLoad.getCost())
+	}
+	return slowFlag.getCost()
 }
 
 // observeEnvelope learns from a reply or a refusal concerning m, which the node relay has sent. The answer to a ping has no loads.

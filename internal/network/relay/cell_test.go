@@ -156,16 +156,21 @@ func TestSilentCellCausesFewDials(t *testing.T) {
 	require.LessOrEqual(t, len(c.links.dialled), standbyDialBurst+2)
 }
 
-func TestSlowRelayAndStandbyAreBothReplacedWithoutAReview(t *testing.T) {
-	c := newTestCell(3)
-	c.standby, c.reviewAt = c.members[1], c.now+time.Hour
-	for _, m := range c.members[:2] {
-		m.load, m.loadExpiresAt = slowFlag, c.now+loadLifetime
+func TestClientOfCrowdedRelaysChangesToItsStandbyButSeldomDials(t *testing.T) {
+	const crowdedLoad = load(50)
+	c := newTestCell(10)
+	c.links.Connect(c.relay.id)
+	c.links.Connect(c.ensureStandby())
+	for end := c.now + crowdedDrawInterval/2; c.now < end; {
+		relay, reply := c.sendRequest(10*time.Millisecond).relay, &envelope{hop: hopReply, relayLoad: crowdedLoad, destinationLoad: crowdedLoad, encoded: []byte{0}}
+		if relay == 1 {
+			reply.relayLoad += minCostGain
+		}
+		c.standby.load, c.standby.loadExpiresAt = crowdedLoad, c.now+loadLifetime
+		c.members[1].observeEnvelope(c.now, relay, reply)
 	}
-	for range 100 {
-		c.sendRequest(0)
-	}
-	require.EqualValues(t, 3, c.getRelay())
+	require.NotEqualValues(t, 1, c.getRelay())
+	require.Len(t, c.links.dialled, 2)
 }
 
 func TestCellsOfLargeZonesHaveNoOtherNode(t *testing.T) {
@@ -245,10 +250,10 @@ func measureLoad(period time.Duration, clientCount int, isSlow bool) load {
 
 func TestLoadFollowsThePeriodOfTheLoop(t *testing.T) {
 	require.Zero(t, measureLoad(0, 1, false))
-	reference := measureLoad(2*time.Millisecond, 1, false)
-	require.Less(t, measureLoad(2500*time.Microsecond, 1, false), reference+minCostGain)
-	require.GreaterOrEqual(t, measureLoad(4*time.Millisecond, 1, false), reference+minCostGain)
-	require.Equal(t, worstLoad, measureLoad(time.Hour, 1, true))
+	cost := measureLoad(2*time.Millisecond, 1, false).getCost()
+	require.Less(t, measureLoad(2500*time.Microsecond, 1, false).getCost(), cost+minCostGain)
+	require.GreaterOrEqual(t, measureLoad(4*time.Millisecond, 1, false).getCost(), cost+minCostGain)
+	require.Equal(t, int(slowFlag-1)+slowPenalty, measureLoad(time.Hour, 1, true).getCost())
 }
 
 func TestBatchDelayNeedsABusyRelayWithManyClients(t *testing.T) {

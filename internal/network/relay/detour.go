@@ -28,6 +28,10 @@ const (
 	// Such searches try searchBurst candidates in succession, and then one per searchInterval. All nodes seem
 	// silent to a process that lacks CPU time.
 	searchBurst, searchInterval = 10, 200 * time.Millisecond
+	// The same limit for the candidates that need a new connection.
+	searchDialBurst, searchDialInterval = 3, 5 * time.Second
+	// standbyDelayRounds precede the first ping through the standby, which shares no packet.
+	standbyDelayRounds = 3
 	// relayCandidateCount is the number of nodes that one round tries as the relay.
 	relayCandidateCount = 2
 )
@@ -61,8 +65,9 @@ type detourTable struct {
 	isTransferring func(topology.NodeID) bool
 	placement      atomic.Pointer[topology.Placement]
 	// hasManyOrigins reports whether hundreds of processes may be pinging the node in the same way.
-	hasManyOrigins func(topology.NodeID) bool
-	searches       rateLimit
+	hasManyOrigins        func(topology.NodeID) bool
+	isConnected           func(topology.NodeID) bool
+	searches, searchDials rateLimit
 
 	// pathCount is the size of paths, which maps a topology.NodeID to its *pathState. Both change under mutex.
 	pathCount atomic.Int32
@@ -161,22 +166,33 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 		return
 	}
 	var candidates []topology.NodeID
-	switch {
-	case !hasManyOrigins:
-		candidates = append(d.drawRelayCandidates(node), node)
-	case path.searchRounds > 0 && d.searches.takeToken(d.getElapsed(), searchBurst, searchInterval):
-		distant := append(slices.Clone(d.placement.Load().GetPeers(node)), node, d.drawRelay())
-		distant = slices.DeleteFunc(distant, func(other topology.NodeID) bool { return other == usual || other == standby || other == d.self })
-		if len(distant) == 0 {
-			break
-		}
-		candidates = append(candidates, distant[path.roundCount%len(distant)])
+	if !hasManyOrigins {
+		candidates = append(d.drawRelayCandidates(node), node, standby)
+	} else if path.roundCount >= standbyDelayRounds {
+		candidates = append(candidates, standby, d.chooseDistantCandidate(node, path, usual, standby))
 	}
-	for _, candidate := range append(candidates, standby) {
+	for _, candidate := range candidates {
 		if candidate != 0 && candidate != usual && candidate != d.self {
 			d.sendPing(candidate, node)
 		}
 	}
+}
+
+// chooseDistantCandidate returns zero, node itself, one of its Raft peers, or the relay of a random cell.
+func (d *detourTable) chooseDistantCandidate(node topology.NodeID, path *pathState, usual, standby topology.NodeID) topology.NodeID {
+	now := d.getElapsed()
+	if path.searchRounds <= 0 || !d.searches.takeToken(now, searchBurst, searchInterval) {
+		return 0
+	}
+	otherRelay := d.drawRelay()
+	candidates := slices.DeleteFunc(append(slices.Clone(d.placement.Load().GetPeers(node)), node), func(other topology.NodeID) bool {
+		return other == usual || other == standby || other == d.self
+	})
+	chosen := append(candidates, otherRelay)[path.roundCount%(len(candidates)+1)]
+	if d.isConnected(chosen) || d.searchDials.takeToken(now, searchDialBurst, searchDialInterval) {
+		return chosen
+	}
+	return otherRelay
 }
 
 func (d *detourTable) pingCurrentPaths(node topology.NodeID, path *pathState) {

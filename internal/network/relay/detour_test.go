@@ -33,6 +33,11 @@ func newPingNetwork(t *testing.T) *pingNetwork {
 	origin := time.Now().Add(-time.Hour)
 	n.getElapsed, n.drawRelay = func() time.Duration { return time.Since(origin) }, func() topology.NodeID { return 400 }
 	n.hasManyOrigins = func(topology.NodeID) bool { return n.cellRelay != 0 }
+	n.isConnected = func(node topology.NodeID) bool {
+		n.stateMutex.Lock()
+		defer n.stateMutex.Unlock()
+		return node == 400 || n.contactedNodes[node]
+	}
 	n.getCellRelays = func(node topology.NodeID) (_, _ topology.NodeID) { return cmp.Or(n.cellRelay, node), n.cellStandby }
 	n.sendPing = func(relay, destination topology.NodeID) {
 		n.stateMutex.Lock()
@@ -153,6 +158,6 @@ func TestSearchesOfALargeClusterAreLimited(t *testing.T) {
 			time.Sleep(searchInterval)
 		}
 		synctest.Wait()
-		require.LessOrEqual(t, len(n.contactedNodes), 2+searchBurst+roundCount-largeClusterDelayRounds)
+		require.LessOrEqual(t, len(n.contactedNodes), 3+searchDialBurst)
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
-// load orders the nodes of a cell: the lower, the better as a relay. It is the service period of a node on a logarithmic scale, and the flag slowFlag. The service period is the time
+// load is the service period of a node on a logarithmic scale, and the flag slowFlag. The service period is the time
 // in which the node can exchange one packet with each client that relays through it: the period of its event loop for
 // every clientsPerCycle of them. It shows both the work of a node and the speed of its machine. journal/relays.md
 // and journal/small-clients.md have the measurements.
@@ -18,8 +18,10 @@ type load uint8
 const (
 	slowFlag, worstLoad load = 1 << 7, math.MaxUint8
 	// A period above referencePeriod adds about loadPerDoubling each time that it doubles.
-	referencePeriod  = 500 * time.Microsecond
-	loadPerDoubling  = 8
+	referencePeriod = 500 * time.Microsecond
+	loadPerDoubling = 8
+	// slowPenalty is finite, so that a slow node still relays when the others are overloaded by its clients.
+	slowPenalty      = 40
 	loadSamplePeriod = 250 * time.Millisecond
 
 	clientsPerCycle = 8
@@ -65,6 +67,14 @@ func (l load) getTickDelay(now, maxDelay time.Duration) time.Duration {
 
 func (l load) isSlow() bool { return l&slowFlag != 0 }
 
+// getCost orders the nodes of a cell: the lower, the better as a relay.
+func (l load) getCost() int {
+	if l.isSlow() {
+		return int(l&^slowFlag) + slowPenalty
+	}
+	return int(l)
+}
+
 // encodeRatio returns ratio on the scale of a load.
 func encodeRatio(ratio float64) load {
 	return load(min(loadPerDoubling*math.Log2(1+ratio), float64(slowFlag-1)))
@@ -73,17 +83,17 @@ func encodeRatio(ratio float64) load {
 // loadMeter measures the load of this node. Its methods are safe for concurrent use.
 type loadMeter struct {
 	isSlow func() bool
-	// latest is a load, and latestWork an ownWork.
-	latest, latestWork atomic.Uint32
+	// latest is a load, and latestRate a requestRate.
+	latest, latestRate atomic.Uint32
 
 	mutex      sync.Mutex
 	sampleTime time.Time
-	// periodSum, periodCount and requestCount cover the time since sampleTime, and the means about two earlier samples.
-	periodSum, meanServicePeriod, meanPeriod time.Duration
-	periodCount, requestCount                int
+	// periodSum, periodCount and requestCount cover the time since sampleTime, and meanPeriod about two earlier samples.
+	periodSum, meanPeriod     time.Duration
+	periodCount, requestCount int
 	// clients holds the IDs of the clients' connections that have relayed since sampleTime.
-	clients  map[uint64]struct{}
-	outliers outlierDetector
+	clients map[uint64]struct{}
+	hotNode hotNodeDetector
 }
 
 // requestBatch describes the requests of one read.
@@ -92,17 +102,14 @@ type requestBatch struct {
 	clientID uint64
 	// ownCount is the number of those for this node.
 	ownCount int
-	// relay is zero, or the node that has forwarded them and has reported relayWork.
+	// relay is zero, or the node that has forwarded them and has reported relayRate.
 	relay     topology.NodeID
-	relayWork ownWork
+	relayRate requestRate
 }
 
 func (m *loadMeter) getLoad() load { return load(m.latest.Load()) }
 
-func (m *loadMeter) getWork() ownWork {
-	packed := m.latestWork.Load()
-	return ownWork{requestRate: load(packed), period: load(packed >> 8)}
-}
+func (m *loadMeter) getRate() requestRate { return requestRate(m.latestRate.Load()) }
 
 // addRequests records batch, and the period of the loop.
 func (m *loadMeter) addRequests(now time.Time, period time.Duration, batch requestBatch) {
@@ -111,25 +118,20 @@ func (m *loadMeter) addRequests(now time.Time, period time.Duration, batch reque
 	if batch.clientID != 0 {
 		m.clients[batch.clientID] = struct{}{}
 	}
-	m.outliers.addReport(batch.relay, batch.relayWork)
+	m.hotNode.addReport(batch.relay, batch.relayRate)
 	m.periodSum, m.periodCount, m.requestCount = m.periodSum+period, m.periodCount+1, m.requestCount+batch.ownCount
 	elapsed := now.Sub(m.sampleTime)
 	if elapsed < loadSamplePeriod {
 		return
 	}
-	period = m.periodSum / time.Duration(m.periodCount)
-	m.meanServicePeriod = (m.meanServicePeriod + period*time.Duration(max(len(m.clients), clientsPerCycle))/clientsPerCycle) / 2
-	m.meanPeriod = (m.meanPeriod + period) / 2
+	servicePeriod := m.periodSum / time.Duration(m.periodCount) * time.Duration(max(len(m.clients), clientsPerCycle)) / clientsPerCycle
+	m.meanPeriod = (m.meanPeriod + servicePeriod) / 2
 	clear(m.clients)
-	work := ownWork{
-		requestRate: encodeRatio(float64(m.requestCount) / elapsed.Seconds() / referenceRequestRate),
-		period:      encodeRatio(float64(m.meanPeriod) / float64(referencePeriod)),
-	}
-	sample := encodeRatio(float64(m.meanServicePeriod) / float64(referencePeriod))
-	if m.outliers.updateState(work) || m.isSlow() {
+	sample, rate := encodeRatio(float64(m.meanPeriod)/float64(referencePeriod)), encodeRate(float64(m.requestCount)/elapsed.Seconds())
+	if m.hotNode.updateState(rate, servicePeriod > 0) || m.isSlow() {
 		sample |= slowFlag
 	}
 	m.latest.Store(uint32(sample))
-	m.latestWork.Store(uint32(work.requestRate) | uint32(work.period)<<8)
+	m.latestRate.Store(uint32(rate))
 	m.sampleTime, m.periodSum, m.periodCount, m.requestCount = now, 0, 0, 0
 }

@@ -89,6 +89,7 @@ func NewSender(config Config) *Sender {
 	s.detours.self, s.detours.sendPing, s.detours.isClosed = config.Self, s.sendPing, config.Transport.IsClosed
 	s.detours.isTransferring, s.detours.getCellRelays, s.detours.drawRelay = config.Transport.IsTransferring, s.getCellRelays, s.DrawRelay
 	s.detours.hasManyOrigins, s.detours.getElapsed = s.hasManyOrigins, func() time.Duration { return s.getElapsed() }
+	s.detours.isConnected = config.Transport.IsConnected
 	s.isActive.Store(true) // A new client of a busy cluster must not dial every node.
 	s.grid.Store(&grid{})
 	s.SetPlacement(config.Placement)

@@ -48,7 +48,7 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			answerPing(connection, received)
 		case received.hop == hopForward:
 			hasRequest, batch.ownCount = true, batch.ownCount+1
-			batch.relay, batch.relayWork = connection.GetPeer().NodeID, ownWork{requestRate: received.relayLoad, period: received.destinationLoad}
+			batch.relay, batch.relayRate = connection.GetPeer().NodeID, requestRate(received.relayLoad)
 			executeRequest(connection, received.address, received, handler)
 		case received.hop == hopRequest && received.address == s.config.Self:
 			hasRequest, batch.ownCount = true, batch.ownCount+1
@@ -82,9 +82,8 @@ func executeRequest(connection *transport.Connection, originID uint32, received 
 }
 
 func (s *Server) forwardRequest(origin *transport.Connection, received *envelope) {
-	network, node, work := s.config.Transport, received.address, s.meter.getWork()
-	received.hop, received.address = hopForward, uint32(origin.GetID())
-	received.relayLoad, received.destinationLoad = work.requestRate, work.period
+	network, node := s.config.Transport, received.address
+	received.hop, received.address, received.relayLoad = hopForward, uint32(origin.GetID()), load(s.meter.getRate())
 	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil && sendEnvelope(network.GetNodeConnection(node), received, 0) {
 		return
 	}

@@ -95,6 +95,21 @@ func TestConnectedClientLearnsOfTheFinalization(t *testing.T) {
 	transporttest.WaitUntil(t, "the client has the version", func() bool { return client.GetVersionGate().GetVersion() == version.Current })
 }
 
+// The peer does not acknowledge it, so the connection would close after DeadPeerTimeout.
+func TestAnnouncementOnAnIdleConnectionExpectsNoAnswer(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster)
+	client.Send(1, ChannelProtocol, Bytes("request"), 0)
+	connection := node.expectPayload(t, "request").connection
+	require.NoError(t, node.AdoptVersionState(version.Finalized))
+	connection.announceVersionState()
+	transporttest.WaitUntil(t, "the client has the announcement", func() bool { return client.queuedVersions.GetState() == version.Finalized })
+	for range 2 * deadPeerTicks {
+		connection.checkLiveness()
+	}
+	require.NoError(t, context.Cause(connection.GetContext()))
+}
+
 func TestClientRefusesANodeThatWasRestoredToBeforeTheFinalization(t *testing.T) {
 	cluster := transporttest.NewCluster(t, 3, 3)
 	node, client := startNode(t, cluster, 1), startClient(t, cluster, withVersionState(version.Finalized))

@@ -31,7 +31,7 @@ func newTestMeters(nodeCount int) *testMeters {
 
 // runLoad gives the first nodes firstWork, and the others otherWork. It returns the indexes of the nodes that are slow after duration.
 func (c *testMeters) runLoad(duration time.Duration, otherWork nodeWork, firstWork ...nodeWork) (slowIndexes []int) {
-	for step := range int(duration / time.Millisecond) {
+	for range duration / time.Millisecond {
 		c.now = c.now.Add(time.Millisecond)
 		for index, meter := range c.meters {
 			work := otherWork
@@ -39,8 +39,8 @@ func (c *testMeters) runLoad(duration time.Duration, otherWork nodeWork, firstWo
 				work = firstWork[index]
 			}
 			batch := requestBatch{ownCount: work.rate}
-			if relayIndex := step % len(c.meters); relayIndex != index && !c.meters[relayIndex].getLoad().isSlow() {
-				batch.relay, batch.relayWork = topology.NodeID(relayIndex+1), c.meters[relayIndex].getWork()
+			if relayIndex := int(c.now.UnixMilli()) % len(c.meters); relayIndex != index && !c.meters[relayIndex].getLoad().isSlow() {
+				batch.relay, batch.relayRate = topology.NodeID(relayIndex+1), c.meters[relayIndex].getRate()
 			}
 			meter.addRequests(c.now, work.period, batch)
 		}
@@ -53,23 +53,37 @@ func (c *testMeters) runLoad(duration time.Duration, otherWork nodeWork, firstWo
 	return slowIndexes
 }
 
-func TestOnlyOutliersOfACellLoseTheirRelayDuty(t *testing.T) {
+func TestOnlyHotNodesLoseTheirRelayDuty(t *testing.T) {
 	const period = 2500 * time.Microsecond
 	c, normal, hot := newTestMeters(10), nodeWork{5, period}, nodeWork{15, period}
-	require.Empty(t, c.runLoad(time.Second, normal, nodeWork{7, 2 * period}))
-	require.Equal(t, []int{0, 1}, c.runLoad(loadSamplePeriod, normal, hot, hot), "two hot keys")
+	require.Empty(t, c.runLoad(time.Second, normal, nodeWork{9, period}, nodeWork{5, 10 * period}), "more shards, and long cycles")
+	require.Equal(t, []int{0, 1}, c.runLoad(hotSampleCount*loadSamplePeriod, normal, hot, hot), "two hot keys")
 	for range 20 {
-		require.Equal(t, []int{0}, c.runLoad(loadSamplePeriod, normal, nodeWork{7, period}), "hysteresis")
+		require.Equal(t, []int{0}, c.runLoad(loadSamplePeriod, normal, nodeWork{8, period}), "hysteresis")
 	}
-	require.Equal(t, []int{0}, c.runLoad(time.Second, normal, nodeWork{5, 4 * period}), "a slow machine")
-	require.Empty(t, c.runLoad(2*time.Second, nodeWork{15, 10 * period}), "an overload of all")
+	require.Empty(t, c.runLoad(time.Second, nodeWork{15, 10 * period}), "an overload of all")
+	require.Empty(t, c.runLoad(time.Second, normal, hot, hot, hot, hot), "too many for the others to take their clients")
 	require.Empty(t, c.runLoad(5*time.Second, nodeWork{5, 0}, nodeWork{15, 0}), "a loop with slack")
 }
 
-func TestRelaysOfThePreviousReleaseMakeNoOutlier(t *testing.T) {
-	var detector outlierDetector
-	for relay := range topology.NodeID(9) {
-		detector.addReport(relay+1, ownWork{})
+// The reports are older than a node's own sample.
+func TestSuddenLoadOnAllNodesMakesNoneHot(t *testing.T) {
+	c := newTestMeters(10)
+	for index, meter := range c.meters {
+		meter.sampleTime = meter.sampleTime.Add(-time.Duration(index) * loadSamplePeriod / 10)
 	}
-	require.False(t, detector.updateState(ownWork{requestRate: 30, period: 20}))
+	c.runLoad(time.Second, nodeWork{1, time.Millisecond})
+	for range 200 {
+		require.Empty(t, c.runLoad(10*time.Millisecond, nodeWork{20, time.Millisecond}))
+	}
+}
+
+func TestRelaysOfThePreviousReleaseMakeNoNodeHot(t *testing.T) {
+	var detector hotNodeDetector
+	for range 2 * hotSampleCount {
+		for relay := range topology.NodeID(9) {
+			detector.addReport(relay+1, 0)
+		}
+		require.False(t, detector.updateState(30, true))
+	}
 }
