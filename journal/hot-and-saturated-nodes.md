@@ -35,3 +35,18 @@ Only progress depends on it. A follower omits ticks of Raft, which is a slow clo
   A node under load now reports itself slow, announces them, and redirects for 1 s. A node of 0.4.0 cannot.
 - **`wait-stoppable` required all shards to serve in one query.** While a zone takes back its leaders, 133 senders start a handover of about 200 ms every 10 s each, so two or three are always in progress.
   It now queries the nodes of the failing shards again, up to four times.
+
+## The cost of a hot shard in Raft
+
+A temporary build counted the proposals of three one-core nodes with 15 shards at 3,000 commits/s on one key. Each row is 3 s of one run. In the second rows, `set-faults` delayed each message by up to 30 ms, and calls were refused.
+
+| Shard, per second | Requests | Entries | Store writes | Values, KB | Log, KB | Largest record, KB |
+|---|---|---|---|---|---|---|
+| An ordinary one | 876 | 250 | 2,156 | 1,399 | 755 | 4 |
+| `hot-put` | 6,267 | 402 | 6,971 | 4,174 | 1,758 | 28 |
+| With delays | 5,618 | 330 | 6,179 | 4,210 | 1,567 | 253 |
+| `hot-list` | 5,362 | 385 | 4,478 | 2,199 | 963 | 36 |
+| With delays | 4,869 | 320 | 3,313 | 1,295 | 451 | 35 |
+
+So a hot shard costs its followers as much as two ordinary ones, or about 0.6 KB per commit, and many pending versions do not raise that: the agent writes less often, and the log has deltas.
+Proposing and applying took under 3% of the leader's core. Nothing was changed.

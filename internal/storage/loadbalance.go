@@ -157,9 +157,11 @@ func (b *loadBalancer) followLinkQuality() {
 func (b *loadBalancer) sampleDelay() (minDelay time.Duration, peers []*nodeLoad) {
 	for _, s := range b.incarnation.sessions {
 		delay := s.link.TakeDelay()
-		if b.isIdleWith(&s.peerLoad) {
+		switch {
+		case b.incarnation.tickCount > s.receiveTick+heartbeatTicks: // The timeout of a silence is constant.
+		case b.isIdleWith(&s.peerLoad):
 			s.grace = electionGrace{}
-		} else if delay != 0 && b.incarnation.tickCount <= s.receiveTick+heartbeatTicks {
+		case delay != 0:
 			s.grace.addDelay(delay, b.incarnation.config.TickInterval)
 		}
 		if delay == 0 {
