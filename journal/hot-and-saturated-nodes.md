@@ -22,6 +22,18 @@ So one rule serves a new hot key, and ignores a burst of 0.5 s, the backlog of a
 Two hot shards of one node separate by the same rule. The sequencer and the aggregators need none of their own, since their requests count toward their shard's rate.
 A hot shard leaves a slow machine only if its delay is about 16 times a peer's, which the old cap never permitted. A lower factor was not tried: delay cannot tell a slow machine from a key that saturates any.
 
+## On 42 machines
+
+The first version ran once, beside the unchanged build, with 1,005 new clients and four keys at their full rates. **It did not prevent the collapse:** 47% of the calls failed, against 40%.
+One hot node kept only its hot shard from the third second on, and its agent alone still used a whole core. So [the agent's work](400-nodes-with-1000-clients.md#how-the-overload-begins) is the cause, and leaders only add to it. The logs showed two defects:
+
+| Defect | Change |
+|---|---|
+| A node with two busy shards moved the hotter one, to a peer whose report was from before the load. That peer then led six shards. | A hot node keeps its busiest shard. |
+| Two nodes of one group had a hot shard each. "Hot" meant far above *every* peer, so neither was, and they moved their shards after 4 and 4.5 s. | A busy node is hot if one shard has a third of its rate. |
+
+The round trips of hot nodes exceeded the least by only 20 to 50 ms while their shards reported 400 to 600 ms: a long agent runs beside the loop. So the rate, not the delay, must trigger these moves.
+
 ## Elections
 
 An election advances all clocks by up to a second, and an announced handover does not. Yet a leader was replaced after 0.5 s of silence, also if it was merely saturated, and stepped down if its quorum was.
@@ -35,6 +47,17 @@ Only progress depends on it. A follower omits ticks of Raft, which is a slow clo
   A node under load now reports itself slow, announces them, and redirects for 1 s. A node of 0.4.0 cannot.
 - **`wait-stoppable` required all shards to serve in one query.** While a zone takes back its leaders, 133 senders start a handover of about 200 ms every 10 s each, so two or three are always in progress.
   It now queries the nodes of the failing shards again, up to four times.
+
+## One lookup per client and new leader
+
+A client [verifies that a new leader continues the log that it knows](../docs/internals/rollback-detection.md#replies-of-stale-replicas). It dropped that leader's first reply, asked for the earlier leaders, which is a Scan with a read round,
+and then retransmitted. With 1,000 clients, that is 1,000 lookups per handover and 667,000 per zone, and two more round trips for each call that meets one. Before `upgrade finalize`, each client also dials the leader for it.
+
+A new leader now reads the record of the previous term while it stores its own, and its replies state that term and its leader for a minute. A client accepts a reply without a lookup only if those are the term and leader that it knows,
+and the new term starts after its known commit.
+
+**Safety.** The lookup would return the same two records: no term lies between them in the leader's log. The three conditions are those under which `Leader.Contradicts` is false for both, and each has a mutation `successor.*`.
+In every other case the client asks as before. Clients of 0.4.0 ignore the fields, and nodes of 0.4.0 send none, so the first zone of an upgrade still costs each client a connection to each other node.
 
 ## The cost of a hot shard in Raft
 

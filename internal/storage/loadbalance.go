@@ -118,8 +118,9 @@ func (b *loadBalancer) handleTick() {
 	delay, peers := b.sampleDelay()
 	isCatchingUp := inc.node.catchUpPacer.IsActive()
 	b.hasReturnedPeer = slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.hasJustReturned && (peer.isEligible || isCatchingUp) })
-	averageRate, latestRate := b.sampleRequestRate(time.Now())
-	b.addSample(loadPoint{averageRate, delay}, latestRate, peers)
+	sample := b.sampleRequestRate(time.Now())
+	sample.delay = delay
+	b.addSample(sample, peers)
 	b.isSlow.Store(!b.acceptsLeaders)
 	hasPlannedHandover := b.hasPlannedHandover()
 	//mutation:leaders.evacuation skip
@@ -176,17 +177,17 @@ func (b *loadBalancer) sampleDelay() (minDelay time.Duration, peers []*nodeLoad)
 	return minDelay, peers
 }
 
-func (b *loadBalancer) sampleRequestRate(now time.Time) (averageRate, latestRate float64) {
+func (b *loadBalancer) sampleRequestRate(now time.Time) (sample loadSample) {
 	inc := b.incarnation
 	elapsed := max(now.Sub(b.sampleTime), loadSampleTicks*inc.config.TickInterval)
 	b.sampleTime = now
 	for _, r := range inc.replicas {
 		if l := r.leadership; l != nil {
 			l.requestRate.addSample(float64(inc.config.TakeRequestCount(int(r.shard))) / elapsed.Seconds())
-			averageRate, latestRate = averageRate+l.requestRate.average, latestRate+l.requestRate.latest
+			sample.addShard(l.requestRate)
 		}
 	}
-	return averageRate, latestRate
+	return sample
 }
 
 // evacuateAvoidedLeaders plans a handover of each shard that avoids this node, or of all if it is unfit, whatever the load.
@@ -245,7 +246,7 @@ func (b *loadBalancer) moveLeader() bool {
 	move := moves[index]
 	b.incarnation.config.Logger.Info("moving a leader away from this busy or slow node",
 		"shard_id", replicas[index].shard, "peer_node_id", recipients[index], "shard_request_rate", int(move.shardRate),
-		"request_rate", int(b.requestRate), "peer_request_rate", int(move.getRecipientRate()),
+		"request_rate", int(b.requestRate), "peer_request_rate", int(move.recipient.requestRate+move.recipient.addedRate),
 		"delay", b.delay, "peer_delay", move.recipient.delay)
 	replicas[index].handovers.planHandover(recipients[index])
 	return true

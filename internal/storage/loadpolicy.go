@@ -45,8 +45,8 @@ const (
 	// Each sample adds the ratio of the node's rate to that of its least busy possible recipient, less 1/maxRecipientShare, to its imbalance.
 	// The node is busy from minBusyImbalance on. That takes at least minBusySamples, and 6 s at a ratio of 1.5.
 	minBusyImbalance, minBusySamples = 4.0, 3
-	// A busy node is hot if no peer has maxHotPeerShare of its rate.
-	maxHotPeerShare = 0.6
+	// A busy node is hot if one shard has minHotShardShare of its rate.
+	minHotShardShare = 1.0 / 3
 	// minMovedShare is the share of a busy node's rate below which a shard does not repay a handover.
 	minMovedShare = 0.02
 	// idleShare of Config.MinBalancedRate is the rate of two nodes together below which their shards stay with the
@@ -60,6 +60,18 @@ type loadPoint struct {
 	requestRate float64
 	// delay is its queueing delay, or zero if that is unknown.
 	delay time.Duration
+}
+
+// loadSample is what a node measures in one interval.
+type loadSample struct {
+	// loadPoint has the average rate.
+	loadPoint
+	// latestRate is that of this interval. maxShardRate is the average of the busiest shard.
+	latestRate, maxShardRate float64
+}
+
+func (s *loadSample) addShard(rate shardRate) {
+	s.requestRate, s.latestRate, s.maxShardRate = s.requestRate+rate.average, s.latestRate+rate.latest, max(s.maxShardRate, rate.average)
 }
 
 // nodeLoad is what a node tells its peers in each frame.
@@ -106,15 +118,17 @@ type loadPolicy struct {
 	moveSample, expirySample, backoffSamples uint64
 	// imbalance is a cumulative sum, so a large excess over the peers counts within a second, and a burst or noise never.
 	imbalance float64
-	isHot     bool
+	// isHot keeps the shard with maxShardRate, whose handover would interrupt the most calls, and moves the others without delay.
+	isHot        bool
+	maxShardRate float64
 	// refillSample is the one at which the node has maxStepBurst steps again.
 	refillSample uint64
 	// movedRate is the sum over the handovers since the last interval without any.
 	movedRate float64
 }
 
-// addSample records the load of this node. sample has the average rate, and latestRate that of the last interval.
-func (p *loadPolicy) addSample(sample loadPoint, latestRate float64, peers []*nodeLoad) {
+// addSample records the load of this node in the last interval.
+func (p *loadPolicy) addSample(sample loadSample, peers []*nodeLoad) {
 	p.sampleCount++
 	copy(p.delays[:], p.delays[1:])
 	p.delays[delayWindowSamples-1], p.hasDisplacedShard = sample.delay, false
@@ -128,24 +142,25 @@ func (p *loadPolicy) addSample(sample loadPoint, latestRate float64, peers []*no
 	} else if p.sampleCount >= p.expirySample {
 		p.slowPoint = loadPoint{}
 	}
-	p.updateImbalance(latestRate, peers)
+	p.updateImbalance(sample, peers)
 	p.acceptsLeaders = p.isEligible && p.slowPoint.delay == 0 && !p.isHot
 }
 
-func (p *loadPolicy) updateImbalance(latestRate float64, peers []*nodeLoad) {
-	minPeerRate, maxPeerRate := math.Inf(1), 0.0
+func (p *loadPolicy) updateImbalance(sample loadSample, peers []*nodeLoad) {
+	minPeerRate := math.Inf(1)
 	for _, peer := range peers {
-		if maxPeerRate = max(maxPeerRate, peer.requestRate); peer.isEligible && (peer.slowPoint.delay == 0 || p.slowPoint.delay != 0) {
+		if peer.isEligible && (peer.slowPoint.delay == 0 || p.slowPoint.delay != 0) {
 			minPeerRate = min(minPeerRate, peer.requestRate)
 		}
 	}
-	excess := latestRate/max(minPeerRate, 1) - 1/maxRecipientShare
+	excess := sample.latestRate/max(minPeerRate, 1) - 1/maxRecipientShare
 	isMeasuringStep := p.moveSample != 0 && p.sampleCount <= p.moveSample+stepIntervalSamples && !p.isHot
-	if isMeasuringStep || max(p.requestRate, latestRate) < p.minRate {
+	if isMeasuringStep || max(p.requestRate, sample.latestRate) < p.minRate {
 		excess = -minBusyImbalance
 	}
 	p.imbalance = min(max(p.imbalance+min(excess, minBusyImbalance/minBusySamples), 0), minBusyImbalance)
-	p.isHot = (p.isHot || p.isBusy()) && p.requestRate >= p.minRate && maxPeerRate < maxHotPeerShare*p.requestRate
+	p.maxShardRate = sample.maxShardRate
+	p.isHot = (p.isHot || p.isBusy()) && p.maxShardRate >= max(p.minRate, minHotShardShare*p.requestRate) && minPeerRate < p.requestRate
 }
 
 func (p *loadPolicy) isBusy() bool {
@@ -207,8 +222,9 @@ func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
 }
 
 func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
-	return p.isBusy() && p.isWithinStep(move) && move.shardRate >= minMovedShare*p.requestRate &&
-		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move) && (p.isHot || p.isStepDue(move))
+	isMovable := p.isHot && move.shardRate < p.maxShardRate || !p.isHot && p.isStepDue(move)
+	return p.isBusy() && isMovable && p.isWithinStep(move) && move.shardRate >= minMovedShare*p.requestRate &&
+		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move)
 }
 
 // isStepDue limits the moves to a node that has just returned to one sample of each returnIntervalSamples, which differs

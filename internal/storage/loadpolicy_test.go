@@ -25,7 +25,6 @@ type modelNode struct {
 	peers []int
 	// speed is 1 for a healthy machine. stallDelay, backlog (the queued work) and queueDelay (the true delay) are in seconds.
 	speed, stallDelay, backlog, queueDelay float64
-	latestRate                             float64
 }
 
 type modelShard struct {
@@ -59,8 +58,8 @@ func newLoadModel(seed uint64, nodeCount int, utilization float64) *loadModel {
 }
 
 // measureLoads advances the queues by one sample, and returns what each node measures.
-func (m *loadModel) measureLoads() []loadPoint {
-	work, samples := make([]float64, len(m.nodes)), make([]loadPoint, len(m.nodes))
+func (m *loadModel) measureLoads() []loadSample {
+	work, samples := make([]float64, len(m.nodes)), make([]loadSample, len(m.nodes))
 	for _, shard := range m.shards {
 		for _, node := range shard.replicas {
 			work[node] += modelFollowerCost * shard.rate
@@ -68,8 +67,7 @@ func (m *loadModel) measureLoads() []loadPoint {
 		work[shard.leader] += (1 - modelFollowerCost) * shard.rate
 		// The first sample of a leader is empty.
 		shard.estimate.addSample(float64(min(shard.estimate.sampleCount, 1)) * shard.rate * (0.8 + 0.4*m.random.Float64()))
-		samples[shard.leader].requestRate += shard.estimate.average
-		m.nodes[shard.leader].latestRate += shard.estimate.latest
+		samples[shard.leader].addShard(shard.estimate)
 	}
 	for index, node := range m.nodes {
 		const serviceSeconds, maxBacklogSeconds, collectionSeconds = 0.0005, 0.5, 0.005
@@ -104,8 +102,7 @@ func (m *loadModel) runSample() {
 		for _, peer := range node.peers {
 			peers = append(peers, &received[peer])
 		}
-		node.addSample(sample, node.latestRate, peers)
-		node.latestRate = 0
+		node.addSample(sample, peers)
 		for selected := 0; selected >= 0; {
 			var moves []leaderMove
 			var actions []func()
@@ -213,7 +210,7 @@ func TestLoadBalancingDoesNotOscillate(t *testing.T) {
 
 func TestManySmallShardsReturnTogether(t *testing.T) {
 	policy, preferred := loadPolicy{minRate: 4000}, &nodeLoad{isEligible: true}
-	policy.addSample(loadPoint{requestRate: 11_000}, 11_000, nil)
+	policy.addSample(loadSample{loadPoint: loadPoint{requestRate: 11_000}}, nil)
 	returnCount := 0
 	for policy.takeReturn(leaderMove{shardRate: 10, recipient: preferred}) {
 		returnCount++
@@ -225,7 +222,7 @@ func TestStepsOfANodeThatStaysSlowAreRateLimited(t *testing.T) {
 	policy, stepCount := loadPolicy{minRate: 4000}, 0
 	for range 10 * stepRefillSamples {
 		peer := &nodeLoad{loadPoint: loadPoint{5000, time.Millisecond}}
-		policy.addSample(loadPoint{5000, time.Second}, 5000, []*nodeLoad{peer})
+		policy.addSample(loadSample{loadPoint: loadPoint{5000, time.Second}}, []*nodeLoad{peer})
 		stepCount += 1 + policy.takeMove([]leaderMove{{shardRate: 1000, recipient: peer}})
 	}
 	require.Equal(t, maxStepBurst+9, stepCount)
@@ -261,6 +258,17 @@ func TestTwoHotShardsOfOneNodeSeparate(t *testing.T) {
 		require.NotEqual(t, m.shards[0].leader, m.shards[1].leader, "seed %d", seed)
 		m.runSeconds(30)
 		require.LessOrEqual(t, m.runSeconds(120), 1, "seed %d", seed)
+	}
+}
+
+func TestTwoHotNodesOfAGroupBothKeepTheirHottestShardAndMoveOthers(t *testing.T) {
+	for seed := range uint64(50) {
+		m := newLoadModel(seed, 3, 0.1)
+		m.runSeconds(10)
+		m.shards[0].rate, m.shards[1].rate, m.shards[modelShardsPerNode].rate = 24*modelShardRate, 6*modelShardRate, 24*modelShardRate
+		m.runSeconds(6)
+		require.Equal(t, []int{0, 2, 1}, []int{m.shards[0].leader, m.shards[1].leader, m.shards[modelShardsPerNode].leader}, "seed %d", seed)
+		require.LessOrEqual(t, max(m.countLeaders(0), m.countLeaders(1)), 2, "seed %d", seed)
 	}
 }
 

@@ -69,7 +69,7 @@ func (t *positionTable) refusesReply(reply *message.Message, sendQuery func(cont
 		return true
 	}
 	isNewHistory := reply.HistoryId > seen.HistoryID // An operator has accepted the loss.
-	if !isSameLeader && !isNewHistory && seen.Term != 0 {
+	if !isSameLeader && !isNewHistory && seen.Term != 0 && !seen.isDirectSuccessor(leader, reply) {
 		err := seen.lookups.verifyContinuity(reply.Shard, seen.Position, leader, seen.rollbackErr != nil, sendQuery)
 		if err != nil && seen.rollbackErr == nil && !errors.Is(err, ErrLookupPending) {
 			seen.rollbackErr = fmt.Errorf("%w; if the cluster was restored on purpose, restart this process", err)
@@ -93,6 +93,14 @@ func (t *positionTable) refusesReply(reply *message.Message, sendQuery func(cont
 	seen.leader, seen.Term, seen.LeaderID = leader, leader.Term, leader.ID
 	seen.Generation, seen.CommitIndex = max(seen.Generation, generation), max(seen.CommitIndex, reply.CommitIndex)
 	return false
+}
+
+// isDirectSuccessor reports whether reply, which is from leader, itself states what a lookup would prove.
+func (p *shardPosition) isDirectSuccessor(leader continuity.Leader, reply *message.Message) bool {
+	//mutation:successor.previousTerm true 2 of 4
+	//mutation:successor.previousLeader true 3 of 4
+	//mutation:successor.startIndex true 4 of 4
+	return reply.PreviousTermDistance != 0 && leader.Term-reply.PreviousTermDistance == p.Term && reply.PreviousLeaderId == p.LeaderID && !leader.Contradicts(p.Position)
 }
 
 func (t *positionTable) getPosition(shard int) continuity.Position {

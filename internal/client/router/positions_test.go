@@ -101,3 +101,22 @@ func TestClientRefusesAConfigurationOlderThanItsTable(t *testing.T) {
 	require.True(t, isRefused(table, newPositionReply(0, 4, 9, 1, 900)))
 	require.False(t, isRefused(table, newPositionReply(0, 5, 3, 2, 90)))
 }
+
+func TestOnlyTheDirectSuccessorOfTheKnownLeaderNeedsNoLookup(t *testing.T) {
+	for name, test := range map[string]struct {
+		previousTerm, startIndex uint64
+		previousLeaderID         uint32
+		isAccepted               bool
+	}{
+		"direct successor":               {3, 101, 1, true},
+		"after another leader":           {4, 101, 1, false},
+		"copy without the known term":    {2, 101, 1, false},
+		"copy with another leader in it": {3, 101, 2, false},
+		"copy without the last entry":    {3, 100, 1, false},
+	} {
+		table, reply := newPositionTable(1, nil), newPositionReply(0, 5, 5, 3, test.startIndex)
+		require.False(t, isRefused(table, newPositionReply(0, 5, 3, 1, 90)))
+		reply.PreviousTermDistance, reply.PreviousLeaderId = reply.TermOffset-test.previousTerm, test.previousLeaderID
+		require.Equal(t, !test.isAccepted, table.refusesReply(reply, func(continuity.Query) {}), name)
+	}
+}

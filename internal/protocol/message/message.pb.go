@@ -536,6 +536,9 @@ type Message struct {
 	LeaderId         uint32 `protobuf:"fixed32,73,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	TermStartIndex   uint64 `protobuf:"varint,74,opt,name=term_start_index,json=termStartIndex,proto3" json:"term_start_index,omitempty"`
 	CommitIndex      uint64 `protobuf:"varint,75,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// In the first minute of a term: its distance from the previous term in the leader's log, and the recorded leader of that one.
+	PreviousTermDistance uint64 `protobuf:"varint,76,opt,name=previous_term_distance,json=previousTermDistance,proto3" json:"previous_term_distance,omitempty"`
+	PreviousLeaderId     uint32 `protobuf:"fixed32,77,opt,name=previous_leader_id,json=previousLeaderId,proto3" json:"previous_leader_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -730,6 +733,20 @@ func (x *Message) GetTermStartIndex() uint64 {
 func (x *Message) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *Message) GetPreviousTermDistance() uint64 {
+	if x != nil {
+		return x.PreviousTermDistance
+	}
+	return 0
+}
+
+func (x *Message) GetPreviousLeaderId() uint32 {
+	if x != nil {
+		return x.PreviousLeaderId
 	}
 	return 0
 }
@@ -4176,7 +4193,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xf6\x12\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xda\x13\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -4202,7 +4219,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"termOffset\x12\x1b\n" +
 	"\tleader_id\x18I \x01(\aR\bleaderId\x12(\n" +
 	"\x10term_start_index\x18J \x01(\x04R\x0etermStartIndex\x12!\n" +
-	"\fcommit_index\x18K \x01(\x04R\vcommitIndex\x125\n" +
+	"\fcommit_index\x18K \x01(\x04R\vcommitIndex\x124\n" +
+	"\x16previous_term_distance\x18L \x01(\x04R\x14previousTermDistance\x12,\n" +
+	"\x12previous_leader_id\x18M \x01(\aR\x10previousLeaderId\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +

@@ -68,6 +68,21 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.PreviousLeaderId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PreviousLeaderId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xed
+	}
+	if m.PreviousTermDistance != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTermDistance))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
 		i--
@@ -3962,6 +3977,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.CommitIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
+	if m.PreviousTermDistance != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousTermDistance))
+	}
+	if m.PreviousLeaderId != 0 {
+		n += 6
+	}
 	if m.CredentialId != 0 {
 		n += 10
 	}
@@ -6629,6 +6650,35 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTermDistance", wireType)
+			}
+			m.PreviousTermDistance = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTermDistance |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 77:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLeaderId", wireType)
+			}
+			m.PreviousLeaderId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousLeaderId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watch", wireType)

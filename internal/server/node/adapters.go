@@ -21,9 +21,7 @@ func (o outbox) SendRequest(request *message.Message, isRetry bool) {
 
 func (o outbox) SendReply(to agent.Address, reply *message.Message) {
 	if reply.Owner != 0 {
-		served := o.node.getServedPosition(int(reply.Shard))
-		reply.HistoryId, reply.GenerationOffset, reply.TermOffset = served.HistoryID, served.Generation-served.HistoryID, served.Term-served.HistoryID
-		reply.LeaderId, reply.TermStartIndex, reply.CommitIndex = served.LeaderID, served.StartIndex, served.CommitIndex
+		o.node.addPosition(reply)
 	}
 	if relay.IsReturnAddress(uint64(to)) {
 		o.node.relays.SendReply(uint64(to), reply)

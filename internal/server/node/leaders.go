@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/network/transport"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/kv"
 )
@@ -17,7 +18,35 @@ const (
 	leaderKeyPrefix = kv.ControlKeyPrefix + "leaders/"
 	// leaderRetryInterval is the longest delay after a failed write of such a key.
 	leaderRetryInterval = time.Second
+	// predecessorLifetime is the time for which replies name the previous leader. A client that uses the shard later sends a query.
+	predecessorLifetime = time.Minute
 )
+
+// predecessor is the recorded leader of the term that precedes successorTerm in the log.
+type predecessor struct {
+	continuity.Leader
+	successorTerm uint64
+}
+
+// addPosition completes an agent's reply with the state of its shard.
+func (n *Node) addPosition(reply *message.Message) {
+	served := n.getServedPosition(int(reply.Shard))
+	reply.HistoryId, reply.GenerationOffset, reply.TermOffset = served.HistoryID, served.Generation-served.HistoryID, served.Term-served.HistoryID
+	reply.LeaderId, reply.TermStartIndex, reply.CommitIndex = served.LeaderID, served.StartIndex, served.CommitIndex
+	if previous := n.predecessors[reply.Shard].Load(); previous != nil && previous.successorTerm == served.Term && previous.Term == served.PreviousTerm {
+		reply.PreviousTermDistance, reply.PreviousLeaderId = served.Term-previous.Term, previous.ID
+	}
+}
+
+// publishPredecessor ignores a missing record.
+func (n *Node) publishPredecessor(shard int, successorTerm uint64, record []byte) {
+	if previous, err := continuity.DecodeValue[continuity.Leader](record); err == nil {
+		published := &predecessor{previous, successorTerm}
+		n.predecessors[shard].Store(published)
+		cell := &n.predecessors[shard] // The timer does not retain a closed Node.
+		time.AfterFunc(predecessorLifetime, func() { cell.CompareAndSwap(published, nil) })
+	}
+}
 
 func getLeaderKey(term uint64) string { return fmt.Sprintf("%s%016x", leaderKeyPrefix, term) }
 
@@ -49,9 +78,12 @@ func (n *Node) recordLeaders(ctx context.Context, store *storage.Node) {
 				continue
 			}
 			write := kv.Operation{Kind: kv.CompareAndSwap, Key: getLeaderKey(leader.Term), Value: continuity.EncodeValue(leader)}
-			store.Submit(shard, kv.Batch{Operations: []kv.Operation{write}}, func(_ []kv.Result, err error) {
+			read := kv.Operation{Kind: kv.Get, Key: getLeaderKey(leader.PreviousTerm)}
+			store.Submit(shard, kv.Batch{Operations: []kv.Operation{read, write}}, func(results []kv.Result, err error) {
 				if err != nil {
 					recordedTerms[shard].CompareAndSwap(leader.Term, 0)
+				} else {
+					n.publishPredecessor(shard, leader.Term, results[0].Value)
 				}
 			})
 		}

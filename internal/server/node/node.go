@@ -86,7 +86,8 @@ type Node struct {
 
 	gossipHandlerCount atomic.Int32
 
-	leaders []atomic.Uint32 // By shard; 0 if unknown.
+	leaders      []atomic.Uint32               // By shard; 0 if unknown.
+	predecessors []atomic.Pointer[predecessor] // By shard.
 	// leaderChanges wakes recordLeaders.
 	leaderChanges chan struct{}
 	cutOffShards  []atomic.Bool // By shard.
@@ -184,6 +185,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		memoryPool:    memory.NewPool(memlimit.GetBudgetBytes()),
 		clusterTime:   clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:       make([]atomic.Uint32, cluster.ShardCount),
+		predecessors:  make([]atomic.Pointer[predecessor], cluster.ShardCount),
 		leaderChanges: make(chan struct{}, 1),
 		cutOffShards:  make([]atomic.Bool, cluster.ShardCount),
 	}
