@@ -1,36 +1,44 @@
 package writerhost
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// A window lasts for callsPerCaller calls of each concurrent caller.
-	callsPerCaller = 32
-	maxDispersion  = 0.25
+	// A sample lasts for callsPerCaller calls of each concurrent caller, which averages out the batches of results.
+	callsPerCaller, samplesPerWindow = 4, 12
+	maxVariationRatio                = 0.6
 )
 
-// concurrencyMeter finds out whether latency bounds the throughput of the callers. The evidence is the dispersion of the number of calls in
-// progress: its variance over time, divided by its mean. That is 1 for independent arrivals. For a fixed set of callers, it is the share
-// of the time that they spend between calls. journal/latency-bound-callers.md has the measurements. It is safe for concurrent use.
+// concurrencyMeter finds out whether latency bounds the throughput of the callers. The mean number of calls in progress is the throughput
+// times the latency, so with independent arrivals it varies at least as much as the throughput. With a fixed set of callers it varies far
+// less, also behind a coordinator. journal/latency-bound-callers.md has the measurements. It is safe for concurrent use.
 type concurrencyMeter struct {
 	isLatencyBound atomic.Bool
 
 	mutex sync.Mutex
 	// callCount is the number of calls in progress since changedAt.
-	callCount int64
-	changedAt time.Duration
-	window    concurrencyWindow
+	callCount              int64
+	changedAt              time.Duration
+	sample, previousSample concurrencySample
+	window                 concurrencyWindow
 	// wasSteady describes the previous window. One window with a pause of the callers thus has no effect.
 	wasSteady bool
 }
 
-// concurrencyWindow holds the integrals over time of 1, of the number of calls, and of its square.
+// concurrencySample holds the integrals over time of 1 and of the number of calls, and the number of its changes.
+type concurrencySample struct{ duration, callTime, changeCount float64 }
+
+func (s concurrencySample) getMeanCallCount() float64 { return s.callTime / s.duration }
+func (s concurrencySample) getChangeRate() float64    { return s.changeCount / s.duration }
+
+// concurrencyWindow holds the sums of the relative differences between consecutive samples.
 type concurrencyWindow struct {
-	duration, sum, squareSum float64
-	changeCount              int64
+	callCountVariation, rateVariation float64
+	sampleCount                       int
 }
 
 // recordCallCount follows the start and the end of each call. It skips a change instead of waiting for a concurrent one.
@@ -39,14 +47,24 @@ func (m *concurrencyMeter) recordCallCount(callCount int64, now time.Duration) {
 		return
 	}
 	defer m.mutex.Unlock()
-	w, duration, count := &m.window, float64(max(now-m.changedAt, 0)), float64(m.callCount)
-	w.duration, w.sum, w.squareSum = w.duration+duration, w.sum+duration*count, w.squareSum+duration*count*count
+	s, duration := &m.sample, float64(max(now-m.changedAt, 0))
+	s.duration, s.callTime, s.changeCount = s.duration+duration, s.callTime+duration*float64(m.callCount), s.changeCount+1
 	m.callCount, m.changedAt = callCount, max(now, m.changedAt)
-	mean := w.sum / max(w.duration, 1)
-	if w.changeCount++; float64(w.changeCount) < 2*callsPerCaller*max(mean, 1) {
-		return
+	if s.callTime > 0 && s.changeCount >= 2*callsPerCaller*max(s.getMeanCallCount(), 1) {
+		if m.previousSample.callTime > 0 {
+			m.compareSamples()
+		}
+		m.previousSample, m.sample = m.sample, concurrencySample{}
 	}
-	isSteady := w.squareSum/w.duration-mean*mean < maxDispersion*mean
-	m.isLatencyBound.Store(isSteady || m.wasSteady)
-	m.window, m.wasSteady = concurrencyWindow{}, isSteady
+}
+
+func (m *concurrencyMeter) compareSamples() {
+	w := &m.window
+	w.callCountVariation += math.Abs(math.Log(m.sample.getMeanCallCount() / m.previousSample.getMeanCallCount()))
+	w.rateVariation += math.Abs(math.Log(m.sample.getChangeRate() / m.previousSample.getChangeRate()))
+	if w.sampleCount++; w.sampleCount == samplesPerWindow {
+		isSteady := w.callCountVariation < maxVariationRatio*w.rateVariation
+		m.isLatencyBound.Store(isSteady || m.wasSteady)
+		m.window, m.wasSteady = concurrencyWindow{}, isSteady
+	}
 }

@@ -40,6 +40,9 @@ func TestOnlyCallersInSequenceAreLatencyBound(t *testing.T) {
 	for _, callerCount := range []int{1, 4, 32} {
 		require.Greater(t, measureBoundShare(callerCount, latency/20), 0.9, "%d callers", callerCount)
 	}
+	for _, callerCount := range []int{4, 32} { // The hop to a coordinator takes about a fifth of a caller's time.
+		require.Greater(t, measureBoundShare(callerCount, latency/4), 0.7, "%d remote callers", callerCount)
+	}
 	for _, callerCount := range []int{1, 100, 1000, 10_000} {
 		require.Less(t, measureBoundShare(callerCount, 100*latency), 0.05, "%d callers with long pauses", callerCount)
 	}
