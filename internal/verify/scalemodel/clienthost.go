@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/version"
@@ -27,8 +26,9 @@ type clientHost struct {
 func newClientHost(c *cluster, m *machine, index int) *clientHost {
 	h := &clientHost{process: newProcess(c, m, c.Shards+index)}
 	config := writer.NewConfig(c.Shards, h.random.Uint64(), writer.NewIDClock(startTimeMs, 0))
-	// No message is lost, and a short run gives a client too few latency samples.
-	config.MinTimeout = 500 * time.Millisecond
+	config.MinTimeout = c.MinTimeout
+	peers := make([]writer.Peer, c.Shards/shardsPerNode+1)
+	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) { return &peers[shard/shardsPerNode], 0 }
 	// A client that has run for long knows a watermark of every shard. No clock is below the simulated time.
 	for shard, host := range c.shards {
 		config.ShardClocks.RecordWatermark(shard, host.owner, hlc.ConvertDuration(c.now))
@@ -61,7 +61,7 @@ func (h *clientHost) startTransaction(session *writer.Session, transaction *work
 	commit := modelload.NewCommit(h.cluster.Shards, session, transaction)
 	h.runOperation(commit, func(latency time.Duration, isMeasured bool) {
 		if isMeasured {
-			h.recordCommit(commit, strings.HasPrefix(transaction.Writes[0].Key, "members/"), latency)
+			h.recordCommit(commit, isListKey(transaction.Writes[0].Key), latency)
 		}
 		if commit.Err == nil && h.isMeasuring() {
 			h.counts[countCompletedCommits]++

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/sequencer"
 )
 
@@ -24,11 +25,12 @@ type cluster struct {
 	machines []*machine
 	shards   []*shardHost
 	clients  []*clientHost
+	listKey  string
 	// The load starts at loadTime, and is measured in [startTime, endTime).
 	loadTime, startTime, endTime time.Duration
 }
 
-func newCluster(settings options) *cluster {
+func newCluster(settings options, hotKeys map[string]bool) *cluster {
 	c := &cluster{options: settings, loadTime: 200*time.Millisecond + 20*settings.Hop}
 	c.startTime = c.loadTime + c.WarmUp
 	c.endTime = c.startTime + c.Duration
@@ -36,10 +38,16 @@ func newCluster(settings options) *cluster {
 	for shard := range c.Shards {
 		if shard%shardsPerNode == 0 {
 			node := c.addMachine()
-			node.isSlow = node.random.Float64() < c.SlowNodeFraction
+			node.isSlow, node.messageCost = node.random.Float64() < c.SlowNodeFraction, c.MessageCost
 			link = sequencer.NewLink(sequencer.NewConfig(c.Shards), node.random.Uint64())
 		}
 		c.shards = append(c.shards, newShardHost(c, c.machines[shard/shardsPerNode], link, shard))
+	}
+	for key := range hotKeys {
+		host := c.shards[record.GetKeyShard(key, c.Shards)]
+		if host.isSlow = host.isSlow || c.HotNodesAreSlow; isListKey(key) {
+			c.listKey = key
+		}
 	}
 	c.runUntil(c.loadTime)
 	for index := range c.Clients {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -48,6 +49,8 @@ func newLoad(settings options) (*load, error) {
 	}
 	return l, nil
 }
+
+func isListKey(key string) bool { return strings.HasPrefix(key, "members/") }
 
 func iterateKeys(transaction *workload.Transaction) iter.Seq[string] {
 	return func(yield func(string) bool) {

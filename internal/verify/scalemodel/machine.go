@@ -44,6 +44,8 @@ type machine struct {
 	events   eventHeap
 	sequence uint64
 	isSlow   bool
+	// messageCost is the processor time per message, and busyUntil the end of the work that has been queued.
+	messageCost, busyUntil time.Duration
 	measurements
 
 	inboxMutex sync.Mutex
@@ -65,6 +67,16 @@ func (m *machine) scheduleOn(target *machine, eventTime time.Duration, callback 
 
 func (m *machine) scheduleAfter(delay time.Duration, callback func()) {
 	m.scheduleOn(m, m.now+delay, callback)
+}
+
+// queueWork runs callback once the processor has finished the earlier work, and charges cost.
+func (m *machine) queueWork(cost time.Duration, callback func()) {
+	startTime := max(m.busyUntil, m.now)
+	if m.busyUntil = startTime + cost; startTime == m.now {
+		callback()
+	} else {
+		m.scheduleOn(m, startTime, callback)
+	}
 }
 
 func (m *machine) addEvent(added event) {

@@ -1,5 +1,5 @@
 // Command scalemodel runs the production agents and writers of a large cluster in simulated time, and prints their
-// latencies and message counts as JSON. It has no processor costs, queues or message loss, and checks no answer.
+// latencies and message counts as JSON. It has no flow control or message loss, and checks no answer.
 // docs/internals/simulation.md describes it.
 package main
 
@@ -33,6 +33,9 @@ type options struct {
 	Cycle               time.Duration `group:"Cluster" default:"1ms" help:"Period of an agent's Flush."`
 	Slowdown            float64       `group:"Cluster" default:"1" help:"Factor on the hops to and from the slow nodes."`
 	SlowNodeFraction    float64       `group:"Cluster" default:"1" help:"Fraction of the nodes that are slow."`
+	HotNodesAreSlow     bool          `group:"Cluster" help:"Add the nodes of the hot keys to the slow ones."`
+	MessageCost         time.Duration `group:"Cluster" help:"Processor time of a node for each message that it sends or receives."`
+	MinTimeout          time.Duration `group:"Cluster" default:"500ms" help:"Least retransmission timeout of a client."`
 	SlowdownAt          time.Duration `group:"Cluster" help:"Time since the start of the load from which those nodes are slow."`
 	Outage              time.Duration `group:"Cluster" help:"How long the sequencer receives no request."`
 	OutageAt            time.Duration `group:"Cluster" help:"Time since the start of the load at which that begins."`

@@ -53,6 +53,10 @@ func getMessageKind(m *message.Message) string {
 	switch {
 	case m.GetRead().GetSnapshotTs() != 0:
 		return "ReadAt"
+	case m.GetRead().GetSyncMember() != nil:
+		return "synchronized Read"
+	case m.GetFailure() != nil:
+		return "Failure " + m.GetFailure().Reason.String()
 	case m.GetPrepare().GetIsValidation():
 		return "repeated Prepare"
 	}
@@ -74,7 +78,8 @@ func (p *process) sendMessage(target *process, m *message.Message) {
 	latency := p.cluster.drawHopLatency(p.machine, target.machine, hopCount)
 	arrivalTime := max(p.lastArrivals[target.address], p.now+latency)
 	p.lastArrivals[target.address] = arrivalTime
-	p.scheduleOn(target.machine, arrivalTime, func() {
+	p.busyUntil = max(p.busyUntil, p.now) + p.messageCost
+	deliver := func() {
 		received := &message.Message{}
 		if err := received.UnmarshalVT(encoded); err != nil {
 			panic(err)
@@ -83,7 +88,8 @@ func (p *process) sendMessage(target *process, m *message.Message) {
 			target.messageCounts[kind]++
 		}
 		target.receiveMessage(p.address, received)
-	})
+	}
+	p.scheduleOn(target.machine, arrivalTime, func() { target.queueWork(target.messageCost, deliver) })
 }
 
 func (p *process) flushStateMachine() {

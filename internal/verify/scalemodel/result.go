@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 type counter int
@@ -60,6 +62,7 @@ type result struct {
 	CASesPerTransaction           float64            `json:"cases_per_transaction"`
 	BusiestShardMessagesPerSecond float64            `json:"busiest_shard_messages_per_second"`
 	BusiestShardMessagesByKind    map[string]float64 `json:"busiest_shard_messages_by_kind"`
+	ListShardMessagesByKind       map[string]float64 `json:"list_shard_messages_by_kind"`
 	RequestsPerTransaction        map[string]float64 `json:"requests_per_transaction"`
 	PathCounts                    map[string]float64 `json:"path_counts"`
 }
@@ -72,7 +75,7 @@ func runModel(settings options) (*result, error) {
 	fraction := traffic.estimateRetainedFraction()
 	settings.Shards = max(1, int(fraction*float64(settings.Shards)))
 	settings.Clients = max(1, int(fraction*float64(settings.Clients)))
-	c, pathCounts := newCluster(settings), map[string]float64{}
+	c, pathCounts := newCluster(settings, traffic.isHotKey), map[string]float64{}
 	traffic.offerUntil(c, c.startTime)
 	c.addPathCounts(pathCounts, -1)
 	traffic.offerUntil(c, c.endTime)
@@ -141,6 +144,9 @@ func (c *cluster) summarizeMeasurements(pathCounts map[string]float64) *result {
 		for kind, count := range host.messageCounts {
 			rates[kind] = math.Round(count / seconds)
 			totalRate += rates[kind]
+		}
+		if int(host.address) == record.GetKeyShard(c.listKey, c.Shards) {
+			r.ListShardMessagesByKind = rates
 		}
 		if totalRate > r.BusiestShardMessagesPerSecond {
 			r.BusiestShardMessagesPerSecond, r.BusiestShardMessagesByKind = totalRate, rates

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"strings"
 	"time"
 
@@ -80,14 +79,19 @@ func (h *shardHost) Submit(batch kv.Batch, done func([]kv.Result, error)) {
 			h.counts[countBatches]++
 		}
 	}
-	h.scheduleAfter(latency, func() {
+	complete := func() {
 		results := make([]kv.Result, len(batch.Operations))
 		for index, operation := range batch.Operations {
 			results[index] = h.executeOperation(operation)
 		}
 		done(results, nil)
 		h.scheduleCycle()
-	})
+	}
+	if latency == 0 {
+		h.scheduleAfter(0, complete)
+	} else {
+		h.scheduleAfter(latency, func() { h.queueWork(0, complete) })
+	}
 }
 
 func isCAS(operation kv.Operation) bool {
@@ -103,7 +107,7 @@ func (h *shardHost) executeOperation(operation kv.Operation) kv.Result {
 		return stored
 	}
 	if stored.Version != operation.ExpectedVersion {
-		panic(fmt.Sprintf("CAS of %q expects version %d instead of %d", operation.Key, operation.ExpectedVersion, stored.Version))
+		return kv.Result{Mismatch: true}
 	}
 	if h.isMeasuring() {
 		h.counts[countCASes]++
