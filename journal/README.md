@@ -40,6 +40,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [link-quality.md](link-quality.md) | Leaders leave a node whose links lose packets |
 | [live-board.md](live-board.md) | Live updates of the example board |
 | [load-machines.md](load-machines.md) | Do the load machines limit 1,000 clients? |
+| [latency-makes-work.md](latency-makes-work.md) | The work of a hot key when its commits are slow |
 | [many-clients-at-full-load.md](many-clients-at-full-load.md) | 1,000 clients at the full load |
 | [memory-pool.md](memory-pool.md) | One memory pool per node |
 | [mutation-directives.md](mutation-directives.md) | Mutations that move with the code |

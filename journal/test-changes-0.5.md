@@ -119,3 +119,7 @@ The test now waits until that node serves a shard, and then makes the same asser
 | `TestStandbyReplacesASilentRelayWithoutADial` | The tolerance is two request intervals instead of one, since the ping also waits for a request. |
 | `TestLargeClusterSearchesOnlyForANodeThatIsStillNeededAfterAFailover` | The usual path is a relay. Late first uses of the node's shards must start no search either. |
 | `TestReportsOfLostRelaysAreLimited` | It became the test of the shared token bucket. |
+
+## With [slow hot keys](latency-makes-work.md)
+
+`TestFrequentAbortsPauseTheRequiredOrder` gives its attempts distinct status shards, since one abort now pauses its own status shard. The rates are the same.

@@ -94,6 +94,12 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 	return attempt
 }
 
+// expectDuration extends the orphan timeout and the commit window of attempt to twice the duration that its writer expects (C13).
+func (a *Agent) expectDuration(attempt *attemptState, duration time.Duration) {
+	const maxOrphanTimeouts = 3
+	attempt.timeoutExtension = max(attempt.timeoutExtension, min(2*duration, maxOrphanTimeouts*a.config.OrphanTimeout)-a.config.OrphanTimeout)
+}
+
 func (s *attemptState) markReplied(now time.Duration) {
 	if !s.hasReplied {
 		s.hasReplied, s.repliedAt = true, now
@@ -127,8 +133,8 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp, boun
 	if commitTs != 0 && attempt.hasReplied {
 		a.locks.observeCommitLatency(attempt)
 	}
-	if attempt.requiredSequencer != 0 {
-		a.orderPolicy.recordOutcome(commitTs != 0, a.now)
+	if attempt.requiredSequencer != 0 && (commitTs != 0 || attempt.hasReplied && !attempt.isAbortRequested) {
+		a.orderPolicy.recordOutcome(attempt.statusShard, commitTs != 0, a.now)
 	}
 	for _, v := range attempt.versions {
 		prefetch.LoadObject(v.key)
@@ -162,6 +168,9 @@ func (a *Agent) endAttempt(attempt *attemptState, commitTs hlc.Timestamp) {
 	a.removeGuards(attempt, func(*guard) bool { return true })
 	for _, r := range attempt.prepares {
 		a.wakeTask(&r.task)
+	}
+	if attempt.requiredSequencer != 0 {
+		a.orderPolicy.requiredCount--
 	}
 	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
 	a.reviewQueue.removeValue(attempt.reviewNumber)

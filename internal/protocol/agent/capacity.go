@@ -89,10 +89,15 @@ func (a *Agent) getVersionLimit(k *keyState) int {
 		factor = 2
 	}
 	//mutation:C4.committedLimit false
-	if len(k.committed) >= factor*maxCommittedVersions {
+	if len(k.committed) >= factor*maxCommittedVersions && len(a.listStoredVersions(k)) >= factor*maxCommittedVersions {
 		return 0
 	}
 	return factor * a.config.MaxKeyVersions
+}
+
+func (a *Agent) isHalfFull(k *keyState) bool {
+	return 2*(len(k.undecided)+len(k.committed)) >= a.config.MaxKeyVersions || 2*k.versionBytes >= maxVersionBytes ||
+		2*len(a.listStoredVersions(k)) >= maxCommittedVersions
 }
 
 // offerCapacity wakes the oldest writes that await capacity in k: those that fit, and one more.

@@ -42,7 +42,9 @@ func (r *commitRequest) waitForTickets(status *statusState) bool {
 		//mutation:N4.otherAttempt replace status.begunAttempt == r.attempt => status.beginTs != 0
 		if status.begunAttempt == r.attempt {
 			r.beginTs = status.beginTs
-			a.tickets.RecordFirstRound(a.now - status.begunAt)
+			if duration := a.now - status.begunAt; duration < a.config.OrphanTimeout { // One slow shard must not make the others of the node wait.
+				a.tickets.RecordFirstRound(duration)
+			}
 		}
 	}
 	//mutation:N6.retry true 1 of 3
@@ -87,13 +89,75 @@ func (r *prepareRequest) chooseSequencer() {
 	//mutation:N7.earlierReply true 2 of 2
 	isNew := attempt.requiredSequencer == 0 && !attempt.hasReplied
 	isContended := func(pin keyPin) bool { return len(pin.key.undecided) > 0 }
-	isPromising := tickets.CanRequireOrder() && r.agent.now >= r.agent.orderPolicy.pausedUntil
+	isPromising := r.expectsTimelyTickets() && !r.agent.orderPolicy.isPaused(attempt.statusShard, r.agent.now)
 	//mutation:N7.accepts true 1 of 4
 	if r.body.AcceptsSequencer && isNew && isPromising && slices.ContainsFunc(r.pins, isContended) {
 		r.agent.countPath(pathOrderRequired)
 		attempt.requiredSequencer = tickets.GetSequencer()
+		r.agent.orderPolicy.requiredCount++
 	}
-	r.skippedSequencer = attempt.requiredSequencer
+	r.skippedSequencer, r.ticketDeadline = attempt.requiredSequencer, 0
+}
+
+// expectsTimelyTickets judges the status shard's node by this one, unless the request writes a busy list. That
+// may be the reason why this node's tickets are late, and its refreshes would delay them further.
+func (r *prepareRequest) expectsTimelyTickets() bool {
+	a := r.agent
+	//mutation:N7.busyKey false 2 of 4
+	return a.tickets.CanRequireOrder() || r.attempt.statusShard != a.config.Shard && a.tickets.HasAcceptableDelay() && r.writesBusyList()
+}
+
+// writesBusyList reports whether the request writes entries of a key with many versions. Only C2 needs the status of most of those,
+// whereas reads and folding need that of a put.
+func (r *prepareRequest) writesBusyList() bool {
+	for index := range r.keys {
+		if p := &r.keys[index]; len(p.write.Operations) > 0 && !p.write.Footprint.IsWhole() && r.agent.hasManyVersions(p.key) {
+			return true
+		}
+	}
+	return false
+}
+
+// chooseTicketWait lets a Prepare without a requirement wait for a ticket, instead of refreshing many versions that have one (N8).
+func (r *prepareRequest) chooseTicketWait() {
+	a := r.agent
+	isWorthwhile := a.orderPolicy.requiredCount > a.config.MinIndexedVersions/4 && r.writesBusyList()
+	//mutation:N8.wait false
+	if r.skippedSequencer == 0 && isWorthwhile && a.tickets.HasAcceptableDelay() {
+		r.skippedSequencer = a.tickets.GetSequencer()
+		r.ticketDeadline = a.now + min(a.tickets.GetTicketTimeout(), a.config.OrphanTimeout/2)
+	}
+}
+
+// waitForOrderTicket reports whether the clock has passed the ticket after refreshTs, if the request needs that (N8).
+// If the ticket is late, the request refreshes the versions that it has skipped.
+func (r *prepareRequest) waitForOrderTicket() bool {
+	a := r.agent
+	if r.ticketDeadline == 0 {
+		return true
+	}
+	//mutation:N8.otherSequencer true
+	isSameSequencer := a.tickets.GetSequencer() == r.skippedSequencer
+	//mutation:N8.earlierTicket replace FindTicketAfter => FindTicketBefore
+	ticket := a.tickets.FindTicketAfter(r.refreshTs)
+	delay := a.tickets.GetPollInterval()
+	if ticket != 0 {
+		delay = a.clock.GetTimeUntil(ticket)
+	}
+	switch {
+	//mutation:N8.clock true 3 of 3
+	case isSameSequencer && ticket != 0 && ticket <= a.clock.Read():
+		a.countPath(pathOrderedByTicket)
+		return true
+	case isSameSequencer && a.now+delay < r.ticketDeadline:
+		r.hasWaited = true
+		a.wakeTaskAt(&r.task, a.now+max(delay, 1))
+		return false
+	}
+	r.skippedSequencer, r.ticketDeadline = 0, 0
+	//mutation:N8.fallback skip
+	r.startRefreshes()
+	return r.waitForRefresh()
 }
 
 // isOrderedAfter reports whether the attempt commits above v if v was acknowledged before its Begin (N7). A version whose

@@ -37,7 +37,10 @@ type keyState struct {
 	versionBytes  int
 	// nextCompactionAt limits the rate of compactVersions.
 	nextCompactionAt time.Duration
-	chunks           *chunkState
+	foldPacing
+	// summary is the latest of a key with many committed versions, or nil.
+	summary *commitSummary
+	chunks  *chunkState
 	// unresolved holds the versions that the store, or a CAS in flight, may have without an outcome (G5).
 	unresolved []*version
 	// intent is the record that lists the key, or nil (G10).
@@ -49,6 +52,8 @@ type keyState struct {
 	storedRuns, writingRuns []*record.ChunkRun
 	// startedWrites and completedWrites count CASes. They differ while one is in flight.
 	startedWrites, completedWrites uint64
+	// writeStartedTs is the flushTs of the latest CAS.
+	writeStartedTs hlc.Timestamp
 	// writingVersionCount is the number of unresolved versions that the CAS in flight covers. isDeleting reports that it deletes the record.
 	writingVersionCount       int
 	isDeleting                bool
@@ -73,16 +78,18 @@ type keyState struct {
 	waiters []*task // Woken at the next change.
 	// writeWaiters are woken when a CAS ends.
 	writeWaiters []*task
-	// readRefresh and writeRefresh are the latest refreshes for reads and writes of the whole item.
-	readRefresh, writeRefresh *refresh
+	// readRefresh is the latest refresh for reads of the whole item.
+	readRefresh *refresh
 	// versionRefresh is the latest refresh for the item's version in reads of named fields.
 	versionRefresh *refresh
 	// readAtRefresh is the latest such refresh of a ReadAt, or at a raised read timestamp (R3).
 	readAtRefresh  *refresh
 	undecidedBound undecidedBound
-	// orderingRefresh is the latest one for writes of entries.
-	orderingRefresh  *refresh
-	awaitedRefreshes []*refresh
+	// writeRefreshes are the latest ones for writes of the whole item, and orderingRefreshes for writes of entries.
+	writeRefreshes, orderingRefreshes prepareRefreshes
+	awaitedRefreshes                  []*refresh
+	// wholeRefreshes holds the refreshes of all versions above refreshedTs, by timestamp, if the key had many versions.
+	wholeRefreshes []*refresh
 	// refreshedTs is the largest timestamp of a completed refresh of all versions. Every version that is undecided
 	// now, or is added later, commits above it (R4).
 	refreshedTs hlc.Timestamp
@@ -110,6 +117,8 @@ type residency struct {
 	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
 	isCollected                              bool
 	isChanged, isRewriteQueued, isTrimQueued bool
+	// hasLargeHistory reports that a write above maxRetainedWriteBytes was folded since the history was last empty.
+	hasLargeHistory bool
 }
 
 // A plain key has no chunks, and at most maxPlainEntryCount entries. plainKeyCacheDivisor is the ratio of CacheBytes to
@@ -149,6 +158,7 @@ type keyCache struct {
 	chunkRunCount uint64
 	// evictedValidUntilTs is the largest validUntilTs of the evicted keys.
 	evictedValidUntilTs hlc.Timestamp
+	hasSlowReadsUntil   time.Duration
 }
 
 func (c *keyCache) findKey(key string) *keyState {
@@ -308,24 +318,6 @@ func (c *keyCache) evictFromList(keys *idleList, maxBytes int) {
 			c.trimQueue.removeValue(k.trimNumber)
 		}
 	}
-}
-
-// queueTrim schedules the removal of the key's old states.
-func (c *keyCache) queueTrim(k *keyState) {
-	if !k.isTrimQueued {
-		k.isTrimQueued = true
-		k.trimNumber = c.trimQueue.pushValue(k, c.now)
-	}
-}
-
-// trimHistories forgets the states older than HistoryRetention, and returns its next deadline.
-func (c *keyCache) trimHistories() time.Duration {
-	return c.trimQueue.popDue(c.now, c.config.HistoryRetention, func(k *keyState) {
-		k.isTrimQueued = false
-		if k.base.TrimHistory(c.now - c.config.HistoryRetention) {
-			c.queueTrim(k)
-		}
-	})
 }
 
 // abandonLoad forgets k, which may be nil, if it has never been loaded and nothing waits for it. Its Get must not be in flight.

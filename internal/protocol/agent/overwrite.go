@@ -28,17 +28,22 @@ func (v *version) blocksFolding(committed *version) bool {
 // dropOverwrittenOperations implements G9, and reports whether it dropped an operation.
 func (a *Agent) dropOverwrittenOperations(k *keyState) (hasDropped bool) {
 	newestTs := k.committed[len(k.committed)-1].CommitTs
-	if !slices.ContainsFunc(k.undecided, func(v *version) bool { return v.isUndecidedBelow(newestTs) }) {
+	// A drop restarts the reads in progress. On a key with many versions that would recur before any of them ends.
+	//mutation:G9.slowStatus replace a.hasManyVersions(k) => false
+	requiresUnreachable := a.hasManyVersions(k)
+	isDroppable := func(v *version) bool { return !requiresUnreachable || a.isStatusUnreachable(v.attempt) }
+	if requiresUnreachable && a.lateQueryCount == 0 ||
+		!slices.ContainsFunc(k.undecided, func(v *version) bool { return v.isUndecidedBelow(newestTs) && isDroppable(v) }) {
 		return false
 	}
 	//mutation:G9.existence true
 	isCertainToExist := k.isCertainToExist(hlc.Infinity)
-	for _, committed := range k.committed {
+	for _, committed := range omitReplacedVersions(k.committed) {
 		if !isCertainToExist && !committed.Footprint.IsWhole() { // A replaced operation may still create the item.
 			continue
 		}
 		for _, v := range slices.Collect(k.iterateOverlapping(&committed.Footprint)) {
-			if v.isUndecidedBelow(committed.CommitTs) && slices.ContainsFunc(v.Operations, committed.ReplacesOperation) {
+			if v.isUndecidedBelow(committed.CommitTs) && isDroppable(v) && slices.ContainsFunc(v.Operations, committed.ReplacesOperation) {
 				a.countPath(pathVersionOverwritten)
 				v.retainOperations(slices.DeleteFunc(slices.Clone(v.Operations), committed.ReplacesOperation))
 				hasDropped = true
@@ -80,13 +85,17 @@ func (a *Agent) discardHistory(k *keyState, commitTs hlc.Timestamp) {
 
 // compactVersions keeps the committed versions behind a blocked one from filling k (G4).
 func (a *Agent) compactVersions(k *keyState) {
-	isHalfFull := 2*(len(k.undecided)+len(k.committed)) >= min(a.config.MaxKeyVersions, maxCommittedVersions) ||
-		2*k.versionBytes >= maxVersionBytes
-	if a.lateQueryCount == 0 || a.now < k.nextCompactionAt || len(k.committed) == 0 || !isHalfFull {
+	if a.lateQueryCount == 0 || a.now < k.nextCompactionAt || len(k.committed) == 0 || !a.isHalfFull(k) {
 		return
 	}
 	k.nextCompactionAt = a.now + a.config.RetryInterval
 	k.splitBlockedVersions()
+	// A merge restarts the reads in progress, and some query of a busy key is nearly always late.
+	isUnreachable := func(v *version) bool { return a.isStatusUnreachable(v.attempt) }
+	//mutation:G4.slowMerge false
+	if a.hasManyVersions(k) && !slices.ContainsFunc(k.undecided, isUnreachable) {
+		return
+	}
 	for index, v := range slices.Backward(k.committed) {
 		if v.Footprint.IsWhole() && k.hasFoldBlocker(v) {
 			a.mergeVersions(k, index)

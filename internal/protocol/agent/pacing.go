@@ -8,6 +8,10 @@ const (
 	versionsPerPacingStep = 1024
 	readPacingStep        = 2 * time.Millisecond
 	writePacingStep       = 3 * time.Millisecond
+
+	// passesPerCommitLatency and maxIntervalPerVersion determine getPassInterval. journal/latency-makes-work.md has the measurements.
+	passesPerCommitLatency = 16
+	maxIntervalPerVersion  = 32 * time.Microsecond
 )
 
 func (k *keyState) getPacingInterval(step time.Duration) time.Duration {
@@ -21,7 +25,7 @@ func (r *readRequest) waitForPacing() bool {
 	if r.startsAt == 0 && r.snapshotTs == 0 && r.reservation == nil && r.syncMember == nil {
 		var interval time.Duration
 		for _, pin := range r.pins {
-			interval = max(interval, pin.key.getPacingInterval(readPacingStep))
+			interval = max(interval, pin.key.getPacingInterval(readPacingStep), r.agent.getPassInterval(pin.key).Truncate(time.Millisecond))
 		}
 		//mutation:R1.pacing skip
 		r.startsAt = now.Truncate(interval) + interval
@@ -45,4 +49,46 @@ func (c *keyCache) delayNextWrite(k *keyState) {
 			c.keysToWrite = append(c.keysToWrite, k)
 		}
 	})
+}
+
+// hasManyVersions reports whether a visit of all versions of k is worth sharing or postponing.
+func (a *Agent) hasManyVersions(k *keyState) bool {
+	return len(k.undecided)+len(k.committed) >= a.config.MinIndexedVersions
+}
+
+// getPassInterval returns the least time between two visits of all versions of k for one purpose. The versions grow with the latency of
+// commits, and so does the interval.
+func (a *Agent) getPassInterval(k *keyState) time.Duration {
+	if !a.hasManyVersions(k) {
+		return 0
+	}
+	return min(a.locks.commitLatency/passesPerCommitLatency, time.Duration(len(k.undecided)+len(k.committed))*maxIntervalPerVersion)
+}
+
+// foldPacing postpones the next attempt to fold the versions of a key, after one that left a backlog.
+type foldPacing struct {
+	nextFoldAt   time.Duration
+	hasFoldTimer bool
+}
+
+func (a *Agent) recordFoldPass(k *keyState) {
+	if k.nextFoldAt = 0; len(k.committed) >= maxQuietBacklog {
+		k.nextFoldAt = a.now + a.getPassInterval(k)
+	}
+}
+
+// postponeFolding reports whether k must wait for nextFoldAt. It then counts as changed at that time.
+func (a *Agent) postponeFolding(k *keyState) bool {
+	if a.now >= k.nextFoldAt {
+		return false
+	}
+	if !k.hasFoldTimer {
+		k.hasFoldTimer = true
+		a.scheduleAfter(k.nextFoldAt-a.now, func() {
+			if k.hasFoldTimer = false; len(k.committed) > 0 {
+				a.markChanged(k)
+			}
+		})
+	}
+	return true
 }

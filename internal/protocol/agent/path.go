@@ -99,6 +99,7 @@ const (
 	// Statistics omits the remaining paths until they have run, since they need the cluster version 5.
 	pathCommitOrdered
 	pathOrderRequired
+	pathOrderedByTicket
 	pathRequiredOrderMissed
 	pathBeginEmbedded
 	pathTicketReceived
@@ -109,6 +110,7 @@ const (
 var pathNames = [pathCount]string{
 	pathCommitOrdered:             "N6 commit ordered",
 	pathOrderRequired:             "N7 order required",
+	pathOrderedByTicket:           "N8 Prepare waited for a ticket",
 	pathRequiredOrderMissed:       "N7 unordered attempt aborted",
 	pathBeginEmbedded:             "C12 Begin inside a Prepare",
 	pathTicketReceived:            "N1 ticket received",

@@ -45,7 +45,7 @@ type preImageCollector struct {
 func (a *Agent) waitForPreImage(k *keyState) bool {
 	for _, pin := range a.proposedShard.SnapshotPins {
 		snapshotTs := pin.SnapshotTs
-		if len(k.committed) == 0 || k.committed[len(k.committed)-1].CommitTs <= snapshotTs || k.base.GetTs() > snapshotTs || k.preservedTs >= snapshotTs {
+		if !k.lacksPreImage(pin) {
 			continue
 		}
 		if k.isPreserving {
@@ -177,4 +177,9 @@ func (c *preImageCollector) collectReleasedPins(previousPins []*record.SnapshotP
 		}
 	}
 	c.collectPreImages()
+}
+
+// lacksPreImage reports whether folding the committed versions of k would replace its only copy of the state in the snapshot of pin.
+func (k *keyState) lacksPreImage(pin *record.SnapshotPin) bool {
+	return len(k.committed) > 0 && k.committed[len(k.committed)-1].CommitTs > pin.SnapshotTs && k.base.GetTs() <= pin.SnapshotTs && k.preservedTs < pin.SnapshotTs
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
@@ -35,6 +36,8 @@ type prepareRequest struct {
 	// originTs is that of the reply (V4), and executedTs the clock when the Prepare executed (V5).
 	originTs   hlc.Timestamp
 	executedTs hlc.Timestamp
+	// ticketDeadline is 0 unless the request skips versions because it waits for a ticket (N8).
+	ticketDeadline time.Duration
 	// refusal is the reply if a condition or a limit stopped the request.
 	refusal *message.Message
 	// fullKey is set if its queue has refused the request (Q6).
@@ -64,6 +67,8 @@ func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
 	r.handler = r
 	r.attempt.acceptedPrepareCount++
+	//mutation:C13.expectedDuration skip
+	a.expectDuration(r.attempt, time.Duration(body.ExpectedDurationMs)*time.Millisecond)
 	return &r.request
 }
 
@@ -98,13 +103,13 @@ func (r *prepareRequest) makeProgress() {
 		r.executeKeys()
 	}
 	if r.phase == prepareWriting && r.waitForWrites() {
-		r.startRefresh()
-		//mutation:C2.otherNames skip
-		r.startOrderingRefresh()
+		r.adoptBatchTimestamp()
+		r.chooseTicketWait()
+		r.startRefreshes()
 		r.phase = prepareRefreshing
 	}
-	//mutation:C2.afterWrite true 2 of 2
-	if r.phase == prepareRefreshing && r.waitForRefresh() {
+	//mutation:C2.afterWrite true 2 of 3
+	if r.phase == prepareRefreshing && r.waitForRefresh() && r.waitForOrderTicket() {
 		//mutation:C2.recreated true 2 of 2
 		r.phase, r.isCheckedByWrite = prepareConfirming, r.isCheckedByWrite && !r.hasUnverifiedStatus() // O6
 	}
@@ -149,6 +154,23 @@ func (r *prepareRequest) overlapsTimedOutQuery() bool {
 	return false
 }
 
+// adoptBatchTimestamp lets the Prepares that one CAS has stored share their refresh. A later reading of the clock than refreshTs
+// only makes the request count as one that arrived then.
+func (r *prepareRequest) adoptBatchTimestamp() {
+	for index := range r.keys {
+		if k := r.keys[index].key; r.agent.hasManyVersions(k) {
+			//mutation:C2.batchTs skip
+			r.refreshTs = max(r.refreshTs, k.writeStartedTs)
+		}
+	}
+}
+
+func (r *prepareRequest) startRefreshes() {
+	r.startRefresh()
+	//mutation:C2.otherNames skip
+	r.startOrderingRefresh()
+}
+
 // startRefresh implements C2. It runs after the CAS, when Resolves have decided most versions that
 // preceded the request. A status key on this shard needs no query: every commit timestamp issued for
 // this shard, in any epoch up to this one, is already at or below the clock.
@@ -158,7 +180,7 @@ func (r *prepareRequest) startRefresh() {
 		var shared **refresh
 		//mutation:C2.sharedWholeOnly true 1 of 2
 		if write.Footprint.IsWhole() && r.keys[index].canShareRefresh() {
-			shared = &k.writeRefresh
+			shared = k.writeRefreshes.selectFor(r)
 		}
 		r.awaitVersions(k, &write.Footprint, func(v *version) bool { return r.needsNoRefresh(v) || v.isOverwrittenBy(write, r.refreshTs) }, shared)
 	}
@@ -178,7 +200,7 @@ func (r *prepareRequest) startOrderingRefresh() {
 		}
 		var shared **refresh
 		if key.canShareRefresh() {
-			shared = &key.key.orderingRefresh
+			shared = key.key.orderingRefreshes.selectFor(r)
 		}
 		r.awaitVersions(key.key, &wholeFootprint, func(v *version) bool { return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) }, shared)
 	}
@@ -193,6 +215,16 @@ func (r *prepareRequest) needsNoRefresh(v *version) bool {
 	}
 	//mutation:C2.refresh true
 	return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard
+}
+
+// prepareRefreshes keeps the Prepares with and without a requirement (N7) apart, since they alternate.
+type prepareRefreshes struct{ unordered, ordered *refresh }
+
+func (p *prepareRefreshes) selectFor(r *prepareRequest) **refresh {
+	if r.skippedSequencer == 0 {
+		return &p.unordered
+	}
+	return &p.ordered
 }
 
 // canShareRefresh reports whether no request with the same refreshTs awaits the version of p, which its own request skips.
@@ -354,6 +386,7 @@ func (r *prepareRequest) confirmReply() {
 			reply.BusyKeyIndexes = append(reply.BusyKeyIndexes, uint32(index))
 		} else if key.key.writeRate.isHot(a.now) {
 			reply.HotKeyIndexes = append(reply.HotKeyIndexes, uint32(index))
+			reply.HotWriteRate = max(reply.HotWriteRate, uint32(key.key.writeRate.getRate(a.now)))
 		}
 	}
 	r.confirmBegin(reply)

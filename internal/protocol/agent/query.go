@@ -29,6 +29,8 @@ type query struct {
 	retryCount, redirectCount int
 	// isAcknowledged reports that the status agent has answered IN_PROGRESS since the last retransmission.
 	isAcknowledged bool
+	// wasAcknowledged reports that it has done so at any time.
+	wasAcknowledged bool
 	// isHalfDone reports that the query has been in flight for half of a slow round trip.
 	isHalfDone bool
 }
@@ -229,7 +231,17 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 // isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
 // waiting requests should fail, instead of filling the request table.
 func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
-	return attempt.hasLateQuery() && a.getTimeWithoutReply(attempt) >= (a.config.RequestTimeout+a.getTimeoutExtension())/4
+	if !attempt.hasLateQuery() {
+		return false
+	}
+	minTimeout := (a.config.RequestTimeout + a.getTimeoutExtension()) / 4
+	//mutation:R1.slowStatusShard replace attempt.queryQueue.lastRoundTrip => 0
+	timeout := min(max(roundTripsPerTimeout*attempt.queryQueue.lastRoundTrip, minTimeout), 3*minTimeout)
+	//mutation:R1.acknowledgedQuery false
+	if attempt.queryQueue.inFlight[0].wasAcknowledged {
+		timeout = 3 * minTimeout
+	}
+	return a.getTimeWithoutReply(attempt) >= timeout
 }
 
 // getTimeWithoutReply returns how long attempt, which has a late query, has waited without any reply from its status shard.
@@ -284,7 +296,7 @@ func (a *Agent) handleQueryFailure(id uint64, failure *message.Failure) {
 	switch {
 	case q == nil || a.err != nil:
 	case failure.GetReason() != message.Failure_NOT_OWNER:
-		q.isAcknowledged = true
+		q.isAcknowledged, q.wasAcknowledged = true, true
 	case failure.OwnerNode != 0 && q.redirectCount < maxQueryRedirects:
 		q.redirectCount++
 		a.environment.SendRequest(q.message, false)

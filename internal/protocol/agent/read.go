@@ -244,9 +244,16 @@ func (r *readRequest) awaitOverlappingVersions(isReadAt bool) {
 		}
 		var shared **refresh
 		isSkipped := r.selectIrrelevantVersions(k, r.body.Keys[index])
-		//mutation:R1.sharedWholeOnly true 1 of 3
-		if footprint.IsWhole() && !isReadAt && isSkipped == nil {
-			shared = &k.readRefresh
+		//mutation:R1.sharedWholeOnly true 1 of 2
+		if footprint.IsWhole() && isSkipped == nil {
+			//mutation:R4.wholeRefresh false
+			if r.agent.hasManyVersions(k) {
+				r.awaitWholeKey(k)
+				continue
+			}
+			if !isReadAt {
+				shared = &k.readRefresh
+			}
 		}
 		//mutation:R1.refresh skip
 		r.awaitVersions(k, footprint, isSkipped, shared)
@@ -268,6 +275,7 @@ func (k *keyState) isCertainToExist(snapshotTs hlc.Timestamp) bool {
 // checkHistory reports whether every key still has its state at the read timestamp. If not, a Read
 // starts again and a ReadAt fails (R4, G6). A ReadAt also fails if its state may be outdated (V3).
 func (r *readRequest) checkHistory() bool {
+	r.agent.observeReadTs(r.refreshTs)
 	//mutation:R4.restart false predicate
 	if !slices.ContainsFunc(r.pins, func(pin keyPin) bool { return r.refreshTs < pin.key.base.GetFloorTs() }) && !r.mayOmitAcknowledgedWrite() {
 		return true

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"slices"
+
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -74,17 +76,37 @@ func (r *readRequest) findKnownTicket() sequencer.Ticket {
 		}
 		//mutation:N5.undecided skip
 		undecidedTs = min(undecidedTs, k.findUndecidedTs(footprint, r.agent.flushTs))
-		//mutation:N5.folded skip
-		knownTicket = min(knownTicket, k.base.FindKnownTicket(r.refreshTs, footprint, tickets.GetSequencer()))
-		for _, v := range k.committed {
-			// A selection of no names still reads the existence.
-			if v.CommitTs > r.refreshTs && (v.Footprint.IsWhole() || v.Footprint.Overlaps(footprint)) {
-				//mutation:N5.unfolded skip
-				knownTicket = min(knownTicket, v.Tickets.GetKnownTicket(tickets.GetSequencer()))
-			}
-		}
+		knownTicket = min(knownTicket, k.findKnownTicket(r.refreshTs, footprint, tickets.GetSequencer()))
 	}
 	return min(knownTicket, tickets.FindTicketBefore(undecidedTs))
+}
+
+// findKnownTicket is item.Base.FindKnownTicket, including the committed versions that are not folded.
+func (k *keyState) findKnownTicket(snapshotTs hlc.Timestamp, footprint *item.Footprint, issuer uint64) sequencer.Ticket {
+	var summary *commitSummary
+	//mutation:N5.summaryWholeOnly true
+	if footprint.IsWhole() {
+		summary = k.getSummary(snapshotTs)
+	}
+	//mutation:N5.summaryIssuer replace summary.issuer == issuer => summary.issuer != 0
+	if summary != nil && summary.issuer == issuer {
+		return summary.knownTicket
+	}
+	//mutation:N5.folded replace snapshotTs => hlc.Infinity
+	knownTicket := k.base.FindKnownTicket(snapshotTs, footprint, issuer)
+	for _, v := range slices.Backward(k.committed) {
+		if v.CommitTs <= snapshotTs {
+			break
+		}
+		if v.Footprint.IsWhole() || v.Footprint.Overlaps(footprint) { // A selection of no names still reads the existence.
+			//mutation:N5.unfolded skip
+			knownTicket = min(knownTicket, v.Tickets.GetKnownTicket(issuer))
+		}
+	}
+	if summary != nil {
+		summary.knownTicket, summary.issuer = knownTicket, issuer
+	}
+	return knownTicket
 }
 
 // undecidedBound is the result of findUndecidedTs for the whole key in the Flush with flushTs.

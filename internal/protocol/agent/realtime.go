@@ -19,12 +19,19 @@ func (o *ownership) getWatermark() hlc.Timestamp {
 
 // findOrigin is item.Base.FindOrigin, including the committed versions that are not folded.
 func (k *keyState) findOrigin(snapshotTs hlc.Timestamp) item.Origin {
-	origin := k.base.FindOrigin(snapshotTs)
+	origin, summary := k.base.FindOrigin(snapshotTs), k.getSummary(snapshotTs)
+	if summary != nil && summary.hasOrigin {
+		return summary.origin
+	}
 	for _, v := range k.committed {
-		if v.CommitTs <= snapshotTs {
-			//mutation:V1.unfolded skip
-			origin.AddWrite(v.OriginTs, v.Tickets)
+		if v.CommitTs > snapshotTs {
+			break
 		}
+		//mutation:V1.unfolded skip
+		origin.AddWrite(v.OriginTs, v.Tickets)
+	}
+	if summary != nil {
+		summary.origin, summary.hasOrigin = origin, true
 	}
 	return origin
 }

@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/item"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
+
+const maxWholeRefreshes = 4 * passesPerCommitLatency
 
 // refresh is the wait until some versions of one key are found decided, or undecided at timestamp
 // (C2, R1). A hot key has as many waiting requests as undecided versions, so the requests share
@@ -71,6 +74,29 @@ func (r *keyRequest) awaitVersions(k *keyState, footprint *item.Footprint, isSki
 	}
 }
 
+// awaitWholeKey refreshes all versions of k. It joins the earliest such refresh at or above refreshTs, if there is one (R4).
+func (r *keyRequest) awaitWholeKey(k *keyState) {
+	//mutation:R4.earlierWholeRefresh replace r.refreshTs => 0
+	index, _ := slices.BinarySearchFunc(k.wholeRefreshes, r.refreshTs, func(f *refresh, ts hlc.Timestamp) int { return cmp.Compare(f.timestamp, ts) })
+	if index < len(k.wholeRefreshes) {
+		r.refreshes = append(r.refreshes, k.wholeRefreshes[index])
+		return
+	}
+	var started *refresh
+	if r.awaitVersions(k, &wholeFootprint, nil, &started); started != nil {
+		excessCount := max(len(k.wholeRefreshes)+1-maxWholeRefreshes, 0) // None completes while a status shard is unreachable.
+		k.wholeRefreshes = append(slices.Delete(k.wholeRefreshes, 0, excessCount), started)
+	}
+}
+
+// recordWholeRefresh takes the timestamp of a completed refresh of all versions.
+func (k *keyState) recordWholeRefresh(timestamp hlc.Timestamp) {
+	k.refreshedTs = max(k.refreshedTs, timestamp)
+	for len(k.wholeRefreshes) > 0 && k.wholeRefreshes[0].timestamp < k.refreshedTs {
+		k.wholeRefreshes[0], k.wholeRefreshes = nil, k.wholeRefreshes[1:]
+	}
+}
+
 func (r *keyRequest) addRefresh(k *keyState) *refresh {
 	added := &refresh{key: k, timestamp: r.refreshTs, skippedSequencer: r.skippedSequencer}
 	added.awaited, added.waiters = added.inlineAwaited[:0], added.inlineWaiter[:0]
@@ -118,7 +144,7 @@ func (r *keyRequest) waitForRefresh() bool {
 		}
 		r.newestAwaitedTs = max(r.newestAwaitedTs, f.newestCommitTs)
 		if f.coversKey {
-			f.key.refreshedTs = max(f.key.refreshedTs, f.timestamp)
+			f.key.recordWholeRefresh(f.timestamp)
 		}
 	}
 	return true

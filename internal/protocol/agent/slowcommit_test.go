@@ -66,17 +66,23 @@ func TestHandoverAfterTheRequestedDelayHardlyMovesTheClock(t *testing.T) {
 }
 
 func TestFrequentAbortsPauseTheRequiredOrder(t *testing.T) {
-	for abortPeriod, isPaused := range map[transaction]bool{2 * orderAbortCost: false, orderAbortCost / 2: true} {
-		h := newOrderingHarness(t)
-		t1.sendPrepare(setField("a")).run(h)
-		for index := range transaction(200) {
-			writer := t2 + index
-			if writer.sendPrepare(setField("b"), acceptSequencer).run(h); index%abortPeriod == 0 {
-				writer.sendRetraction().run(h)
-			} else {
-				writer.sendCommit().run(h)
-			}
+	const attemptCount = 200
+	for abortPeriod, isPaused := range map[int]bool{2 * orderAbortCost: false, orderAbortCost / 2: true} {
+		var policy orderPolicy
+		for statusShard := range attemptCount {
+			policy.recordOutcome(statusShard, statusShard%abortPeriod != 0, time.Second)
 		}
-		require.Equal(t, isPaused, h.lastReply.GetPrepareReply().RequiredSequencer == 0, abortPeriod)
+		require.Equal(t, isPaused, policy.isPaused(attemptCount, time.Second), abortPeriod)
 	}
+}
+
+func TestAbortPausesTheRequiredOrderForItsStatusShard(t *testing.T) {
+	h := newOrderingHarness(t)
+	t1.sendPrepare(setField("a")).run(h)
+	t2.sendPrepare(setField("b"), acceptSequencer).run(h)
+	t2.sendRetraction().run(h)
+	t3.sendPrepare(setField("b"), acceptSequencer).run(h)
+	require.Zero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
+	t4.sendPrepare(setField("b"), acceptSequencer, func(request *message.PrepareRequest) { request.Attempt = newLocalAttempt(1) }).run(h)
+	require.NotZero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
 }

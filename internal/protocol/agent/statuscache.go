@@ -56,7 +56,10 @@ func (a *Agent) getStatus(id record.ID) *statusState {
 // evictStatuses drops the records cached for HistoryRetention, and returns its next deadline.
 func (a *Agent) evictStatuses() time.Duration {
 	return a.evictionQueue.popDue(a.now, a.config.HistoryRetention, func(status *statusState) {
-		if status.isBusy {
+		// The commit of a slow attempt would have to rewrite a loaded record first (C6).
+		//mutation:C6.slowAttempt false
+		isAwaited := status.isPending(status.begunAttempt) && a.now < status.begunAt+slowRetentionFactor*a.config.HistoryRetention
+		if status.isBusy || isAwaited {
 			a.evictionQueue.pushValue(status, a.now)
 		} else {
 			a.statuses.removeValue(hashID(status.id), status)

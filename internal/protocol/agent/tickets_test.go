@@ -76,6 +76,21 @@ func TestUnorderedPrepareSharesNoRefreshOfOrderedOne(t *testing.T) {
 	require.Contains(t, h.events, "T2 queried")
 }
 
+func TestPreparesOfTwoSequencersShareNoRefresh(t *testing.T) {
+	h := newHarness(nil)
+	h.prepareBacklog(2, func(transaction) string { return "a" })
+	var shared *refresh
+	refreshTs := h.agent.clock.Tick()
+	startRefresh := func(skippedSequencer uint64) *refresh {
+		r := &keyRequest{request: request{agent: h.agent}, refreshTs: refreshTs, skippedSequencer: skippedSequencer}
+		r.awaitVersions(h.agent.findKey(testKey), &wholeFootprint, nil, &shared)
+		return r.refreshes[0]
+	}
+	first := startRefresh(testSequencer)
+	require.Same(t, first, startRefresh(testSequencer))
+	require.NotSame(t, first, startRefresh(testSequencer+1))
+}
+
 // The writer may use the earlier reply, which requires no order.
 func TestRepeatedPrepareAddsNoRequiredSequencer(t *testing.T) {
 	h := newOrderingHarness(t)

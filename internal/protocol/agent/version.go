@@ -17,7 +17,8 @@ const maxVersionBytes = 20 << 20
 // maxQuietBacklog is the number of unfolded committed versions from which a key asks about their blockers.
 const maxQuietBacklog = 8
 
-// maxCommittedVersions bounds the committed versions of one key that cannot be folded, because each change of the key visits them.
+// maxCommittedVersions bounds the committed versions of one key that cannot be folded, and that follow its newest put or delete.
+// Each CAS stores them, and each read applies them.
 const maxCommittedVersions = 1024
 
 type versionState uint8
@@ -147,6 +148,8 @@ func (k *keyState) insertCommitted(v *version, commitTs hlc.Timestamp) {
 		return cmp.Compare(other.CommitTs, ts)
 	})
 	k.committed = slices.Insert(k.committed, index, v)
+	//mutation:V1.sharedSummary skip
+	k.summary = nil
 	k.countVersion(v, 1)
 }
 
@@ -181,6 +184,10 @@ func (a *Agent) foldVersions(k *keyState) {
 	if a.waitForPreImage(k) {
 		return
 	}
+	//mutation:G4.pacing false
+	if a.postponeFolding(k) {
+		return
+	}
 	a.compactVersions(k)
 	a.foldUnblockedVersions(k)
 	if len(k.committed) > 0 && a.dropOverwrittenOperations(k) {
@@ -190,6 +197,7 @@ func (a *Agent) foldVersions(k *keyState) {
 		a.refreshFoldBlockers(k)
 		a.foldUnblockedVersions(k) // A status key on this shard answers at once.
 	}
+	a.recordFoldPass(k)
 }
 
 func (a *Agent) foldUnblockedVersions(k *keyState) {
@@ -198,12 +206,16 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 	if len(k.committed) > 1 && k.committed[0].Footprint.IsWhole() { // One pass then serves all puts.
 		leastBoundTs = k.findLeastLowerBound()
 	}
-	for _, v := range k.committed {
+	for index, v := range k.committed {
 		isBlocker := func(other *version) bool { return other.blocksFolding(v) }
 		//mutation:G4.undecided false 1 of 3
 		//mutation:G4.order replace unfolded => unfolded[:0]
 		if v.CommitTs >= leastBoundTs && k.hasFoldBlocker(v) || slices.ContainsFunc(unfolded, isBlocker) {
 			a.countPath(pathFoldBlocked)
+			if v.Footprint.IsWhole() { // It blocks all later ones.
+				unfolded = append(unfolded, k.committed[index:]...)
+				break
+			}
 			unfolded = append(unfolded, v)
 			continue
 		}
@@ -212,6 +224,7 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 		k.countVersion(v, -1)
 		a.updateChunks(k, &v.Footprint)
 		a.deferWrite(k)
+		k.hasLargeHistory = k.hasLargeHistory || v.sizeBytes > maxRetainedWriteBytes
 		a.queueTrim(k)
 	}
 	clear(k.committed[len(unfolded):])
@@ -251,14 +264,18 @@ func (a *Agent) refreshFoldBlockers(k *keyState) {
 // getStateAt returns the state of k at snapshotTs, as far as outcomes are known.
 func (k *keyState) getStateAt(snapshotTs hlc.Timestamp, footprint *item.Footprint) item.State {
 	visible := k.committed[:sort.Search(len(k.committed), func(index int) bool { return k.committed[index].CommitTs > snapshotTs })]
-	for index, v := range slices.Backward(visible) {
-		if v.Footprint.IsWhole() { // It replaces the earlier ones.
-			visible = visible[index:]
-			break
+	var buffer [4]*item.Write
+	return k.base.GetStateAt(snapshotTs, appendWrites(buffer[:0], omitReplacedVersions(visible)), footprint)
+}
+
+// omitReplacedVersions returns the suffix of committed that starts with its last put or delete, or else all of it.
+func omitReplacedVersions(committed []*version) []*version {
+	for index, v := range slices.Backward(committed) {
+		if v.Footprint.IsWhole() {
+			return committed[index:]
 		}
 	}
-	var buffer [4]*item.Write
-	return k.base.GetStateAt(snapshotTs, appendWrites(buffer[:0], visible), footprint)
+	return committed
 }
 
 func appendWrites(writes []*item.Write, versions []*version) []*item.Write {

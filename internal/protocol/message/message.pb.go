@@ -2214,9 +2214,11 @@ type PrepareRequest struct {
 	// The reply may have a required_sequencer (N7).
 	AcceptsSequencer bool `protobuf:"varint,25,opt,name=accepts_sequencer,json=acceptsSequencer,proto3" json:"accepts_sequencer,omitempty"`
 	// The attempt's Begin, without the field attempt. The agent may ignore it (C12).
-	Begin         *BeginRequest `protobuf:"bytes,6,opt,name=begin,proto3" json:"begin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Begin *BeginRequest `protobuf:"bytes,6,opt,name=begin,proto3" json:"begin,omitempty"`
+	// How long the writer expects both rounds to take, or 0 if that is short (C13). It affects only timeouts.
+	ExpectedDurationMs uint32 `protobuf:"varint,26,opt,name=expected_duration_ms,json=expectedDurationMs,proto3" json:"expected_duration_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -2331,6 +2333,13 @@ func (x *PrepareRequest) GetBegin() *BeginRequest {
 		return x.Begin
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetExpectedDurationMs() uint32 {
+	if x != nil {
+		return x.ExpectedDurationMs
+	}
+	return 0
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -2549,6 +2558,8 @@ type PrepareReply struct {
 	HotKeyIndexes []uint32 `protobuf:"varint,4,rep,packed,name=hot_key_indexes,json=hotKeyIndexes,proto3" json:"hot_key_indexes,omitempty"`
 	// Indexes of the keys that are written so often that status keys should be on other shards (T3).
 	BusyKeyIndexes []uint32 `protobuf:"varint,5,rep,packed,name=busy_key_indexes,json=busyKeyIndexes,proto3" json:"busy_key_indexes,omitempty"`
+	// The writes per second of the hottest key in hot_key_indexes, or 0 from release 0.4.0.
+	HotWriteRate uint32 `protobuf:"varint,14,opt,name=hot_write_rate,json=hotWriteRate,proto3" json:"hot_write_rate,omitempty"`
 	// At least every originTs above known_ts of the writes that the conditions saw (V4).
 	OriginTs uint64 `protobuf:"fixed64,7,opt,name=origin_ts,json=originTs,proto3" json:"origin_ts,omitempty"`
 	// If not 0, the reply is valid only for a commit that is ordered by this sequencer (N7).
@@ -2624,6 +2635,13 @@ func (x *PrepareReply) GetBusyKeyIndexes() []uint32 {
 		return x.BusyKeyIndexes
 	}
 	return nil
+}
+
+func (x *PrepareReply) GetHotWriteRate() uint32 {
+	if x != nil {
+		return x.HotWriteRate
+	}
+	return 0
 }
 
 func (x *PrepareReply) GetOriginTs() uint64 {
@@ -4360,7 +4378,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\x9b\x04\n" +
+	"operations\"\xcd\x04\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -4378,7 +4396,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"delegation\x12,\n" +
 	"\x12waited_for_backlog\x18\x13 \x01(\bR\x10waitedForBacklog\x12+\n" +
 	"\x11accepts_sequencer\x18\x19 \x01(\bR\x10acceptsSequencer\x126\n" +
-	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestR\x05begin\"Q\n" +
+	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestR\x05begin\x120\n" +
+	"\x14expected_duration_ms\x18\x1a \x01(\rR\x12expectedDurationMs\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -4396,13 +4415,14 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fFailedCondition\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12'\n" +
 	"\x0fcondition_index\x18\x02 \x01(\rR\x0econditionIndex\x12\x19\n" +
-	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xfe\x02\n" +
+	"\bstate_ts\x18\x03 \x01(\x06R\astateTs\"\xa4\x03\n" +
 	"\fPrepareReply\x12N\n" +
 	"\x10failed_condition\x18\x01 \x01(\v2#.jubilee.message.v1.FailedConditionR\x0ffailedCondition\x12\"\n" +
 	"\rmin_commit_ts\x18\x02 \x01(\x06R\vminCommitTs\x12\"\n" +
 	"\rmax_commit_ts\x18\x03 \x01(\x06R\vmaxCommitTs\x12&\n" +
 	"\x0fhot_key_indexes\x18\x04 \x03(\rR\rhotKeyIndexes\x12(\n" +
-	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12\x1b\n" +
+	"\x10busy_key_indexes\x18\x05 \x03(\rR\x0ebusyKeyIndexes\x12$\n" +
+	"\x0ehot_write_rate\x18\x0e \x01(\rR\fhotWriteRate\x12\x1b\n" +
 	"\torigin_ts\x18\a \x01(\x06R\boriginTs\x12-\n" +
 	"\x12required_sequencer\x18\r \x01(\x06R\x11requiredSequencer\x12\x1d\n" +
 	"\n" +

@@ -1898,6 +1898,13 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedDurationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedDurationMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AcceptsSequencer {
 		i--
 		if m.AcceptsSequencer {
@@ -2248,6 +2255,11 @@ func (m *PrepareReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.HotWriteRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotWriteRate))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.RequiredSequencer != 0 {
 		i -= 8
@@ -4799,6 +4811,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 	if m.AcceptsSequencer {
 		n += 3
 	}
+	if m.ExpectedDurationMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedDurationMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4911,6 +4926,9 @@ func (m *PrepareReply) SizeVT() (n int) {
 	}
 	if m.RequiredSequencer != 0 {
 		n += 9
+	}
+	if m.HotWriteRate != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HotWriteRate))
 	}
 	if m.IsWatched {
 		n += 3
@@ -9410,6 +9428,25 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsSequencer = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedDurationMs", wireType)
+			}
+			m.ExpectedDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedDurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10061,6 +10098,25 @@ func (m *PrepareReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequiredSequencer = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotWriteRate", wireType)
+			}
+			m.HotWriteRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HotWriteRate |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWatched", wireType)

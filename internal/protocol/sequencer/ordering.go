@@ -20,6 +20,17 @@ func (m *Member) CanRequireOrder() bool {
 	return m.state.timelyAnswerCount >= minTimelyAnswerCount && m.IsOrdering()
 }
 
+// HasAcceptableDelay reports whether tickets arrive, however late, and whether commits would wait little for them.
+func (m *Member) HasAcceptableDelay() bool {
+	return m.state.sequencer != 0 && m.state.isDelayAcceptable
+}
+
+// GetTicketTimeout returns how long a request should wait at most until the clock passes its ticket.
+func (m *Member) GetTicketTimeout() time.Duration { return 2 * m.state.ticketDelay }
+
+// GetPollInterval returns how often a request should look for a ticket that it awaits.
+func (m *Member) GetPollInterval() time.Duration { return m.config.Link.config.Period / 4 }
+
 func (s *linkState) hasRecentTicket(clockTs hlc.Timestamp) bool {
 	//mutation:N6.outage true
 	return clockTs <= s.getLatestAnswer().ticket+hlc.ConvertDuration(s.lead/2)
@@ -43,7 +54,7 @@ func (m *Member) GetCommitDelay(beginTs, maxCommitTs hlc.Timestamp, waitedDurati
 	if !m.state.hasRecentTicket(m.config.Clock.Read()) {
 		return 0
 	}
-	clock, bounds, delay := m.config.Clock, m.GetCommitBounds(beginTs), m.config.Link.config.Period/4
+	clock, bounds, delay := m.config.Clock, m.GetCommitBounds(beginTs), m.GetPollInterval()
 	if bounds.OriginTicket > clock.Read() {
 		delay = clock.GetTimeUntil(bounds.OriginTicket)
 	} else if bounds.IsOrdered(bounds.Sequencer, clock.Read()+hlc.MaxShardCount) {
@@ -51,7 +62,7 @@ func (m *Member) GetCommitDelay(beginTs, maxCommitTs hlc.Timestamp, waitedDurati
 	}
 	//mutation:N6.timeout false 1 of 3
 	//mutation:N6.maxCommitTs false 3 of 3
-	if waitedDuration+delay > 2*m.state.ticketDelay || maxCommitTs != 0 && clock.Read()+hlc.ConvertDuration(2*delay) > maxCommitTs {
+	if waitedDuration+delay > m.GetTicketTimeout() || maxCommitTs != 0 && clock.Read()+hlc.ConvertDuration(2*delay) > maxCommitTs {
 		return 0
 	}
 	return delay

@@ -275,6 +275,16 @@ func TestDefaultHomeIsTheHottestWrittenKey(t *testing.T) {
 	require.Equal(t, 3, h.writer.NewID(findKey(3), findKey(2)).GetShard(testShardCount))
 }
 
+func TestOneReportOfAWriteRateDecidesTheHomeForAllWriters(t *testing.T) {
+	h := newHarness(t)
+	for _, report := range [][2]uint32{{2, 3000}, {1, 60}, {1, 60}} {
+		h.startCommit(CommitRequest{Writes: newPuts(int(report[0]))})
+		h.replyPrepare(h.sent[len(h.sent)-1], &message.PrepareReply{MinCommitTs: 1, HotKeyIndexes: []uint32{0}, HotWriteRate: report[1]})
+	}
+	h.now += hotKeyLifetime / 2
+	require.Equal(t, 2, New(h.writer.config, h).NewID(findKey(1), findKey(2)).GetShard(testShardCount))
+}
+
 func TestKeyWithHighFieldWriteRateIsTheLastChoiceOfHome(t *testing.T) {
 	h := newHarness(t)
 	h.startCommit(CommitRequest{Writes: newPuts(2)})

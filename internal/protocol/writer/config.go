@@ -42,6 +42,7 @@ type Config struct {
 	ResolveLog *ResolveLog
 	// OverloadTable may be shared by Writers with one origin of elapsed time.
 	OverloadTable *OverloadTable
+	HotKeys       *HotKeyTable
 	LossDetector  *LossDetector
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
 	FindPeer PeerFinder
@@ -79,6 +80,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		SuspectedShards:   make([]atomic.Bool, shardCount),
 		ResolveLog:        newResolveLog(shardCount),
 		OverloadTable:     &OverloadTable{},
+		HotKeys:           &HotKeyTable{},
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
 		MaxTimeout:        time.Second,

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -73,7 +71,7 @@ func (w *Writer) moveID(id record.ID, homeKey string) record.ID {
 func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
 	bestScore := math.MinInt
 	for _, key := range keys {
-		score := 2 * w.hotKeys.getScore(key, w.now)
+		score := 2 * w.config.HotKeys.getScore(key, w.now)
 		if peer, _ := w.config.FindPeer(record.GetKeyShard(key, w.config.ShardCount)); peer.Observer != nil && peer.Observer.IsCongested(w.now) {
 			score-- // Readers of the other keys would wait for that node.
 		}
@@ -82,44 +80,6 @@ func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
 		}
 	}
 	return homeKey
-}
-
-const (
-	hotKeyCapacity = 256
-	hotKeyHalfLife = time.Second
-	// hotReportWeight keeps the score of one report from reaching 0 for two half-lives.
-	hotReportWeight = 4
-	// maxHalfLifeCount keeps the divisor of a score within an int.
-	maxHalfLifeCount = 30
-)
-
-// hotKeyCache counts the agents' recent reports of each hot key, less those of it as a busy list. At
-// hotKeyCapacity it evicts the key that was reported least recently.
-type hotKeyCache struct {
-	scores *simplelru.LRU[string, hotKeyScore]
-}
-
-// hotKeyScore is a count as of one multiple of hotKeyHalfLife.
-type hotKeyScore struct {
-	count  int
-	period time.Duration
-}
-
-func newHotKeyCache() hotKeyCache {
-	scores, _ := simplelru.NewLRU[string, hotKeyScore](hotKeyCapacity, nil) // Fails only for a capacity below 1.
-	return hotKeyCache{scores}
-}
-
-func (c hotKeyCache) getScore(key string, now time.Duration) int {
-	score, isCached := c.scores.Peek(key)
-	if !isCached {
-		return 0
-	}
-	return score.count / (1 << min(now/hotKeyHalfLife-score.period, maxHalfLifeCount))
-}
-
-func (c hotKeyCache) addReport(key string, weight int, now time.Duration) {
-	c.scores.Add(key, hotKeyScore{c.getScore(key, now) + weight, now / hotKeyHalfLife})
 }
 
 // TimeQuery corrects the IDClock by the first reply of up to three shards.

@@ -93,14 +93,16 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 	}
 	latency := w.now - r.measuredFrom
 	w.latency.addSample(min(latency, 2*timeout))
+	serviceTime := min(time.Duration(reply.ServiceTimeMs)*time.Millisecond, latency)
 	if reply.HasWaited {
+		r.peer.agentWait.addSample(min(serviceTime, w.config.MaxTimeout))
 		return LatencySample{}
 	}
+	r.peer.agentWait.addSample(0)
 	r.peer.latency.addSample(min(latency, 2*timeout))
 	if !r.isWrite {
 		r.peer.readMedian.addSample(latency)
 	}
-	serviceTime := min(time.Duration(reply.ServiceTimeMs)*time.Millisecond, latency)
 	return LatencySample{Latency: latency, ServiceTime: serviceTime, RequestBytes: r.byteCount, IsWrite: r.isWrite}
 }
 

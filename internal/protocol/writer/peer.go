@@ -15,6 +15,8 @@ type Peer struct {
 	Observer PeerObserver // May be nil.
 
 	latency latencyEstimator
+	// agentWait is the time that requests have spent in its agents, if they waited there for other shards.
+	agentWait decayingPeak
 	// readMedian covers only the requests of reads.
 	readMedian runningMedian
 	// repliedAt is the time of the latest reply. answeredSentAt is the latest time at which a request
@@ -71,6 +73,15 @@ func (m *runningMedian) addSample(sample time.Duration) {
 	m.setValue(min(max(sample, median-median/16), median+median/16+1))
 }
 
+// decayingPeak rises to each higher sample at once, since a small client has few samples of a node.
+type decayingPeak struct{ atomicDuration }
+
+func (p *decayingPeak) addSample(sample time.Duration) {
+	if peak := p.getValue(); peak > 0 || sample > 0 {
+		p.setValue(max(sample, peak-peak/32-1))
+	}
+}
+
 func (e *latencyEstimator) getTimeout() time.Duration {
 	return 2*e.mean.getValue() + 4*e.deviation.getValue()
 }
@@ -80,6 +91,9 @@ func (e *latencyEstimator) getTimeout() time.Duration {
 func (w *Writer) findPeer(shard int) (*Peer, time.Duration) {
 	peer, expectedReplyInterval := w.config.FindPeer(shard)
 	timeout := max(min(peer.latency.getTimeout(), maxPeerTimeouts*w.config.MaxTimeout), min(w.latency.getTimeout(), w.config.MaxTimeout))
+	// Most requests for a hot key wait for status queries. A copy would only add to the load of its node.
+	//mutation:R1.agentWait skip
+	timeout = max(timeout, peer.latency.median.getValue()+3*peer.agentWait.getValue()/2)
 	return peer, max(timeout, w.config.MinTimeout) + expectedReplyInterval
 }
 

@@ -132,7 +132,7 @@ func TestStatusKeyAvoidsACongestedNode(t *testing.T) {
 	h := newHarness(t)
 	h.observeShard(0).isCongested = true
 	require.Equal(t, 1, h.writer.NewID(findKey(0), findKey(1)).GetShard(testShardCount))
-	h.writer.hotKeys.addReport(findKey(0), hotReportWeight, h.now)
+	h.writer.config.HotKeys.setScore(findKey(0), 1, h.now)
 	require.Equal(t, 0, h.writer.NewID(findKey(1), findKey(0)).GetShard(testShardCount), "a hot key stays the home key")
 }
 

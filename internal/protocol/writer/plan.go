@@ -31,6 +31,10 @@ type planPart struct {
 	byteCount int
 }
 
+func (p planPart) hasConditions() bool {
+	return slices.ContainsFunc(p.keys, func(key *message.KeyPrepare) bool { return len(key.Conditions) > 0 })
+}
+
 // planElement refers to a condition or a write by its index in the request. After buildParts, the
 // condition of a counter bound has the index of its write.
 type planElement struct {

@@ -44,7 +44,6 @@ type Writer struct {
 	// parkedCount includes the blockedCount tasks that poll a blocked key.
 	parkedCount, blockedCount int
 	latency                   latencyEstimator
-	hotKeys                   hotKeyCache
 	// busyIndexes has the keys of the indexes whose latest wide read met a recent write of a referenced item (R8).
 	busyIndexes *simplelru.LRU[string, struct{}]
 	// clockSamples is the last result of sampleAllClocks.
@@ -65,7 +64,6 @@ func New(config Config, environment Environment) *Writer {
 		nextRequestID: config.FirstRequestID,
 		requests:      newRequestTable(config.RequestIDStride),
 		shards:        make([]shardHealth, config.ShardCount),
-		hotKeys:       newHotKeyCache(),
 		pathCounts:    make(map[string]uint64),
 		subscriptions: map[int]*subscription{},
 	}

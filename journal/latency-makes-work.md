@@ -1,0 +1,55 @@
+# The work of a hot key when its commits are slow
+
+Latencies are p50/p99 in ms.
+
+## Problem
+
+[1,000 clients collapsed 400 machines](400-nodes-with-1000-clients.md), beginning at the nodes of the hottest keys. A key's undecided versions are its write rate times the latency.
+Whatever grows with their number, or ends at a fixed time, therefore turns a slow node into a slower one.
+
+## Reproduction
+
+The [latency model](tickets.md#the-model) collapses without any processor cost, once only the nodes of the hot keys are slow:
+
+```sh
+go run ./internal/verify/scalemodel --sample 0.02 --clients 10000 --min-timeout 100ms --cycle 4ms --hop 12ms --warm-up 3s \
+  --slow-node-fraction 0 --hot-nodes-are-slow --slowdown 3
+```
+
+That keeps the hot keys' absolute rates, and 1,020 clients. Without the slowdown, commits take 202/265, about as on 42 machines.
+With hops of 15 ms and a slowdown of 4, a quarter of the calls failed. The top card then got 8,298 Reads per second for its share of 3,100, and answered 680.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **Reads starved in the agent.** Their state was gone before their refresh ended: after 1 s, or at once when G9 dropped a slow version. | 14,000 to 44,000 lost states per second | States last 4 s while reads are slow. A busy key applies G9 only to an unreachable status shard. |
+| **The extra Reads were retransmissions,** not later rounds. A request that waited for a status was no sample of the timeout, and on a hot key nearly all wait. | 885 ReadAts per second, but 3,640 answers "in progress" | The timeout covers the peak of the reported service times. |
+| **1,024 committed puts filled the key,** because a slow refresh kept them from folding. | 5,000 to 11,000 waits for capacity per second | Replaced puts do not count, and the record omits them. |
+| **Each change of the key visited all versions,** and so did each raised Read, each ReadAt, and each Prepare of another cycle. | 3 to 8 million blocked folds per second; 17% of the model's time in folding and 11% in refreshes | Folds and Reads start 16 times per commit latency. Reads join a later refresh, and the Prepares of one CAS share one. |
+| A status record left the cache after 1 s, so its commit needed two CASes. | 4,507 of 4,531 commits | A pending one stays for 4 s. |
+| A slow status shard counted as unreachable after 0.5 s. | 330 per second and real node | Three of its round trips, up to 1.5 s |
+| Guards and orphan timeouts ended live attempts. | 2,000 to 4,000 retries per second | C13 |
+| **The list lost N7.** Its own late tickets or five aborts ended the requirements. One Prepare without a requirement then asked about every version. | 1,338 status queries per second at the list | N8, and pauses by status shard |
+
+## What the model missed
+
+With the changes above, 42 machines still failed 33% of the calls of 1,005 new clients, against 40% before. The profile of a hot card's node was flat, and one such node queued for only 50 ms. It had 8,000 to 17,000 requests in progress all the same.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **Small clients forgot the hot keys.** Each of a client's Writers counted reports with a half-life of 1 s, and wrote a hot card 0.6 times per second. So the card's status keys were on many shards, and its requests waited for the slowest. The model has one Writer per client. | 4,100 refreshes by Prepares per second | Agents report the rate. A client shares one table, whose entries last 10 s. |
+| **Any late query discarded the history** of a key with 512 versions, every 100 ms, by the absorption of G4. | 600 to 2,700 lost states per second, from the first second | It needs an unreachable status shard, and a key that is really filling up. |
+| A status shard that had just become slow counted as unreachable, although it acknowledged the query. | Bursts of 10,000 to 54,000 failed requests per second | It gets 1.5 s. |
+
+Keeping status records for longer first slowed the healthy shards of a node whose other shards had a slow store. Their first rounds then counted in the estimate that turns on N6.
+
+## Safety
+
+- **Omitted versions.** The record is what the absorption of G4 stores: the newest put, all later versions, the undecided ones, and that put's commitTs as the oldest state.
+  A later record may have the omitted ones again, with their outcomes. Each record is complete by itself. A pin that lacks its pre-image prevents the omission, as it prevents folding.
+- **A later refresh.** R4 already accepts a completed refresh of the whole key at or above s. Waiting for one is the same. A Read joins only one at or above its r, which therefore began after its arrival. A reload discards them.
+- **The Prepares of one CAS** use a later reading of the clock, as if they had arrived then.
+- **The summary** of a key's committed writes is discarded with each new one. Folding and trimming keep a write's origin and tickets, so it stays true.
+- **N8.** Let A have the requirement, and be acknowledged before B's Prepare arrived. As in [step 8](tickets.md#safety-argument), commitTs(A) <= known(A), which was issued before that acknowledgment.
+  The ticket after B's arrival is from the same sequencer, so it is higher. B's minCommitTs is above the clock, which has reached that ticket.
+- **C13.** A repeated Prepare with the same content is a retransmission, and each reply is valid alone. The writer keeps its watermarks and the largest minCommitTs, and applies V4 to the new reply.
+  The expected duration changes only timeouts.
