@@ -74,3 +74,8 @@ Cells are segments per second and connection, as data + acknowledgments.
 
 A reply now waits at most 7 ms, which saves about 10 ms per round for 7% more segments on these links. Waiting for the last reply would gain 3 ms more, but needs state per request in the relay.
 Clearing `TCP_QUICKACK` after each read and write changed nothing.
+
+## Clients that are cut off from a zone
+
+The rate limit of searches first applied to each node of such a zone. With 66 local nodes, two clients then resumed after 12 s instead of 7.
+A search now also tries the relay of the latest detour, without a limit. With 36 nodes, cells of 4 and 300 transactions/s, no call failed, and the slowest took about 2.7 s. Each figure is from one run.

@@ -118,6 +118,8 @@ The test now waits until that node serves a shard, and then makes the same asser
 | `TestRequestsGoDirectlyWhileTheRelayLosesThem`, `TestRelayReturnsARequestForANodeThatItDoesNotKnow` | Those requests no longer go directly. They became `TestRequestsTakeTheStandbyWhileTheRelayLosesThem` and `TestNodeIsUnreachableWhileTheRelayRefusesIt`. |
 | `TestStandbyReplacesASilentRelayWithoutADial` | The tolerance is two request intervals instead of one, since the ping also waits for a request. |
 | `TestLargeClusterSearchesOnlyForANodeThatIsStillNeededAfterAFailover` | The usual path is a relay. Late first uses of the node's shards must start no search either. |
+| `TestSlowHandshakesMakeNoDestinationSilent` | A destination no longer has that state. `TestSlowHandshakesCauseNoFurtherDials` keeps its limit on the dials. |
+| `TestSilentRelayAndStandbyAreBothReplaced` | A deadline of 1 s replaces that state too. |
 | `TestReportsOfLostRelaysAreLimited` | It became the test of the shared token bucket. |
 
 ## With [slow hot keys](latency-makes-work.md)

@@ -73,6 +73,8 @@ type detourTable struct {
 	pathCount atomic.Int32
 	paths     sync.Map
 	mutex     sync.Mutex
+	// latestRelay is that of the latest detour, and guarded by mutex. A cut often separates this process from a whole zone.
+	latestRelay topology.NodeID
 }
 
 func (d *detourTable) findPath(node topology.NodeID) *pathState {
@@ -170,6 +172,9 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 		candidates = append(d.drawRelayCandidates(node), node, standby)
 	} else if path.roundCount >= standbyDelayRounds {
 		candidates = append(candidates, standby, d.chooseDistantCandidate(node, path, usual, standby))
+		if path.searchRounds > 0 && d.latestRelay != 0 && !slices.Contains(candidates, d.latestRelay) && d.isConnected(d.latestRelay) {
+			candidates = append(candidates, d.latestRelay)
+		}
 	}
 	for _, candidate := range candidates {
 		if candidate != 0 && candidate != usual && candidate != d.self {
@@ -236,7 +241,9 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isUsualPath, is
 		path.isRefused.Store(false)
 		return true, false
 	case relay == path.relay.Load() || path.relay.Load() == 0 && path.missedRounds > 0 || path.missedRounds > 1:
-		path.missedRounds, path.transferRounds = 0, 0
+		if path.missedRounds, path.transferRounds = 0, 0; relay != node {
+			d.latestRelay = relay
+		}
 		return false, path.relay.Swap(relay) != relay
 	}
 	return false, false

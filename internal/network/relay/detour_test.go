@@ -127,6 +127,24 @@ func TestLargeClusterFindsTheOnlyWorkingPath(t *testing.T) {
 	}
 }
 
+func TestOneSearchServesAWholeZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const zoneNodeCount = 133
+		n := newLargePingNetwork(t)
+		n.isDelivered = func(relay, _ topology.NodeID) bool { return relay > n.cellStandby }
+		for range 3 * time.Second / pingInterval {
+			for node := range topology.NodeID(zoneNodeCount) {
+				n.markNeeded(node + 1)
+			}
+			time.Sleep(pingInterval)
+		}
+		synctest.Wait()
+		for node := range topology.NodeID(zoneNodeCount) {
+			require.NotZero(t, n.getRelay(node+1), "node %d", node+1)
+		}
+	})
+}
+
 // A process that lacks CPU time finds every node silent.
 func TestPingsInALargeClusterFollowTheRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
