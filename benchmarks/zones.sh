@@ -65,6 +65,14 @@ end_fault() {
   for node in $(seq 3 3 "$node_count"); do start_node "$node"; done
 }
 
+# Zone a may stop once every replica of zone c votes, and is near its leader's log.
+print_recovery_time() {
+  local start_ms=$((${EPOCHREALTIME/./} / 1000)) node_ids
+  mapfile -t node_ids < <(seq 1 3 "$node_count")
+  "$binary" node wait-stoppable --timeout "${return_seconds}s" "${node_ids[@]}" >/dev/null 2>&1 || { echo "after $1, the zone has not caught up in $return_seconds s"; return; }
+  echo "after $1, the zone has caught up in $((${EPOCHREALTIME/./} / 1000 - start_ms)) ms"
+}
+
 zones=(c a b) hosts=()
 for node in $(seq "$node_count"); do hosts+=("192.0.2.$((node % 3 ? 1 : 2)):$((7000 + node))@${zones[node % 3]}"); done
 "$binary" init --output-dir "$directory/cluster" --storage-hosts "$(join_words "${hosts[@]}")" --shards "${SHARD_COUNT:-$((5 * node_count))}" >/dev/null
@@ -85,6 +93,7 @@ for fault in "${faults[@]}"; do
   start_fault "$fault"
   sleep "$fault_seconds"
   end_fault
+  print_recovery_time "$fault" &
   sleep "$return_seconds"
 done
 wait $bench_pid || tail -3 "$directory/bench.log" >&2
