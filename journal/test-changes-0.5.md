@@ -124,4 +124,4 @@ The test now waits until that node serves a shard, and then makes the same asser
 
 ## With [slow hot keys](latency-makes-work.md)
 
-`TestFrequentAbortsPauseTheRequiredOrder` gives its attempts distinct status shards, since one abort now pauses its own status shard. The rates are the same.
+`TestFrequentAbortsPauseTheRequiredOrder` gives its attempts distinct status shards, since each status shard now has its own pause too. The rates are the same.

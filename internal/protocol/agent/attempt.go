@@ -170,7 +170,7 @@ func (a *Agent) endAttempt(attempt *attemptState, commitTs hlc.Timestamp) {
 		a.wakeTask(&r.task)
 	}
 	if attempt.requiredSequencer != 0 {
-		a.orderPolicy.requiredCount--
+		a.orderPolicy.countRequirement(attempt.statusShard, -1)
 	}
 	attempt.isEnded, attempt.versions = true, resetSlice(attempt.versions)
 	a.reviewQueue.removeValue(attempt.reviewNumber)

@@ -94,7 +94,7 @@ func (r *prepareRequest) chooseSequencer() {
 	if r.body.AcceptsSequencer && isNew && isPromising && slices.ContainsFunc(r.pins, isContended) {
 		r.agent.countPath(pathOrderRequired)
 		attempt.requiredSequencer = tickets.GetSequencer()
-		r.agent.orderPolicy.requiredCount++
+		r.agent.orderPolicy.countRequirement(attempt.statusShard, 1)
 	}
 	r.skippedSequencer, r.ticketDeadline = attempt.requiredSequencer, 0
 }
@@ -121,7 +121,7 @@ func (r *prepareRequest) writesBusyList() bool {
 // chooseTicketWait lets a Prepare without a requirement wait for a ticket, instead of refreshing many versions that have one (N8).
 func (r *prepareRequest) chooseTicketWait() {
 	a := r.agent
-	isWorthwhile := a.orderPolicy.requiredCount > a.config.MinIndexedVersions/4 && r.writesBusyList()
+	isWorthwhile := a.orderPolicy.total.requiredCount > a.config.MinIndexedVersions/4 && r.writesBusyList()
 	//mutation:N8.wait false
 	if r.skippedSequencer == 0 && isWorthwhile && a.tickets.HasAcceptableDelay() {
 		r.skippedSequencer = a.tickets.GetSequencer()

@@ -5,42 +5,63 @@ import "time"
 const (
 	// An aborted attempt repeats all its requests, which costs as much as orderAbortCost saved refreshes.
 	orderAbortCost = 16
-	// The debt may be that of minToleratedAborts, and of one in attemptsPerToleratedAbort of the undecided attempts.
-	minToleratedAborts, attemptsPerToleratedAbort = 4, 4
-	orderPause                                    = 10 * time.Second
+	// A debt may be that of a few aborts, and of one in attemptsPerToleratedAbort of the undecided attempts.
+	toleratedAborts, toleratedAbortsPerShard, attemptsPerToleratedAbort = 4, 1, 4
+	orderPause                                                          = 10 * time.Second
 )
 
-// orderPolicy pauses the requirements of N7 that abort attempts: for one status shard after one abort, and for all after too many.
+// orderPolicy pauses the requirements of N7 while they abort too many attempts, of one status shard or of all.
 // The tickets of the status shard's node decide that, so an agent cannot tell from its own. It affects only progress.
 // journal/many-clients-at-full-load.md and journal/latency-makes-work.md have the measurements.
 type orderPolicy struct {
+	total orderAccount
+	// byShard omits the status shards whose account is zero.
+	byShard map[int]orderAccount
+}
+
+type orderAccount struct {
 	debt        int
 	pausedUntil time.Duration
-	// pausedShards holds the end of the pause by status shard.
-	pausedShards map[int]time.Duration
 	// requiredCount counts the undecided attempts with a requirement.
 	requiredCount int
 }
 
-func (p *orderPolicy) isPaused(statusShard int, now time.Duration) bool {
-	//mutation:N7.pausedShard false 2 of 2
-	return now < p.pausedUntil || now < p.pausedShards[statusShard]
+func (c *orderAccount) recordOutcome(isCommitted bool, toleratedCount int, now time.Duration) {
+	if isCommitted {
+		c.debt = max(c.debt-1, 0)
+	} else if c.debt += orderAbortCost; c.debt > orderAbortCost*(toleratedCount+c.requiredCount/attemptsPerToleratedAbort) {
+		c.debt, c.pausedUntil = 0, now+orderPause
+	}
 }
 
-// recordOutcome takes the outcome of an attempt that has a requirement of this agent.
-func (p *orderPolicy) recordOutcome(statusShard int, isCommitted bool, now time.Duration) {
-	if isCommitted {
-		p.debt = max(p.debt-1, 0)
-		return
+func (p *orderPolicy) isPaused(statusShard int, now time.Duration) bool {
+	//mutation:N7.pausedShard false 2 of 2
+	return now < p.total.pausedUntil || now < p.byShard[statusShard].pausedUntil
+}
+
+func (p *orderPolicy) storeAccount(statusShard int, account orderAccount) {
+	if p.byShard == nil {
+		p.byShard = map[int]orderAccount{}
 	}
+	if p.byShard[statusShard] = account; account == (orderAccount{}) {
+		delete(p.byShard, statusShard)
+	}
+}
+
+// countRequirement takes 1 when an attempt gets a requirement of this agent, and -1 when that attempt ends.
+func (p *orderPolicy) countRequirement(statusShard, delta int) {
+	account := p.byShard[statusShard]
+	account.requiredCount, p.total.requiredCount = account.requiredCount+delta, p.total.requiredCount+delta
+	p.storeAccount(statusShard, account)
+}
+
+// recordOutcome takes the outcome of such an attempt.
+func (p *orderPolicy) recordOutcome(statusShard int, isCommitted bool, now time.Duration) {
 	if p.isPaused(statusShard, now) {
 		return
 	}
-	if p.pausedShards == nil {
-		p.pausedShards = map[int]time.Duration{}
-	}
-	p.pausedShards[statusShard] = now + orderPause
-	if p.debt += orderAbortCost; p.debt > orderAbortCost*(minToleratedAborts+p.requiredCount/attemptsPerToleratedAbort) {
-		p.debt, p.pausedUntil, p.pausedShards = 0, now+orderPause, nil
-	}
+	account := p.byShard[statusShard]
+	account.recordOutcome(isCommitted, toleratedAbortsPerShard, now)
+	p.storeAccount(statusShard, account)
+	p.total.recordOutcome(isCommitted, toleratedAborts, now)
 }

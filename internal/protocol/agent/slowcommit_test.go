@@ -76,11 +76,14 @@ func TestFrequentAbortsPauseTheRequiredOrder(t *testing.T) {
 	}
 }
 
-func TestAbortPausesTheRequiredOrderForItsStatusShard(t *testing.T) {
+func TestAbortsPauseTheRequiredOrderForTheirStatusShard(t *testing.T) {
 	h := newOrderingHarness(t)
 	t1.sendPrepare(setField("a")).run(h)
-	t2.sendPrepare(setField("b"), acceptSequencer).run(h)
-	t2.sendRetraction().run(h)
+	for _, writer := range []transaction{t2, t5} {
+		writer.sendPrepare(setField("b"), acceptSequencer).run(h)
+		require.NotZero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
+		writer.sendRetraction().run(h)
+	}
 	t3.sendPrepare(setField("b"), acceptSequencer).run(h)
 	require.Zero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
 	t4.sendPrepare(setField("b"), acceptSequencer, func(request *message.PrepareRequest) { request.Attempt = newLocalAttempt(1) }).run(h)

@@ -63,7 +63,7 @@ var ticketMutations = []mutation{
 	{name: "N7.twoSequencers", detector: "TestTwoRequiredSequencersCauseUnorderedRetry", testPackage: writerPackage},
 	{name: "N7.unorderedPrepare", detector: "TestOnlyTwoRequiredOrdersReplaceRefresh", testPackage: agentPackage},
 	{name: "N7.unorderedVersion", detector: "TestOnlyTwoRequiredOrdersReplaceRefresh", testPackage: agentPackage},
-	{name: "N7.pausedShard", detector: "TestAbortPausesTheRequiredOrderForItsStatusShard", testPackage: agentPackage},
+	{name: "N7.pausedShard", detector: "TestAbortsPauseTheRequiredOrderForTheirStatusShard", testPackage: agentPackage},
 	{name: "N7.busyKey", detector: "TestBusyListRequiresOrderDespiteItsOwnLateTickets", testPackage: agentPackage},
 	{name: "N8.wait", detector: "TestUnorderedPrepareOfBusyListWaitsForTicket", testPackage: agentPackage},
 	{name: "N8.earlierTicket", detector: "TestUnorderedPrepareOfBusyListWaitsForTicket", testPackage: agentPackage},
