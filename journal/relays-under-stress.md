@@ -73,6 +73,7 @@ Cells are segments per second and connection, as data + acknowledgments.
 | 1; 0 | 47 + 6 | 34 + 10 | 96 | 1 |
 
 A reply now waits at most 7 ms, which saves about 10 ms per round for 7% more segments on these links. Waiting for the last reply would gain 3 ms more, but needs state per request in the relay.
+A small cluster keeps the 20 ms, since all replies of a round share one link there: with 1,000 saturating clients on three nodes, 7 ms took a node from about 4,000 to 5,100 writes per second to clients, at a lower throughput (one run each, on a busy host).
 Clearing `TCP_QUICKACK` after each read and write changed nothing.
 
 ## Clients that are cut off from a zone

@@ -263,6 +263,11 @@ func TestBatchDelayNeedsABusyRelayWithManyClients(t *testing.T) {
 	require.Equal(t, maxBatchDelay, measureLoad(undelayedPeriod, 200, true).getBatchDelay())
 }
 
+func TestRepliesWaitLessInAClusterWithCells(t *testing.T) {
+	require.Equal(t, maxBatchDelay, worstLoad.getReplyDelay(false))
+	require.Equal(t, 7*time.Millisecond, worstLoad.getReplyDelay(true))
+}
+
 func TestFramesOfAllRelaysWaitForCommonTicks(t *testing.T) {
 	const resolveDelay = 4 * time.Millisecond
 	for relayLoad := range slowFlag {

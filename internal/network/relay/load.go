@@ -47,8 +47,14 @@ var batchDelays = func() (delays [slowFlag]time.Duration) {
 // getBatchDelay returns about how long a client's frame to a relay with this load waits to share a packet.
 func (l load) getBatchDelay() time.Duration { return batchDelays[l&^slowFlag] }
 
-// getReplyDelay returns how long a frame to a client waits in a relay with this load.
-func (l load) getReplyDelay() time.Duration { return l.getBatchDelay() * replyDelayPercent / 100 }
+// getReplyDelay returns how long a frame to a client waits in a relay with this load. Without other cells, all replies
+// of a round pass this relay, so the full wait pays.
+func (l load) getReplyDelay(hasOtherCells bool) time.Duration {
+	if hasOtherCells {
+		return l.getBatchDelay() * replyDelayPercent / 100
+	}
+	return l.getBatchDelay()
+}
 
 // getTickDelay returns how long a client's frame to a relay with this load waits. maxDelay is what it may wait anyway.
 // All links of a client write at common ticks, so the requests of a round share one wait and one wake-up. The periods

@@ -94,7 +94,7 @@ func (s *Server) forwardRequest(origin *transport.Connection, received *envelope
 func (s *Server) returnReply(destination *transport.Connection, received *envelope) {
 	if origin := s.config.Transport.GetConnection(uint64(received.address)); origin != nil {
 		received.hop, received.address, received.relayLoad = hopReply, destination.GetPeer().NodeID, s.meter.getLoad()
-		sendToOrigin(origin, received)
+		s.sendToOrigin(origin, received)
 	}
 }
 
@@ -102,10 +102,10 @@ func isClient(connection *transport.Connection) bool {
 	return connection.GetPeer().Role != credentials.RoleStorage
 }
 
-func sendToOrigin(origin *transport.Connection, reply *envelope) {
+func (s *Server) sendToOrigin(origin *transport.Connection, reply *envelope) {
 	var maxDelay time.Duration
 	if isClient(origin) {
-		maxDelay = reply.relayLoad.getReplyDelay()
+		maxDelay = reply.relayLoad.getReplyDelay(len(s.grid.Load().cells) > 0)
 	}
 	sendEnvelope(origin, reply, maxDelay)
 }
@@ -122,7 +122,7 @@ func (s *Server) SendReply(returnAddress uint64, reply *message.Message) {
 	sent := &envelope{hop: hopReturn, address: uint32(returnAddress & maxConnectionID), destinationLoad: s.meter.getLoad(), decoded: reply}
 	if sent.address == 0 {
 		sent.hop, sent.address, sent.relayLoad = hopReply, s.config.Self, sent.destinationLoad
-		sendToOrigin(connection, sent)
+		s.sendToOrigin(connection, sent)
 	} else {
 		sendEnvelope(connection, sent, 0)
 	}
