@@ -25,12 +25,14 @@ A hot shard leaves a slow machine only if its delay is about 16 times a peer's, 
 ## On 42 machines
 
 The first version ran once, beside the unchanged build, with 1,005 new clients and four keys at their full rates. **It did not prevent the collapse:** 47% of the calls failed, against 40%.
-One hot node kept only its hot shard from the third second on, and its agent alone still used a whole core. So [the agent's work](400-nodes-with-1000-clients.md#how-the-overload-begins) is the cause, and leaders only add to it. The logs showed two defects:
+One hot node kept only its hot shard from the third second on, and its agent alone still used a whole core. So [the agent's work](400-nodes-with-1000-clients.md#how-the-overload-begins) is the cause, and leaders only add to it. The logs showed these defects:
 
 | Defect | Change |
 |---|---|
 | A node with two busy shards moved the hotter one, to a peer whose report was from before the load. That peer then led six shards. | A hot node keeps its busiest shard. |
 | Two nodes of one group had a hot shard each. "Hot" meant far above *every* peer, so neither was, and they moved their shards after 4 and 4.5 s. | A busy node is hot if one shard has a third of its rate. |
+| In a later run with a zone's power loss, three ordinary nodes moved a shard within 2 s, on rates that included the backlog. | Without a hot shard, the sum stays zero for 4 s after a node has gained a shard. |
+| A node with a delay of 11 ms moved four shards to a hot node with 2 ms, which passed them on. | A hot recipient counts as 50 ms slower. |
 
 The round trips of hot nodes exceeded the least by only 20 to 50 ms while their shards reported 400 to 600 ms: a long agent runs beside the loop. So the rate, not the delay, must trigger these moves.
 

@@ -30,13 +30,15 @@ func startBusyCluster(t *testing.T, shardCount int, adjustments ...func(*Config)
 			}
 		}
 	}()
-	advanceClock(t, quietPeriod)
+	advanceClock(t, quietPeriod+returnMeasurementTicks*testTick)
 	return c
 }
 
 func TestSilenceOfASaturatedLeaderCausesAnElectionOnlyLater(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		c := startBusyCluster(t, 1)
+		c := startBusyCluster(t, 1, func(config *Config) { // No handover off the slow links raises the term during the first silence.
+			config.OnHandoverPlanned, config.IsReadyForHandover = func(int) {}, func(int) bool { return false }
+		})
 		var isSaturated atomic.Bool
 		c.network.setFilter(func(sent sentMessage) bool {
 			if isSaturated.Load() {

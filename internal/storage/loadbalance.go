@@ -162,7 +162,7 @@ func (b *loadBalancer) sampleDelay() (minDelay time.Duration, peers []*nodeLoad)
 		case b.incarnation.tickCount > s.receiveTick+heartbeatTicks: // The timeout of a silence is constant.
 		case b.isIdleWith(&s.peerLoad):
 			s.grace = electionGrace{}
-		case delay != 0:
+		default:
 			s.grace.addDelay(delay, b.incarnation.config.TickInterval)
 		}
 		if delay == 0 {

@@ -144,7 +144,7 @@ func TestLeadersReturnInSpacedStepsToAPeerThatHasJustCaughtUp(t *testing.T) {
 			inc.tickCount += loadSampleTicks
 			s.observeLoad(&storagepb.Frame{IsEligible: true})
 			for _, sampled := range []*loadPolicy{&policy, &busyPolicy} {
-				sampled.addSample(loadSample{loadPoint{requestRate: 10_000}, 10_000, 1000}, []*nodeLoad{&s.peerLoad, otherSurvivor})
+				sampled.addSample(loadSample{loadPoint: loadPoint{requestRate: 10_000}, latestRate: 10_000}, []*nodeLoad{&s.peerLoad, otherSurvivor})
 			}
 			move := leaderMove{shardRate: 1000, recipient: &s.peerLoad}
 			if busyPolicy.reducesPeakLoad(move) {

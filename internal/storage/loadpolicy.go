@@ -47,6 +47,8 @@ const (
 	minBusyImbalance, minBusySamples = 4.0, 3
 	// A busy node is hot if one shard has minHotShardShare of its rate.
 	minHotShardShare = 1.0 / 3
+	// hotAgentDelay is added to the delay of a hot node, whose links do not show the queue of its agent.
+	hotAgentDelay = 50 * time.Millisecond
 	// minMovedShare is the share of a busy node's rate below which a shard does not repay a handover.
 	minMovedShare = 0.02
 	// idleShare of Config.MinBalancedRate is the rate of two nodes together below which their shards stay with the
@@ -68,10 +70,13 @@ type loadSample struct {
 	loadPoint
 	// latestRate is that of this interval. maxShardRate is the average of the busiest shard.
 	latestRate, maxShardRate float64
+	// hasNewShard means that a rate may include the backlog of a failover.
+	hasNewShard bool
 }
 
 func (s *loadSample) addShard(rate shardRate) {
 	s.requestRate, s.latestRate, s.maxShardRate = s.requestRate+rate.average, s.latestRate+rate.latest, max(s.maxShardRate, rate.average)
+	s.hasNewShard = s.hasNewShard || rate.sampleCount <= rateWindowSamples
 }
 
 // nodeLoad is what a node tells its peers in each frame.
@@ -154,13 +159,14 @@ func (p *loadPolicy) updateImbalance(sample loadSample, peers []*nodeLoad) {
 		}
 	}
 	excess := sample.latestRate/max(minPeerRate, 1) - 1/maxRecipientShare
-	isMeasuringStep := p.moveSample != 0 && p.sampleCount <= p.moveSample+stepIntervalSamples && !p.isHot
-	if isMeasuringStep || max(p.requestRate, sample.latestRate) < p.minRate {
+	p.maxShardRate = sample.maxShardRate
+	hasHotShard := p.maxShardRate >= max(p.minRate, minHotShardShare*p.requestRate)
+	isSettling := sample.hasNewShard || p.moveSample != 0 && p.sampleCount <= p.moveSample+stepIntervalSamples
+	if isSettling && !hasHotShard || max(p.requestRate, sample.latestRate) < p.minRate {
 		excess = -minBusyImbalance
 	}
 	p.imbalance = min(max(p.imbalance+min(excess, minBusyImbalance/minBusySamples), 0), minBusyImbalance)
-	p.maxShardRate = sample.maxShardRate
-	p.isHot = (p.isHot || p.isBusy()) && p.maxShardRate >= max(p.minRate, minHotShardShare*p.requestRate) && minPeerRate < p.requestRate
+	p.isHot = (p.isHot || p.isBusy()) && hasHotShard && slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.requestRate < p.requestRate })
 }
 
 func (p *loadPolicy) isBusy() bool {
@@ -197,6 +203,9 @@ func (p *loadPolicy) predictDelay(move leaderMove) time.Duration {
 	peer, baseRate := move.recipient, idleShare*p.minRate
 	growth := (baseRate + move.getRecipientRate()) / max(baseRate+peer.requestRate, 1)
 	delay := time.Duration(growth * growth * float64(peer.delay))
+	if isPeerHot := peer.isEligible && !peer.acceptsLeaders && peer.slowPoint.delay == 0; isPeerHot {
+		return delay + hotAgentDelay
+	}
 	if move.getRecipientRate() >= maxRecipientShare*peer.slowPoint.requestRate {
 		return max(delay, peer.slowPoint.delay)
 	}

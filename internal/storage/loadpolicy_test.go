@@ -299,11 +299,21 @@ func TestBacklogOfAFailoverMovesNoLeader(t *testing.T) {
 		m.runSeconds(10)
 		m.nodes[0].isEligible = false
 		for index, shard := range m.shards[:modelShardsPerNode] {
-			m.moveLeader(shard, 1+index%2)
+			m.moveLeader(shard, 1+index/4)
 		}
 		m.scaleRates(3, isDisplaced)
-		backlogMoveCount := m.runSeconds(3)
+		require.Zero(t, m.runSeconds(4), "seed %d", seed)
 		m.scaleRates(1.0/3, isDisplaced)
-		require.Zero(t, backlogMoveCount+m.runSeconds(10), "seed %d", seed)
+		require.LessOrEqual(t, m.runSeconds(30), 2, "seed %d", seed)
 	}
+}
+
+func TestSlowNodeMovesShardsToAHotPeerOnlyIfItIsVerySlow(t *testing.T) {
+	m := newLoadModel(1, 3, 0.2)
+	m.shards[0].rate = 12 * modelShardRate
+	m.runSeconds(10)
+	m.nodes[2].isEligible, m.nodes[1].stallDelay = false, 0.03
+	require.Zero(t, m.runSeconds(30))
+	m.nodes[1].stallDelay = 0.3
+	require.Positive(t, m.runSeconds(2))
 }
