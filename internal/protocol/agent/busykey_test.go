@@ -212,6 +212,18 @@ func TestSlowReadExtendsHistoryOfSmallWrites(t *testing.T) {
 	}
 }
 
+func TestSmallWriteOverLargeValueKeepsHistoryShort(t *testing.T) {
+	h := newHarness(nil)
+	t1.sendPrepare(putValue(string(make([]byte, maxRetainedWriteBytes)))).run(h)
+	t1.sendCommit().run(h)
+	h.advanceTime(3 * h.agent.config.HistoryRetention)
+	k := h.agent.findKey(testKey)
+	require.False(t, k.hasLargeHistory)
+	t2.sendPrepare(putValue("")).run(h)
+	t2.sendCommit().run(h)
+	require.True(t, k.hasLargeHistory)
+}
+
 func TestSlowCommitNeedsOneCAS(t *testing.T) {
 	h := newHarness(nil)
 	h.sendBegin()

@@ -117,7 +117,7 @@ type residency struct {
 	// isCollected reports that the last CAS deleted the tombstone. The key is then evicted once idle.
 	isCollected                              bool
 	isChanged, isRewriteQueued, isTrimQueued bool
-	// hasLargeHistory reports that a write above maxRetainedWriteBytes was folded since the history was last empty.
+	// hasLargeHistory reports that a write may have replaced more than maxRetainedWriteBytes since the history was last empty.
 	hasLargeHistory bool
 }
 

@@ -13,7 +13,7 @@ const (
 	slowRetentionFactor = 4
 	// slowReadRetentions is how long after a slow read that applies, in units of HistoryRetention.
 	slowReadRetentions = 10
-	// maxRetainedWriteBytes bounds the writes of a key whose history is extended. No budget covers that memory.
+	// maxRetainedWriteBytes bounds what each write replaces in a key whose history is extended. No budget covers that memory.
 	maxRetainedWriteBytes = 4 << 10
 )
 
@@ -23,6 +23,15 @@ func (c *keyCache) observeReadTs(readTs hlc.Timestamp) {
 		//mutation:R4.slowReads skip
 		c.hasSlowReadsUntil = c.now + slowReadRetentions*c.config.HistoryRetention
 	}
+}
+
+// foldVersion moves what v replaces into the history. That is at most the size of v, plus the decrease of the item.
+func (k *keyState) foldVersion(v *version, now time.Duration) {
+	measureItem := func() int { return k.base.GetItem().GetValueBytes() + k.base.GetItem().SumEntryBytes() }
+	previousBytes := measureItem()
+	k.base.Fold(&v.Write, now)
+	//mutation:R4.replacedBytes replace previousBytes-measureItem() => previousBytes*0
+	k.hasLargeHistory = k.hasLargeHistory || v.sizeBytes+max(previousBytes-measureItem(), 0) > maxRetainedWriteBytes
 }
 
 // queueTrim schedules the removal of the key's old states.

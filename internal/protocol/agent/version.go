@@ -219,12 +219,11 @@ func (a *Agent) foldUnblockedVersions(k *keyState) {
 			unfolded = append(unfolded, v)
 			continue
 		}
-		k.base.Fold(&v.Write, a.now)
+		k.foldVersion(v, a.now)
 		a.largestItem.recordWrite(k.key, k.base.GetItem(), a.now)
 		k.countVersion(v, -1)
 		a.updateChunks(k, &v.Footprint)
 		a.deferWrite(k)
-		k.hasLargeHistory = k.hasLargeHistory || v.sizeBytes > maxRetainedWriteBytes
 		a.queueTrim(k)
 	}
 	clear(k.committed[len(unfolded):])

@@ -353,6 +353,9 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 	//mutation:V2.readAt replace r.writer.recordOrigin(view, result.OriginTs, reply) => if snapshotTs == 0 { r.writer.recordOrigin(view, result.OriginTs, reply) }
 	r.writer.recordOrigin(view, result.OriginTs, reply)
 	s.newestWriteTs, r.hasOrderingShard = max(s.newestWriteTs, result.MinSnapshotTs), r.hasOrderingShard || result.IsOrdering
+	if result.IsOrdering {
+		r.writer.expectsOrderingUntil = r.writer.now + 2*maxTicketGap
+	}
 	if snapshotTs == 0 {
 		//mutation:R4.minSnapshotTs replace max(s.timestamp, result.MinSnapshotTs) => s.timestamp
 		view.readTs, s.timestamp = min(view.readTs, result.ReadTs), max(s.timestamp, result.MinSnapshotTs)

@@ -17,6 +17,8 @@ const (
 	ticketRoundFactor = 3
 	// maxUnorderedDuration limits those further rounds while commits are not ordered. Slow rounds then seldom succeed.
 	maxUnorderedDuration = 400 * time.Millisecond
+	// maxTicketGap is how long a read waits for ordered commits to resume. A synchronized round would pause a hot key just when it is slow.
+	maxTicketGap = 1500 * time.Millisecond
 )
 
 func (w *Writer) usesTickets() bool { return w.config.VersionGate.PermitsFeature(sequencer.Feature) }
@@ -118,6 +120,10 @@ func (r *Read) getMaxOrdinaryRounds() int {
 	//mutation:N5.orderedRounds false 3 of 3
 	if r.snapshot.getSequencer() != 0 && (r.writer.now-r.startedAt < maxUnorderedDuration || r.hasOrderingShard) {
 		return ticketRoundFactor * r.writer.config.MaxOrdinaryRounds
+	}
+	//mutation:N5.ticketGap false
+	if w := r.writer; w.now < w.expectsOrderingUntil && w.now-r.startedAt < maxTicketGap {
+		return ticketRoundFactor * w.config.MaxOrdinaryRounds
 	}
 	return r.writer.config.MaxOrdinaryRounds
 }

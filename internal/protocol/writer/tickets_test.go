@@ -137,3 +137,27 @@ func TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets(t *testing.T) {
 		})
 	}
 }
+
+func TestReadIsSynchronizedLaterJustAfterTicketsHaveStopped(t *testing.T) {
+	const roundDuration = maxTicketGap / 5
+	for gap, expectedRounds := range map[time.Duration]int{0: 6, 2 * maxTicketGap: 4} {
+		h := newHarness(t)
+		h.writer.config.MinTimeout = time.Second
+		replyToAll := func(reply *message.ReadReply) {
+			requests := h.sent
+			h.sent, reply.States = nil, []*message.KeyState{{}}
+			for _, request := range requests {
+				h.sendReply(request, &message.Message{Body: &message.Message_ReadReply{ReadReply: reply}})
+			}
+		}
+		h.startRead(0)
+		replyToAll(&message.ReadReply{IsOrdering: true})
+		h.advanceTime(gap)
+		read := h.startRead(0, 1)
+		for round := uint64(1); h.sent[0].GetRead().SyncMember == nil; round++ {
+			h.advanceTime(roundDuration)
+			replyToAll(&message.ReadReply{ReadTs: 20, OriginTs: round})
+		}
+		require.Equal(t, expectedRounds, read.Result.RoundCount, gap)
+	}
+}

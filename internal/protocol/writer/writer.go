@@ -51,7 +51,9 @@ type Writer struct {
 	// watermarkRefresh is the one in progress, or nil. The next sends nothing before nextRefreshAt.
 	watermarkRefresh *watermarkRefresh
 	nextRefreshAt    time.Duration
-	pathCounts       map[string]uint64
+	// expectsOrderingUntil is shortly after the latest reply of a shard that orders commits (N5).
+	expectsOrderingUntil time.Duration
+	pathCounts           map[string]uint64
 	// subscriptions holds those of the shards with a watch, by shard.
 	subscriptions map[int]*subscription
 }

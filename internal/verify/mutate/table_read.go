@@ -45,6 +45,7 @@ var readMutations = []mutation{
 	{name: "R1.slowStatusShard", detector: "TestSlowStatusShardCountsAsUnreachableLater", testPackage: agentPackage},
 	{name: "R1.agentWait", detector: "TestWaitInAgentLengthensTimeoutsAtOnce", testPackage: writerPackage},
 	{name: "R1.acknowledgedQuery", detector: "TestStatusShardThatAcknowledgesQueryCountsAsUnreachableLater", testPackage: agentPackage},
+	{name: "R4.replacedBytes", detector: "TestSmallWriteOverLargeValueKeepsHistoryShort", testPackage: agentPackage},
 	{name: "R1.pacing", detector: "TestBacklogPacesReadsAndWrites", testPackage: agentPackage},
 	{name: "R1.indexOmitsWhole", detector: "TestVersionIndexEqualsScan", testPackage: agentPackage},
 	{name: "R1.reducedIndex", detector: "TestVersionIndexEqualsScan", testPackage: agentPackage},

@@ -41,6 +41,7 @@ var ticketMutations = []mutation{
 	{name: "N5.readTs", detector: "tickets"},
 	{name: "N5.sameShard", detector: "TestTicketsDecideSecondRound", testPackage: writerPackage},
 	{name: "N5.secondShard", detector: "TestTicketsDecideSecondRound", testPackage: writerPackage},
+	{name: "N5.ticketGap", detector: "TestReadIsSynchronizedLaterJustAfterTicketsHaveStopped", testPackage: writerPackage},
 	{name: "N5.tokenCheck", detector: "TestTokenCheckDoesNotRaiseKnownTicket", testPackage: writerPackage},
 	{name: "N5.undecided", detector: "tickets"},
 	{name: "N5.unfolded", detector: "tickets"},

@@ -25,6 +25,16 @@ func enableTickets(s *scheduler, p *parameters) {
 	drawTicketFaults(s, p)
 }
 
+// favorOrderedLists writes entries of few keys, which all count as busy, with and without a required order (N7, N8).
+func favorOrderedLists(s *scheduler, p *parameters) {
+	favorInversions(s, p)
+	drawTicketFaults(s, p)
+	p.keyCount, p.sessionCount, p.nameCount, p.entryRate, p.deleteRate = 2, 6, choose(s, 1, 3), 1, 0
+	p.readRate, p.closureRate, p.conditionRate, p.singleShardRate = 0.15, 0, choose(s, 0, 0, 0.2), choose(s, 0, 0.3)
+	p.resolveDropRate, p.slowKeyRequestRate, p.oldWriterRate, p.newWriterRate = choose(s, 0.5, 1), choose(s, 0, 0.05), 0.3, 0.5
+	p.ticketConfig.MaxDelayPercent, p.agentConfig.MinIndexedVersions = 10_000, 2
+}
+
 func drawTicketFaults(s *scheduler, p *parameters) {
 	p.ticketConfig = sequencer.Config{Period: choose(s, time.Millisecond/4, time.Millisecond), MaxDelayPercent: choose(s, 0, 200, 1000, 1000)}
 	if s.drawChance(0.5) {
