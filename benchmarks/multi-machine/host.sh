@@ -42,8 +42,10 @@ stop_process() {
   local pid
   [ -f "$state_directory/$1.pid" ] && read -r pid <"$state_directory/$1.pid" || return 0
   rm "$state_directory/$1.pid"
-  if grep -qsF "$state_directory" "/proc/$pid/cmdline"; then kill "-$2" "$pid"; fi
-  while grep -qsF "$state_directory" "/proc/$pid/cmdline"; do sleep 0.02; done
+  grep -qsF "$state_directory" "/proc/$pid/cmdline" || return 0
+  kill "-$2" "$pid"
+  # The ports are free only once the last thread has ended.
+  while grep -qsE '^(State:.[^Z]|Threads:.([2-9]|1.))' "/proc/$pid/status"; do sleep 0.02; done
 }
 
 # start_process NAME COMMAND... runs COMMAND in the background.
@@ -122,13 +124,17 @@ run_bench() {
 }
 
 print_summary() {
+  [ -f "$output_directory/$1.log" ] || { echo "run $1 has not started" >&2; return 1; }
   until [ -f "$output_directory/$1.exit-code" ]; do sleep 0.2; done
   jq -rs -f "$script_directory/phases.jq" "$output_directory/$1.jsonl"
 }
 
 wait_for_phase() {
   until grep -qs "^phase $2:" "$output_directory/$1.log"; do
-    [ ! -f "$output_directory/$1.exit-code" ] || { echo "run $1 has ended without phase $2" >&2; return 1; }
+    if [ -f "$output_directory/$1.exit-code" ] || { [ ! -f "$output_directory/$1.log" ] && ((SECONDS > 2)); }; then
+      echo "run $1 has not started, or has ended without phase $2" >&2
+      return 1
+    fi
     sleep 0.1
   done
 }
