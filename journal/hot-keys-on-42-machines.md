@@ -7,3 +7,4 @@
 1. What is the highest rate that 1,005 clients hold, and what do the hot keys' nodes do in the seconds before the collapse?
 2. Does the list alone cause it, or the cards? Does an existing tuning value prevent it?
 3. What does each proposed change gain by itself?
+4. Does a build that holds the load also hold a cut shard, a zone's loss and an upgrade?

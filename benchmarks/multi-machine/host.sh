@@ -76,10 +76,10 @@ restart_node() {
   fi
 }
 
-# The limit on the uptime excludes the nodes that have yet to restart.
+# wait_until_serving MARGIN_SECONDS also waits for the nodes that started more than that long before this step.
 wait_until_serving() {
   until "$binary" status --check --json --no-status-records --timeout 5s 2>/dev/null |
-    jq -e --argjson limit $((SECONDS + 5)) 'all(.nodes[]; .status != null and .status.uptime_seconds < $limit)' >/dev/null; do
+    jq -e --argjson limit $((SECONDS + $1)) 'all(.nodes[]; .status != null and .status.uptime_seconds < $limit)' >/dev/null; do
     ((SECONDS < 120)) || { echo "the cluster is not in service after 120 s" >&2; return 1; }
     sleep 0.5
   done
@@ -90,9 +90,13 @@ start_cluster() {
   is_load_host || { restart_node "$@"; return; }
   select_build "$@"
   is_first_load_host || return 0
-  [ -d "$history_directory" ] || "$binary" node bootstrap --timeout 2m >>"$output_directory/bootstrap.log"
-  mkdir -p "$history_directory"
-  wait_until_serving
+  if [ -d "$history_directory" ]; then
+    wait_until_serving 5
+  else
+    "$binary" node bootstrap --timeout 2m >>"$output_directory/bootstrap.log"
+    mkdir "$history_directory"
+    wait_until_serving 3600
+  fi
   record_event "start $*"
 }
 
@@ -175,7 +179,7 @@ check_history() {
   local flags
   is_load_host || return 0
   read -ra flags < <(list_peer_flags)
-  "$binary" check --connect-timeout 1m "${flags[@]}" "$history_directory"/*.history 2>&1 | if is_first_load_host; then tee -a "$output_directory/check.log"; else cat >/dev/null; fi
+  "$binary" check --connect-timeout 1m "${flags[@]}" "${1:-$history_directory}"/*.history 2>&1 | if is_first_load_host; then tee -a "$output_directory/check.log"; else cat >/dev/null; fi
 }
 
 case $step in
@@ -186,7 +190,7 @@ case $step in
   stop) stop_process node TERM ;;
   erase) erase_data ;;
   bench) run_bench "$@" ;;
-  check) check_history ;;
+  check) check_history "$@" ;;
   summary) ! is_first_load_host || print_summary "$@" ;;
   wait-phase) ! is_first_load_host || wait_for_phase "$@" ;;
   profile) ! is_first_load_host || profile_nodes "$@" ;;

@@ -53,7 +53,7 @@ func (l *leader) runPlan(ctx context.Context) (results []*Result, err error) {
 	trials := rateTrials{}
 	for _, phase := range options.Distribution.listPhases(options) {
 		if phase.Rate = trials.selectRate(phase); phase.Rate == 0 && !phase.ShouldSearch {
-			l.runner.logf("skipped phase %s: a trial has failed at its rate or a lower one", phase.Name)
+			l.runner.logf("skipped phase %s: earlier trials imply its result", phase.Name)
 			continue
 		}
 		result, err := l.runPhase(ctx, phase)

@@ -24,16 +24,26 @@ func (t rateTrials) hasFailedUpTo(workloadName string, rate float64) bool {
 	return false
 }
 
-// selectRate returns the rate at which to run phase, or 0 to skip it. Once a trial has failed at the phase's rate or a
-// lower one, a capped phase gets the highest rate that passed below every failure, and any other trial is skipped.
-func (t rateTrials) selectRate(phase Phase) (rate float64) {
-	if !phase.IsTrial && !phase.IsCapped || !t.hasFailedUpTo(phase.Workload, phase.Rate) {
-		return phase.Rate
-	}
-	for _, trial := range t[phase.Workload] {
-		if phase.IsCapped && !t.hasFailedUpTo(phase.Workload, trial.rate) {
+// getHighestRate returns the highest rate at which a trial passed below every failure, or 0.
+func (t rateTrials) getHighestRate(workloadName string) (rate float64) {
+	for _, trial := range t[workloadName] {
+		if !t.hasFailedUpTo(workloadName, trial.rate) {
 			rate = max(rate, trial.rate)
 		}
 	}
 	return rate
+}
+
+// selectRate returns the rate at which to run phase, or 0 to skip it. A capped phase falls back from a rate
+// that has failed. Any other trial is skipped if earlier ones imply its result.
+func (t rateTrials) selectRate(phase Phase) float64 {
+	hasFailed, highestRate := t.hasFailedUpTo(phase.Workload, phase.Rate), t.getHighestRate(phase.Workload)
+	switch {
+	case phase.IsCapped && hasFailed:
+		return highestRate
+	case phase.IsTrial && !phase.IsCapped && (hasFailed || phase.Rate <= highestRate):
+		return 0
+	default:
+		return phase.Rate
+	}
 }
