@@ -31,14 +31,13 @@ PostgreSQL's 11,400/s are therefore beyond one loop thread per node.
 
 **The client finds out.** The number of calls in progress has a variance equal to its mean if arrivals are independent, whatever the latency. For a fixed set of callers, variance over mean is the share of their time between calls.
 One minus that share is the elasticity of their throughput to latency. Below 0.25 in one of the last two windows, the client sets a flag in its keepalive frames. 0.4.0 ignores that byte.
-This also covers the callers of a coordinator. The time between a result and the next call, which I considered first, does not: it includes their network, and is always short at a high rate.
+[A later section](#callers-behind-a-coordinator) replaces that statistic. The time between a result and the next call, which I considered first, includes the network of a coordinator's callers, and is always short at a high rate.
 
 **The node follows the majority.** If three quarters of its frames come from such clients, its loop has no interval for 200 ms, and polls for 600 µs after each cycle. Relayed requests do not count as flagged.
 
 - Above half a core of work, a *second driver* polls and runs cycles too, if the node has more than two cores. Input then seldom waits for a cycle in progress. Overlapping cycles do that too, but wake a thread for each.
 - A saturated loop has no idle time to spend, and keeps its intervals.
 - Polling ends while it loses more than 10% of the time to other threads, because a thread that sleeps gets its core back sooner.
-- An open loop with evenly spaced arrivals also has a low variance. It gets the lower latency, and costs the CPU of an unpaced loop.
 
 ## Each change by itself
 
@@ -77,3 +76,32 @@ The next series ran on a slower VM, where 8b23ec4e did 4,832/s with 32 callers.
 | That, and three drivers | 8,466 | 1,510 + 298 | 5.3; 1.8 |
 
 Each "that" is the second row. With 128 callers, the first, second and eighth variants did 12,293, 14,196 and 17,789/s.
+
+## Callers behind a coordinator
+
+I had expected the variance to cover the callers of a coordinator. **That was wrong:** gRPC and JSON kept only 0.68 and 0.69 of the library's rate with 256 callers. With the flag forced on, gRPC did 7,593 to 8,302/s with 32 callers instead of 5,139 to 6,311.
+In a coordinator, the median of variance over mean was 0.27 to 0.36 with 4 callers, 0.39 to 0.51 with 32, and 1.2 to 3 with 256. The hop takes a fifth of a caller's time, and calls arrive and end in batches. So no threshold separates such callers from independent arrivals, which have 1.
+
+The meter now compares samples of four calls per caller, which average out the batches. The mean number of calls in progress is the throughput times the latency. With independent arrivals it therefore varies at least as much as the throughput, whatever the batches.
+These are the medians of that ratio over periods of 2 s, in traces of three nodes on four saturated cores:
+
+| Load | Library | gRPC | JSON |
+|---|---|---|---|
+| Open loop | 2.2 to 2.3 | 1.6 to 2.1 | 1.4 to 1.8 |
+| Up to 32 callers | 0.03 to 0.06 | 0.28 to 0.51 | 0.21 to 0.61 |
+| 256 callers | 0.01 | 0.30 to 0.56 | 0.63 to 2.0, in few windows |
+
+The threshold is 0.6. In the unit test's model with ten times the calls, windows of 8 samples flagged independent arrivals for 1 to 6% of the time, and those of 12 for at most 1%.
+
+An idle 32-core VM, `boards` with 20,000 keys, three alternating, checked runs of 2.5 s. Cells are transactions/s, and the median's share of the library's. The host withheld CPU time from the last run of 545a668a.
+
+| Callers | Interface | 8b23ec4e | 545a668a |
+|---|---|---|---|
+| 32 | Library | 6,248; 6,145; 6,130 | 9,838; 10,309; 7,123 |
+| | gRPC | 5,210; 5,436; 5,366 (0.87) | 8,347; 8,716; 4,448 (0.85) |
+| | JSON | 5,065; 5,112; 5,297 (0.83) | 7,286; 7,881; 7,245 (0.74) |
+| 256 | Library | 22,355; 23,690; 24,345 | 27,409; 29,677; 20,841 |
+| | gRPC | 21,698; 22,334; 22,018 (0.93) | 23,413; 24,405; 14,703 (0.85) |
+| | JSON | 19,500; 19,706; 20,143 (0.83) | 21,828; 22,654; 20,582 (0.80) |
+
+Both are now faster than in the release. Their share is still lower, because the hop costs the same 0.6 to 0.9 ms while the library's calls have become shorter.

@@ -151,3 +151,28 @@ Switches in one running cluster of six nodes, three rounds of 1 s, medians. The 
 
 Only the row with 3 ms reaches twice the release's transactions per core, and it adds 2 ms to a commit. A profile of the nodes is flat: 12% for sends, 12% for receives, 6% for starting syncs, 6% for waiting,
 and the rest in Raft, the engine and the agents. So pacing has nothing more to give at this latency. The loss of closed-loop callers is [removed](latency-bound-callers.md).
+
+## Three suspected regressions
+
+An idle 32-core VM, six nodes, 100,000 keys, three checked runs in turn. Cells are transactions per core, and the commit p50/p99.
+
+**The CPU at 4,500/s has not regressed.** 84f3c8b3 made 1,032, 1,000 and 1,013 transactions per core, and b4a4112a 1,025, 1,078 and 933. So the fall from 1.84 to 1.68 times the release was a difference between VMs and run lengths.
+
+**io_uring costs nothing measurable.** In a first series, `io_submit` was 2 to 6% better in all three pairs, but always ran second. In random order the result was the opposite:
+
+| Log writes, 4,500/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| io_uring, unchanged | 1,005; 7.6/15.7 | 1,015; 7.6/15.6 | 1,066; 7.0/13.2 |
+| With `IORING_SETUP_COOP_TASKRUN` | 917; 8.4/17.4 | 1,044; 7.4/13.5 | 1,103; 6.8/12.8 |
+| `io_submit` | 993; 8.0/23.7 | 965; 8.2/16.1 | 1,039; 7.5/15.1 |
+
+**The higher latency with a small cache is the price of the saved CPU.** At 9,000/s a node's loop is just below the utilization of 0.9 from which cycles overlap, and a write whose key comes from the disk waits for a second interval.
+
+| Variant | `--cache-mib=8`, 9,000/s | Default cache, 9,000/s, 50,000 keys: medians |
+|---|---|---|
+| 8b23ec4e | 827; 14.0/32 and 838; 11.8/21 and 850; 11.5/20 | 1,027; 9.0/20 |
+| 545a668a | 1,050; 15.4/35 and 1,092; 13.5/25 and 1,068; 14.3/27 | 1,608; 9.1/20 |
+| Proposals run in every cycle | 1,023; 13.1/25 and 952; 12.9/29 and, delayed by the host, 960; 36/86 | 1,585; 9.2/20 |
+| Cycles overlap from 0.7 | 849; 11.0/21 and 851; 11.5/21 and 837; 11.3/37 | 1,113; 7.8/16 |
+
+The last variant restores the release's latency, and gives up the whole gain in CPU, also with the default cache. The third gains a tenth of the median for 7% more CPU, in two runs, and was not tried on two-core machines. Neither is kept.
