@@ -14,6 +14,7 @@ import (
 
 const (
 	shardsPerNode, nodesPerCell = 5, 10
+	cutShard                    = 1
 	// startTimeMs is the cluster time at simulated time 0.
 	startTimeMs = 1_800_000_000_000
 )
@@ -82,6 +83,10 @@ func (c *cluster) runUntil(endTime time.Duration) {
 
 func (c *cluster) isSequencerCutOff(now time.Duration) bool {
 	return now >= c.loadTime+c.OutageAt && now < c.loadTime+c.OutageAt+c.Outage
+}
+
+func (c *cluster) isCutOff(p *process, now time.Duration) bool {
+	return p.address == cutShard && c.CutAt > 0 && now >= c.loadTime+c.CutAt
 }
 
 func (c *cluster) countOldClients() int {

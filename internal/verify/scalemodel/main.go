@@ -39,6 +39,8 @@ type options struct {
 	SlowdownAt          time.Duration `group:"Cluster" help:"Time since the start of the load from which those nodes are slow."`
 	Outage              time.Duration `group:"Cluster" help:"How long the sequencer receives no request."`
 	OutageAt            time.Duration `group:"Cluster" help:"Time since the start of the load at which that begins."`
+	CutAt               time.Duration `group:"Cluster" help:"Time since the start of the load from which shard 1 is cut off. Calls with a key on it are not measured."`
+	RestartPeriod       time.Duration `group:"Cluster" help:"Replace each client once per period."`
 	OldClientFraction   float64       `group:"Cluster" help:"Fraction of the clients that send only messages of the previous release."`
 	OldClientsOnlyWrite bool          `group:"Cluster" help:"Give the reads of those clients to the others."`
 

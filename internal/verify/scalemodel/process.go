@@ -65,6 +65,9 @@ func getMessageKind(m *message.Message) string {
 
 // sendMessage encodes m, since its sender may modify it while another thread runs target.
 func (p *process) sendMessage(target *process, m *message.Message) {
+	if p.cluster.isCutOff(p, p.now) || p.cluster.isCutOff(target, p.now) {
+		return
+	}
 	encoded, _ := m.MarshalVT() // It has no failing case.
 	isMeasured, kind := p.isMeasuring(), getMessageKind(m)
 	if isMeasured {

@@ -63,8 +63,10 @@ type result struct {
 	BusiestShardMessagesPerSecond float64            `json:"busiest_shard_messages_per_second"`
 	BusiestShardMessagesByKind    map[string]float64 `json:"busiest_shard_messages_by_kind"`
 	ListShardMessagesByKind       map[string]float64 `json:"list_shard_messages_by_kind"`
-	RequestsPerTransaction        map[string]float64 `json:"requests_per_transaction"`
-	PathCounts                    map[string]float64 `json:"path_counts"`
+	// ClockLeadMs is how far the clock of shard 0 has jumped ahead of the simulated time.
+	ClockLeadMs            float64            `json:"clock_lead_ms"`
+	RequestsPerTransaction map[string]float64 `json:"requests_per_transaction"`
+	PathCounts             map[string]float64 `json:"path_counts"`
 }
 
 func runModel(settings options) (*result, error) {
@@ -93,7 +95,9 @@ func (c *cluster) addPathCounts(sums map[string]float64, factor float64) {
 		addCounts(sums, host.agent.GetStatistics().PathCounts, factor)
 	}
 	for _, host := range c.clients {
-		addCounts(sums, host.writer.GetPathCounts(), factor)
+		for _, w := range host.writers {
+			addCounts(sums, w.GetPathCounts(), factor)
+		}
 	}
 }
 
@@ -126,6 +130,7 @@ func (c *cluster) summarizeMeasurements(pathCounts map[string]float64) *result {
 		LatenciesMs:            map[string]percentiles{},
 		RequestsPerTransaction: map[string]float64{},
 	}
+	r.ClockLeadMs = float64(c.shards[0].clockLead.Milliseconds())
 	for index, name := range [...]counter{countOneRoundReads, countTwoRoundReads, countLongerReads} {
 		r.ReadRoundPercents[index] = divideRounded(100*total.counts[name], float64(len(total.latencies["read"])))
 	}

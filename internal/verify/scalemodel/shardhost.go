@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/sequencer"
@@ -27,6 +28,7 @@ type shardHost struct {
 	records     map[string]kv.Result
 	lastVersion kv.Version
 	hasCycle    bool
+	clockLead   time.Duration
 }
 
 func newShardHost(c *cluster, node *machine, link *sequencer.Link, shard int) *shardHost {
@@ -60,6 +62,7 @@ func (h *shardHost) GetClusterTimeMs() int64                    { return startTi
 func (h *shardHost) GetResolvedState(int) *record.ResolvedState { return nil }
 
 func (h *shardHost) SendReply(to agent.Address, reply *message.Message) {
+	h.clockLead = hlc.SubtractTimestamps(reply.Clock, hlc.ConvertDuration(h.now))
 	if index := int(to); index < h.cluster.Shards {
 		h.sendMessage(&h.cluster.shards[index].process, reply)
 	} else {
