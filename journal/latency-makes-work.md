@@ -42,6 +42,47 @@ With the changes above, 42 machines still failed 33% of the calls of 1,005 new c
 
 Keeping status records for longer first slowed the healthy shards of a node whose other shards had a slow store. Their first rounds then counted in the estimate that turns on N6.
 
+With those changes, the same machines served 1,005 new clients at 228/688 without a failure. `commits` was marginal: 0 and 0.38% failed in two runs. At 160% of the load, 9.5% failed.
+
+That build had a mistake. One abort paused N7 for its status shard, and a false condition counted as one. A hot card has one status shard, so N7 was nearly always off.
+Each status shard now has a debt like the total, and a Resolve says whether the attempt was only retracted.
+
+## Gaps in the tickets
+
+At 160%, the collapse began in the second in which synchronized rounds (V5) paused a hot card. They start when a read has no tickets for three rounds, and any stalled aggregator causes that.
+A client that has just seen ordered commits now continues with ordinary rounds for 1.5 s. In the model, over 2.5 s from the start of an outage of the sequencer:
+
+| Outage | | Waits for a pause | Messages/s, busiest shard | Commit | Read |
+|---|---|---|---|---|---|
+| 0.7 s | Before | 51,094 | 28,963 | 295/565 | 204/1,169 |
+| | After | 3,259 | 26,871 | 277/553 | 208/861 |
+| 2.5 s | Before | 89,761 | 35,362 | 318/567 | 295/1,442 |
+| | After | 20,643 | 31,891 | 277/557 | 307/**2,110** |
+
+## A cut-off shard moved all clocks
+
+On 42 machines, one cut-off shard of 210 and restarting clients failed 35% of the calls on healthy shards. Each second had 4,000 waits for a ceiling, so clocks were jumping.
+A write of the list that met a version with a cut-off status key moved the clock to that version's maxCommitTs (C2), by about a second. Every client that did not yet know of the cut added such a version.
+A jump reaches all shards, aborts the attempts with a guard or a required order, and lets G9 discard histories.
+
+The model shows it with `--cut-at 2500ms --restart-period 60s --warm-up 2500ms --duration 3s`. The second figure of each cell is with `--old-client-fraction 0.3 --old-clients-only-write`, so that the list cannot rely on N7.
+
+| Each row adds | Sum of the jumps, s | Attempts retried | Commit p99 | Read p99 |
+|---|---|---|---|---|
+| | 3.0; 4.3 | 3,279; 2,813 | 1,230; 1,260 | 835; 1,001 |
+| N7 also covers a version of other names whose query is late. Retractions pause nothing. A busy key holds back a Prepare whose status shard is suspected. | 0.9; 2.1 | 850; 2,307 | 953; 1,786 | 1,121; 1,264 |
+| The write waits for maxCommitTs | 0; 0 | 850; 838 | 953; 1,733 | 1,121; 1,323 |
+
+The tails are longer, because the jumps also ended the commit windows early, and so freed blocked keys. The model has no processor to saturate, so it does not show what the retries cost.
+
+## Not changed
+
+- **One read-modify-write stops a hot card for about 1.5 s** at these latencies. It waits for all versions, and then holds the key for its own rounds (C3). With 20 million keys, `boards` does that to one of its 20 hottest cards about once in 20 s, by calculation.
+- A hot card's record is still rewritten whole. Encoding, replicating and applying it took about a sixth of its node's time.
+- A write that waits for many guards visits each when it is woken. That did not appear in the profiles.
+- With a slowdown of 5, the model still fails 8% of its calls. The hot nodes' tickets are then too old to order their commits, and readers synchronize.
+- Status keys that callers place at random make a hot key wait for the slowest shard.
+
 ## Safety
 
 - **Omitted versions.** The record is what the absorption of G4 stores: the newest put, all later versions, the undecided ones, and that put's commitTs as the oldest state.
@@ -53,3 +94,5 @@ Keeping status records for longer first slowed the healthy shards of a node whos
   The ticket after B's arrival is from the same sequencer, so it is higher. B's minCommitTs is above the clock, which has reached that ticket.
 - **C13.** A repeated Prepare with the same content is a retransmission, and each reply is valid alone. The writer keeps its watermarks and the largest minCommitTs, and applies V4 to the new reply.
   The expected duration changes only timeouts.
+
+The profile `ordered-lists` runs N8 six times per seed. Within 2,500 seeds it found each of three planted bugs: no wait for the clock, an earlier ticket, and no refresh after a late ticket.

@@ -35,8 +35,8 @@ type attemptState struct {
 	// acceptedPrepareCount counts prepares, and the Prepares whose task has not run yet.
 	acceptedPrepareCount int
 	// reviewNumber is the serial number of the entry in reviewQueue.
-	reviewNumber int
-	isEnded      bool
+	reviewNumber         int
+	isEnded, isRetracted bool
 	// isSingleShard reports that the attempt is known to write only this shard, which is also its status shard.
 	isSingleShard bool
 	// requiredSequencer, unless it is 0, is in every reply of this agent for the versions (N7).
@@ -108,6 +108,12 @@ func (s *attemptState) markReplied(now time.Duration) {
 
 func (a *Agent) handleResolve(resolve *message.Resolve) {
 	attempt := resolve.GetAttempt().Decode()
+	//mutation:N7.retraction false
+	if resolve.GetIsRetraction() {
+		if retracted := a.findAttempt(attempt); retracted != nil {
+			retracted.isRetracted = true
+		}
+	}
 	a.learnOutcome(attempt, resolve.GetCommitTs(), resolve.GetTicketBounds())
 	if !resolve.GetKeepsReservations() {
 		for _, ended := range a.locks.reservations[attempt.ID] {
@@ -133,7 +139,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp, boun
 	if commitTs != 0 && attempt.hasReplied {
 		a.locks.observeCommitLatency(attempt)
 	}
-	if attempt.requiredSequencer != 0 && (commitTs != 0 || attempt.hasReplied && !attempt.isAbortRequested) {
+	if attempt.requiredSequencer != 0 && (commitTs != 0 || !attempt.isRetracted && !attempt.isAbortRequested) {
 		a.orderPolicy.recordOutcome(attempt.statusShard, commitTs != 0, a.now)
 	}
 	for _, v := range attempt.versions {

@@ -324,3 +324,61 @@ func TestBusyListRequiresOrderDespiteItsOwnLateTickets(t *testing.T) {
 	require.Equal(t, []string{"T2 prepared"}, h.events)
 	require.NotZero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
 }
+
+func TestOrderedWriteOfAnotherNameIgnoresUnreachableStatusShard(t *testing.T) {
+	h := newOrderedListHarness(t)
+	h.holdsQueries = true
+	t3.sendMessage(t3.newPlainRead(0)).run(h)
+	h.advanceTime(2 * h.agent.config.RetryInterval)
+	require.True(t, h.agent.findKey(testKey).undecided[0].attempt.hasLateQuery())
+	h.issueTickets(80)
+	h.events = nil
+	t2.sendPrepare(setField("b"), acceptSequencer, func(request *message.PrepareRequest) { request.Attempt = newLocalAttempt(1) }).run(h)
+	require.Equal(t, []string{"T2 prepared"}, h.events)
+}
+
+func TestRetractionsPauseNoRequiredOrder(t *testing.T) {
+	h := newOrderingHarness(t)
+	t1.sendPrepare(setField("a")).run(h)
+	for writer := t2; writer < t2+2*toleratedAborts; writer++ {
+		writer.sendPrepare(setField("b"), acceptSequencer).run(h)
+		require.NotZero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
+		retraction := writer.newResolve(0, false)
+		retraction.GetResolve().IsRetraction = true
+		writer.sendMessage(retraction).run(h)
+	}
+}
+
+func TestBusyKeyAddsNoVersionWhileItsStatusShardIsSuspected(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		h := newHarness(func(config *Config) { config.MinIndexedVersions, config.OrphanTimeout = busyVersionCount, time.Minute })
+		h.prepareBacklog(busyVersionCount, func(t transaction) string { return fmt.Sprint(t) })
+		h.holdsQueries = true
+		t3.sendMessage(t3.newPlainRead(0)).run(h)
+		h.advanceTime(2 * h.agent.config.RetryInterval)
+		t2.sendPrepare(setField("b")).run(h)
+		h.advanceTime(h.agent.config.RequestTimeout / 2)
+		k := h.agent.findKey(testKey)
+		require.Len(t, k.undecided, busyVersionCount)
+		if answers {
+			h.answerHeldQueries()
+			h.advanceTime(h.agent.config.RetryInterval)
+		} else { // Only this agent may be cut off from that shard.
+			h.advanceTime(h.agent.config.RequestTimeout / 3)
+		}
+		require.Len(t, k.undecided, busyVersionCount+1)
+	}
+}
+
+func TestWriteOfAnotherNameWaitsInsteadOfMovingTheClock(t *testing.T) {
+	h := newHarness(nil)
+	t1.sendPrepare(setField("a")).run(h)
+	maxCommitTs := h.lastReply.GetPrepareReply().MaxCommitTs
+	h.holdsQueries = true
+	t2.sendPrepare(setField("b")).run(h)
+	h.advanceTime(h.agent.config.CommitWindow - time.Millisecond)
+	require.Less(t, h.agent.clock.Read(), maxCommitTs)
+	require.NotContains(t, h.events, "T2 prepared")
+	h.advanceTime(2 * time.Millisecond)
+	require.Greater(t, h.lastReply.GetPrepareReply().GetMinCommitTs(), maxCommitTs)
+}

@@ -160,10 +160,9 @@ func (r *prepareRequest) waitForOrderTicket() bool {
 	return r.waitForRefresh()
 }
 
-// isOrderedAfter reports whether the attempt commits above v if v was acknowledged before its Begin (N7). A version whose
-// status shard does not answer is still refreshed, so that the Prepare fails instead of filling the key.
+// isOrderedAfter reports whether the attempt commits above v if v was acknowledged before its Begin (N7, N8).
 func (r *prepareRequest) isOrderedAfter(v *version) bool {
 	//mutation:N7.unorderedPrepare replace r.skippedSequencer != 0 && v.attempt.requiredSequencer == r.skippedSequencer => v.attempt.requiredSequencer != 0
-	//mutation:N7.unorderedVersion true 2 of 3
-	return r.skippedSequencer != 0 && v.attempt.requiredSequencer == r.skippedSequencer && !v.attempt.hasLateQuery()
+	//mutation:N7.unorderedVersion true 2 of 2
+	return r.skippedSequencer != 0 && v.attempt.requiredSequencer == r.skippedSequencer
 }

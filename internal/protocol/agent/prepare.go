@@ -92,7 +92,7 @@ func (r *prepareRequest) makeProgress() {
 			r.keys[index].version = nil
 		}
 	}
-	if r.phase == prepareLoading && r.waitForLoads() {
+	if r.phase == prepareLoading && r.waitForLoads() && r.waitForSuspectedShard() {
 		if r.refreshTs, r.phase = r.agent.flushTs, prepareLoaded; r.overlapsTimedOutQuery() {
 			r.startRefresh() // The request will probably fail, and should not store its versions first.
 		}
@@ -141,6 +141,22 @@ func (r *prepareRequest) pinKeys() bool {
 	return true
 }
 
+// waitForSuspectedShard reports whether the request may add its versions. One whose status shard is cut off would delay all writers of a busy
+// key. So if that shard has missed its latest query, the request waits for an answer, or for the retraction by its writer.
+func (r *prepareRequest) waitForSuspectedShard() bool {
+	a := r.agent
+	isBusy := func(pin keyPin) bool { return a.hasManyVersions(pin.key) }
+	//mutation:C2.suspectedShard true
+	if !slices.ContainsFunc(r.pins, isBusy) || !a.isSuspected(r.attempt.statusShard) || a.now >= r.arrivedAt+a.config.RequestTimeout*3/4 {
+		return true
+	}
+	a.requestRefresh(r.attempt, a.clock.Read())
+	r.setBlocker(r.pins[0].key, r.attempt)
+	r.hasWaited = true
+	a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval/4)
+	return false
+}
+
 // overlapsTimedOutQuery reports whether a write overlaps a version whose status shard is not answering.
 func (r *prepareRequest) overlapsTimedOutQuery() bool {
 	for index := 0; index < len(r.keys) && r.agent.lateQueryCount > 0; index++ {
@@ -182,7 +198,10 @@ func (r *prepareRequest) startRefresh() {
 		if write.Footprint.IsWhole() && r.keys[index].canShareRefresh() {
 			shared = k.writeRefreshes.selectFor(r)
 		}
-		r.awaitVersions(k, &write.Footprint, func(v *version) bool { return r.needsNoRefresh(v) || v.isOverwrittenBy(write, r.refreshTs) }, shared)
+		r.awaitVersions(k, &write.Footprint, func(v *version) bool {
+			// If the status shard of v does not answer, the Prepare should fail instead of filling the key.
+			return r.needsNoRefresh(v) || r.isOrderedAfter(v) && !v.attempt.hasLateQuery() || v.isOverwrittenBy(write, r.refreshTs)
+		}, shared)
 	}
 	if slices.ContainsFunc(r.refreshes, func(f *refresh) bool { return len(f.awaited) > 0 }) {
 		r.agent.countPath(pathPrepareRefresh)
@@ -202,7 +221,10 @@ func (r *prepareRequest) startOrderingRefresh() {
 		if key.canShareRefresh() {
 			shared = key.key.orderingRefreshes.selectFor(r)
 		}
-		r.awaitVersions(key.key, &wholeFootprint, func(v *version) bool { return r.needsNoRefresh(v) || v.commitsBelow(r.refreshTs) }, shared)
+		r.awaitVersions(key.key, &wholeFootprint, func(v *version) bool {
+			//mutation:N7.lateOtherNames replace r.isOrderedAfter(v) => r.isOrderedAfter(v) && !v.attempt.hasLateQuery()
+			return r.needsNoRefresh(v) || r.isOrderedAfter(v) || v.commitsBelow(r.refreshTs)
+		}, shared)
 	}
 	for _, f := range r.refreshes[overlappingCount:] {
 		f.isForOrdering = true
@@ -210,9 +232,6 @@ func (r *prepareRequest) startOrderingRefresh() {
 }
 
 func (r *prepareRequest) needsNoRefresh(v *version) bool {
-	if r.isOrderedAfter(v) {
-		return true
-	}
 	//mutation:C2.refresh true
 	return v.attempt == r.attempt || v.attempt.statusShard == r.agent.config.Shard
 }

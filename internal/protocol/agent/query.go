@@ -45,13 +45,15 @@ type queryQueue struct {
 	attempts   []*attemptState // For the next query.
 	inFlight   []*query        // Oldest first.
 	isSendable bool
+	// isSuspected reports that a query was retransmitted, and that the shard has sent nothing since.
+	isSuspected bool
 	// lastRoundTrip is the time from the first transmission of the last answered query to its reply.
 	lastRoundTrip time.Duration
 }
 
 type queryTable struct {
 	queries map[uint64]*query
-	// queryQueues has, by shard, the queues that are in use or whose shard was slow.
+	// queryQueues has, by shard, the queues that are in use, or whose shard was slow or is suspected.
 	queryQueues map[int]*queryQueue
 	// sendableQueues may have attempts, and room for a query.
 	sendableQueues []*queryQueue
@@ -135,7 +137,7 @@ func (a *Agent) sendQueries() {
 		queue.attempts, queue.isSendable = slices.DeleteFunc(queue.attempts, (*attemptState).hasEnded), false
 		if len(queue.attempts) > 0 && a.canSendQuery(queue) {
 			a.sendQuery(queue)
-		} else if len(queue.inFlight) == 0 && a.isFast(queue.lastRoundTrip) {
+		} else if len(queue.inFlight) == 0 && a.isFast(queue.lastRoundTrip) && !queue.isSuspected {
 			delete(a.queryQueues, queue.shard)
 		}
 	}
@@ -199,6 +201,7 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 			return
 		}
 		a.countPath(pathQueryRetransmitted)
+		q.queue.isSuspected = !q.isAcknowledged
 		a.environment.SendRequest(q.message, !q.isAcknowledged)
 		if q.retryCount, q.isAcknowledged = q.retryCount+1, false; q.retryCount == 1 {
 			a.lateQueryCount++
@@ -244,6 +247,11 @@ func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
 	return a.getTimeWithoutReply(attempt) >= timeout
 }
 
+func (a *Agent) isSuspected(statusShard int) bool {
+	queue := a.queryQueues[statusShard]
+	return queue != nil && queue.isSuspected
+}
+
 // getTimeWithoutReply returns how long attempt, which has a late query, has waited without any reply from its status shard.
 func (a *Agent) getTimeWithoutReply(attempt *attemptState) time.Duration {
 	return a.now - max(attempt.queriedAt, attempt.queryQueue.inFlight[0].sentAt)
@@ -259,7 +267,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 	if q == nil || a.err != nil || len(reply.GetOutcomes()) != len(q.attempts) {
 		return
 	}
-	q.queue.lastRoundTrip = a.now - q.sentAt
+	q.queue.lastRoundTrip, q.queue.isSuspected = a.now-q.sentAt, false
 	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {
@@ -296,7 +304,7 @@ func (a *Agent) handleQueryFailure(id uint64, failure *message.Failure) {
 	switch {
 	case q == nil || a.err != nil:
 	case failure.GetReason() != message.Failure_NOT_OWNER:
-		q.isAcknowledged, q.wasAcknowledged = true, true
+		q.isAcknowledged, q.wasAcknowledged, q.queue.isSuspected = true, true, false
 	case failure.OwnerNode != 0 && q.redirectCount < maxQueryRedirects:
 		q.redirectCount++
 		a.environment.SendRequest(q.message, false)

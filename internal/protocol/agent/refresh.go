@@ -124,8 +124,8 @@ func (f *refresh) findAwaited() *version {
 func (r *keyRequest) waitForRefresh() bool {
 	for ; len(r.refreshes) > 0; r.refreshes = r.refreshes[1:] {
 		f := r.refreshes[0]
-		if f.isForOrdering {
-			r.agent.skipUnreachableVersions(f)
+		if f.isForOrdering && !r.waitForUnreachableVersions(f) {
+			return false
 		}
 		if f.isOptional && r.skipOptionalRefresh(f) {
 			//mutation:R1.lateVersionCoversKey before f.key.refreshedTs = max(f.key.refreshedTs, f.timestamp)
@@ -150,13 +150,24 @@ func (r *keyRequest) waitForRefresh() bool {
 	return true
 }
 
-// skipUnreachableVersions moves the clock to the maxCommitTs of the next versions of f whose status shards are unreachable (C2).
-func (a *Agent) skipUnreachableVersions(f *refresh) {
+// waitForUnreachableVersions skips the next versions of f whose status shards are unreachable, once the clock has reached their
+// maxCommitTs (C2). It moves the clock only to a distant one, since that spreads to all shards and aborts their attempts.
+func (r *keyRequest) waitForUnreachableVersions(f *refresh) bool {
+	const maxRequestTimeouts = 2
+	a := r.agent
 	for v := f.findAwaited(); v != nil && v.stored.MaxCommitTs != 0 && a.isStatusUnreachable(v.attempt); v = f.findAwaited() {
+		//mutation:C2.clockJump false 1 of 2
+		if delay := a.clock.GetTimeUntil(v.stored.MaxCommitTs); delay > 0 && delay <= maxRequestTimeouts*a.config.RequestTimeout {
+			r.setBlocker(f.key, v.attempt)
+			r.hasWaited = true
+			a.wakeTaskAt(&r.task, a.now+min(delay, a.config.RetryInterval)) // Its writer may retract v.
+			return false
+		}
 		//mutation:C2.unreachable skip
 		a.clock.Observe(v.stored.MaxCommitTs)
 		f.awaited = f.awaited[1:]
 	}
+	return true
 }
 
 // advanceRefreshes wakes the requests whose refresh of k is complete, and those that wait for a late

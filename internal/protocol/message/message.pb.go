@@ -3097,7 +3097,9 @@ type Resolve struct {
 	// That of the Outcome (N4).
 	TicketBounds *TicketBounds `protobuf:"bytes,8,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
 	// A PrepareReply had that field set, so this message should not wait to share a packet.
-	IsWatched     bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	IsWatched bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
+	// The writer has sent no Commit for the attempt, so no requirement of N7 has aborted it.
+	IsRetraction  bool `protobuf:"varint,9,opt,name=is_retraction,json=isRetraction,proto3" json:"is_retraction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3170,6 +3172,13 @@ func (x *Resolve) GetTicketBounds() *TicketBounds {
 func (x *Resolve) GetIsWatched() bool {
 	if x != nil {
 		return x.IsWatched
+	}
+	return false
+}
+
+func (x *Resolve) GetIsRetraction() bool {
+	if x != nil {
+		return x.IsRetraction
 	}
 	return false
 }
@@ -4460,7 +4469,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\"F\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\x9b\x02\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xc0\x02\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
@@ -4468,7 +4477,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0eis_interrupted\x18\x04 \x01(\bR\risInterrupted\x12E\n" +
 	"\rticket_bounds\x18\b \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12\x1d\n" +
 	"\n" +
-	"is_watched\x18\x1e \x01(\bR\tisWatched\"j\n" +
+	"is_watched\x18\x1e \x01(\bR\tisWatched\x12#\n" +
+	"\ris_retraction\x18\t \x01(\bR\fisRetraction\"j\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\x83\x02\n" +

@@ -2813,6 +2813,16 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsRetraction {
+		i--
+		if m.IsRetraction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.TicketBounds != nil {
 		size, err := m.TicketBounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5125,6 +5135,9 @@ func (m *Resolve) SizeVT() (n int) {
 	if m.TicketBounds != nil {
 		l = m.TicketBounds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRetraction {
+		n += 2
 	}
 	if m.IsWatched {
 		n += 3
@@ -11215,6 +11228,26 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetraction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetraction = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWatched", wireType)

@@ -54,6 +54,8 @@ var commitMutations = []mutation{
 	{name: "C5.lowestGuard", detector: "TestExpiredGuardIsRenewedOnceWithoutTheOtherShards", testPackage: writerPackage},
 	{name: "T3.writeRate", detector: "TestOneReportOfAWriteRateDecidesTheHomeForAllWriters", testPackage: writerPackage},
 	{name: "G4.slowMerge", detector: "TestLateQueryDiscardsNoHistoryOfBusyKey", testPackage: agentPackage},
+	{name: "C2.suspectedShard", detector: "TestBusyKeyAddsNoVersionWhileItsStatusShardIsSuspected", testPackage: agentPackage},
+	{name: "C2.clockJump", detector: "TestWriteOfAnotherNameWaitsInsteadOfMovingTheClock", testPackage: agentPackage},
 	{name: "O4.pacing", detector: "TestBacklogPacesReadsAndWrites", testPackage: agentPackage},
 	{name: "C4.pendingLimits", detector: "all"},
 	{name: "C5.token", detector: "all"},

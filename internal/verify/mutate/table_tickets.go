@@ -71,5 +71,7 @@ var ticketMutations = []mutation{
 	{name: "N8.clock", detector: "TestUnorderedPrepareOfBusyListWaitsForTicket", testPackage: agentPackage},
 	{name: "N8.otherSequencer", detector: "TestUnorderedPrepareRefreshesWithoutTicketOfTheSameSequencer", testPackage: agentPackage},
 	{name: "N8.fallback", detector: "TestUnorderedPrepareRefreshesWithoutTicketOfTheSameSequencer", testPackage: agentPackage},
+	{name: "N7.lateOtherNames", detector: "TestOrderedWriteOfAnotherNameIgnoresUnreachableStatusShard", testPackage: agentPackage},
+	{name: "N7.retraction", detector: "TestRetractionsPauseNoRequiredOrder", testPackage: agentPackage},
 	{name: "N7.withinKnown", detector: "TestOrderedCommitIsBetweenItsTickets", testPackage: sequencerPackage},
 }
