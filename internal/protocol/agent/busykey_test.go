@@ -382,3 +382,30 @@ func TestWriteOfAnotherNameWaitsInsteadOfMovingTheClock(t *testing.T) {
 	h.advanceTime(2 * time.Millisecond)
 	require.Greater(t, h.lastReply.GetPrepareReply().GetMinCommitTs(), maxCommitTs)
 }
+
+func TestCommitWithRequiredOrderWaitsForLateTickets(t *testing.T) {
+	for gap, expected := range map[time.Duration]message.Outcome_State{300 * time.Millisecond: message.Outcome_COMMITTED, 600 * time.Millisecond: message.Outcome_ABORTED} {
+		h := newOrderingHarness(t)
+		h.sendBegin()
+		h.advanceTime(20 * time.Millisecond)
+		t1.sendMessage(newCommit(&message.CommitRequest{Attempt: newLocalAttempt(1), MinCommitTs: 1, RequiredSequencer: testSequencer})).run(h)
+		h.advanceTime(gap)
+		h.issueTickets(100)
+		require.Equal(t, expected, h.lastReply.GetOutcome().GetState(), gap)
+	}
+}
+
+func TestLargeRecordOfBusyKeyIsWrittenFourTimesPerCommitLatency(t *testing.T) {
+	const commitLatency = 40 * time.Millisecond
+	h := newHarness(lowerBusyThreshold)
+	h.agent.locks.commitLatency = commitLatency
+	for next := t5 + 1; next <= t5+busyVersionCount; next++ {
+		h.queueMessage(next, next.newPrepare(putValue(string(make([]byte, 32<<10)))))
+	}
+	t1.sendPrepare(putValue("")).run(h)
+	t2.sendPrepare(putValue("")).run(h)
+	h.advanceTime(commitLatency/writesPerCommitLatency - time.Millisecond)
+	require.NotContains(t, h.events, "T2 prepared")
+	h.advanceTime(time.Millisecond)
+	require.Contains(t, h.events, "T2 prepared")
+}

@@ -55,11 +55,28 @@ func (r *commitRequest) waitForTickets(status *statusState) bool {
 	delay := a.tickets.GetCommitDelay(r.beginTs, r.body.MaxCommitTs, a.now-r.arrivedAt)
 	//mutation:N6.orphanTimeout false 2 of 2
 	if delay == 0 || a.now+delay > r.arrivedAt+a.config.OrphanTimeout/ticketWaitDivisor {
-		return true
+		//mutation:N7.lateTicketWait replace r.getDelayBeforeAbort() => 0
+		if delay = r.getDelayBeforeAbort(); delay == 0 {
+			return true
+		}
 	}
 	r.hasWaited = true
 	a.wakeTaskAt(&r.task, a.now+delay)
 	return false
+}
+
+// getDelayBeforeAbort returns when a Commit that would miss its required order should look for a late ticket again, or 0.
+// A stall of the sequencer or an aggregator would otherwise abort every such attempt in progress.
+func (r *commitRequest) getDelayBeforeAbort() time.Duration {
+	a, issuer := r.agent, r.agent.tickets.GetSequencer()
+	if r.hasRequiredOrder(a.clock.Read()+hlc.MaxShardCount) || issuer != 0 && issuer != r.body.RequiredSequencer || a.config.TicketLink == nil {
+		return 0
+	}
+	delay := max(a.tickets.GetPollInterval(), (a.now-r.arrivedAt)/ticketWaitDivisor)
+	if a.now+delay > r.arrivedAt+a.config.OrphanTimeout/2 || r.body.MaxCommitTs != 0 && a.clock.GetTimeUntil(r.body.MaxCommitTs) < delay {
+		return 0
+	}
+	return delay
 }
 
 func (r *commitRequest) hasRequiredOrder(commitTs hlc.Timestamp) bool {

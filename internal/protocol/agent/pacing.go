@@ -12,6 +12,9 @@ const (
 	// passesPerCommitLatency and maxIntervalPerVersion determine getPassInterval. journal/latency-makes-work.md has the measurements.
 	passesPerCommitLatency = 16
 	maxIntervalPerVersion  = 32 * time.Microsecond
+	// maxIntervalPerByte corresponds to 32 MB/s.
+	writesPerCommitLatency = 4
+	maxIntervalPerByte     = 32 * time.Nanosecond
 )
 
 func (k *keyState) getPacingInterval(step time.Duration) time.Duration {
@@ -36,17 +39,22 @@ func (r *readRequest) waitForPacing() bool {
 	return now >= r.startsAt
 }
 
-// delayNextWrite must be called when a CAS of k starts.
-func (c *keyCache) delayNextWrite(k *keyState) {
+// delayNextWrite must be called when a CAS of k starts. Each CAS copies the values of all versions on every replica, and
+// those grow with the latency of commits. So the interval of a busy key does too.
+func (a *Agent) delayNextWrite(k *keyState) {
 	interval := k.getPacingInterval(writePacingStep)
+	//mutation:O4.pacedBytes false
+	if a.hasManyVersions(k) {
+		interval = max(interval, min(a.locks.commitLatency/writesPerCommitLatency, time.Duration(k.versionBytes)*maxIntervalPerByte))
+	}
 	if interval == 0 {
 		return
 	}
 	k.isWriteDelayed = true
-	c.scheduleAfter(interval, func() {
+	a.scheduleAfter(interval, func() {
 		k.isWriteDelayed = false
 		if k.isWriteRequested {
-			c.keysToWrite = append(c.keysToWrite, k)
+			a.keysToWrite = append(a.keysToWrite, k)
 		}
 	})
 }

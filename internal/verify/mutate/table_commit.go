@@ -56,6 +56,7 @@ var commitMutations = []mutation{
 	{name: "G4.slowMerge", detector: "TestLateQueryDiscardsNoHistoryOfBusyKey", testPackage: agentPackage},
 	{name: "C2.suspectedShard", detector: "TestBusyKeyAddsNoVersionWhileItsStatusShardIsSuspected", testPackage: agentPackage},
 	{name: "C2.clockJump", detector: "TestWriteOfAnotherNameWaitsInsteadOfMovingTheClock", testPackage: agentPackage},
+	{name: "O4.pacedBytes", detector: "TestLargeRecordOfBusyKeyIsWrittenFourTimesPerCommitLatency", testPackage: agentPackage},
 	{name: "O4.pacing", detector: "TestBacklogPacesReadsAndWrites", testPackage: agentPackage},
 	{name: "C4.pendingLimits", detector: "all"},
 	{name: "C5.token", detector: "all"},

@@ -73,5 +73,6 @@ var ticketMutations = []mutation{
 	{name: "N8.fallback", detector: "TestUnorderedPrepareRefreshesWithoutTicketOfTheSameSequencer", testPackage: agentPackage},
 	{name: "N7.lateOtherNames", detector: "TestOrderedWriteOfAnotherNameIgnoresUnreachableStatusShard", testPackage: agentPackage},
 	{name: "N7.retraction", detector: "TestRetractionsPauseNoRequiredOrder", testPackage: agentPackage},
+	{name: "N7.lateTicketWait", detector: "TestCommitWithRequiredOrderWaitsForLateTickets", testPackage: agentPackage},
 	{name: "N7.withinKnown", detector: "TestOrderedCommitIsBetweenItsTickets", testPackage: sequencerPackage},
 }
