@@ -75,10 +75,20 @@ The model shows it with `--cut-at 2500ms --restart-period 60s --warm-up 2500ms -
 
 The tails are longer, because the jumps also ended the commit windows early, and so freed blocked keys. The model has no processor to saturate, so it does not show what the retries cost.
 
+**Waiting was wrong for small clusters.** In `hot-list --ids random --scenario cut-shard` at 600/s, healthy commits took 978/3,869 instead of 146/509, in one run each. Such versions are frequent there, and N7 is off. So only clusters of 160 shards or more wait.
+
+## Stalls of the tickets, and the bytes of a record
+
+In `commits` on 42 machines, latency crept up for the whole run. N7 aborted 2,800 and 3,500 attempts in single seconds, and was then off on every node. A Commit with a requirement now waits up to 0.5 s for late tickets.
+In the model, `commits` with an outage of 0.3 s then had no abort instead of 3,786, 24.5 messages per transaction instead of 27.1, and 245/418 instead of 269/569.
+
+A hot card's record had about 2 MB, and each CAS rewrote it. Encoding, replicating and applying it took over a fifth of its node's time. It is now written four times per commit latency.
+The model's values are small, so only the runs on machines cover that.
+
 ## Not changed
 
 - **One read-modify-write stops a hot card for about 1.5 s** at these latencies. It waits for all versions, and then holds the key for its own rounds (C3). With 20 million keys, `boards` does that to one of its 20 hottest cards about once in 20 s, by calculation.
-- A hot card's record is still rewritten whole. Encoding, replicating and applying it took about a sixth of its node's time.
+- A hot card's record is still encoded whole for each CAS.
 - A write that waits for many guards visits each when it is woken. That did not appear in the profiles.
 - With a slowdown of 5, the model still fails 8% of its calls. The hot nodes' tickets are then too old to order their commits, and readers synchronize.
 - Status keys that callers place at random make a hot key wait for the slowest shard.

@@ -125,6 +125,3 @@ The test now waits until that node serves a shard, and then makes the same asser
 ## With [slow hot keys](latency-makes-work.md)
 
 `TestFrequentAbortsPauseTheRequiredOrder` gives its attempts distinct status shards, since each status shard now has its own pause too. The rates are the same.
-
-`TestRaceWriteOfAnotherFieldChangesVersionDuringPartition` also drops the writer's probes of the key's own shard, so it needed the write to end within a second. It now has a commit window of 10 s, for which the clock still moves.
-A new test has the window of 1.5 s and the same assertions, and drops only the queries to the status shard.

@@ -370,12 +370,13 @@ func TestBusyKeyAddsNoVersionWhileItsStatusShardIsSuspected(t *testing.T) {
 	}
 }
 
-func TestWriteOfAnotherNameWaitsInsteadOfMovingTheClock(t *testing.T) {
+func TestWriteOfAnotherNameWaitsInsteadOfMovingTheClocksOfALargeCluster(t *testing.T) {
 	h := newHarness(nil)
 	t1.sendPrepare(setField("a")).run(h)
 	maxCommitTs := h.lastReply.GetPrepareReply().MaxCommitTs
 	h.holdsQueries = true
 	t2.sendPrepare(setField("b")).run(h)
+	h.agent.config.ShardCount = statusOffloadShardCount
 	h.advanceTime(h.agent.config.CommitWindow - time.Millisecond)
 	require.Less(t, h.agent.clock.Read(), maxCommitTs)
 	require.NotContains(t, h.events, "T2 prepared")

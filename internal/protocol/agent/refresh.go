@@ -151,13 +151,16 @@ func (r *keyRequest) waitForRefresh() bool {
 }
 
 // waitForUnreachableVersions skips the next versions of f whose status shards are unreachable, once the clock has reached their
-// maxCommitTs (C2). It moves the clock only to a distant one, since that spreads to all shards and aborts their attempts.
+// maxCommitTs (C2). Moving the clock there aborts attempts on all shards, so a large cluster does that only for a distant one.
+// In a small cluster such versions are frequent, and a write that waited for one would often miss its own maxCommitTs.
 func (r *keyRequest) waitForUnreachableVersions(f *refresh) bool {
-	const maxRequestTimeouts = 2
+	const maxRequestTimeouts, minWaitingShardCount = 2, statusOffloadShardCount
 	a := r.agent
 	for v := f.findAwaited(); v != nil && v.stored.MaxCommitTs != 0 && a.isStatusUnreachable(v.attempt); v = f.findAwaited() {
-		//mutation:C2.clockJump false 1 of 2
-		if delay := a.clock.GetTimeUntil(v.stored.MaxCommitTs); delay > 0 && delay <= maxRequestTimeouts*a.config.RequestTimeout {
+		delay := a.clock.GetTimeUntil(v.stored.MaxCommitTs)
+		//mutation:C2.clockJump false 1 of 3
+		//mutation:C2.smallCluster true 3 of 3
+		if delay > 0 && delay <= maxRequestTimeouts*a.config.RequestTimeout && a.config.ShardCount >= minWaitingShardCount {
 			r.setBlocker(f.key, v.attempt)
 			r.hasWaited = true
 			a.wakeTaskAt(&r.task, a.now+min(delay, a.config.RetryInterval)) // Its writer may retract v.

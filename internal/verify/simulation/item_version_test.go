@@ -32,11 +32,5 @@ func TestRaceWriteOfAnotherFieldChangesVersion(t *testing.T) {
 func TestRaceWriteOfAnotherFieldChangesVersionDuringPartition(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.requireNewVersion(func(e envelope) bool { return isResolve(e) || isStatus(e) })
-	}, func(config *agent.Config) { config.CommitWindow = 10 * time.Second })
-}
-
-func TestRaceWriteOfAnotherFieldAwaitsCommitWindowDuringPartition(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.requireNewVersion(func(e envelope) bool { return isResolve(e) || isStatus(e) && e.message.Shard == 2 })
 	}, func(config *agent.Config) { config.CommitWindow = 1500 * time.Millisecond })
 }
