@@ -37,3 +37,18 @@ The delayed merge made the store's simulation nondeterministic in about one seed
 
 The time grows with the absence, not with the data. Beyond the log, which is about 110 s at this rate, a shard that its leader has merged meanwhile is copied whole.
 Keeping the newest runs out of a merge would avoid that, but would delay the purge for an absent node. It was not built.
+
+## With the paced catch-up
+
+[Pacing](catch-up-rate.md) came later, and makes the log the slower path. On 42 two-core VMs at 750 transactions/s per node, with 1,005 clients and a million keys, a zone returned after 30 s. Times are from the start of a process until all its replicas voted, in one run.
+
+| Replicas of the node that received the changed keys | Nodes | Seconds |
+|---|---|---|
+| All 15 | 3 | 6.5 to 9.7 |
+| 7 to 12 | 4 | 11.4 to 14.5 |
+| At most one | 7 | 9.0 to 17.5 |
+
+**So the target was missed by 10 of 14 nodes.** Their backlog was just below the 128 MiB from which a leader offered the changed keys. That threshold is now 32 MiB.
+
+Three one-core processes with 300,000 keys and the same rate per node took 13.0 s after an absence of 100 s, in one run with no failed call. Nine shards had their changed keys after 4 s.
+The other six had been merged meanwhile, as small shards often are, and took the log. Sending such a shard whole when it is smaller than its backlog was not built.

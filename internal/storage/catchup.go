@@ -13,7 +13,7 @@ const (
 	creditDecayTicks = 4
 	// A follower that lacks more than 1/farBacklogDivisor of LogRetentionBytes is offered the changed keys instead. It then
 	// writes each value once, and applies nothing. journal/restart-time.md has the measurements.
-	farBacklogDivisor = 4
+	farBacklogDivisor = 16
 	// maxOptionalTransfers replaces maxOutgoingTransfers for those offers, which are short and wait mostly for acknowledgments.
 	maxOptionalTransfers = 4
 )
