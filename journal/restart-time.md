@@ -51,4 +51,12 @@ Keeping the newest runs out of a merge would avoid that, but would delay the pur
 **So the target was missed by 10 of 14 nodes.** Their backlog was just below the 128 MiB from which a leader offered the changed keys. That threshold is now 32 MiB.
 
 Three one-core processes with 300,000 keys and the same rate per node took 13.0 s after an absence of 100 s, in one run with no failed call. Nine shards had their changed keys after 4 s.
-The other six had been merged meanwhile, as small shards often are, and took the log. Sending such a shard whole when it is smaller than its backlog was not built.
+The other six had been merged meanwhile, as small shards often are, and took the log. One such shard decides the time, so a leader now sends it whole if it is at most twice its share of the backlog.
+
+| Three one-core processes on a busy machine, 70,000 keys, an absence of 22 s | Seconds until all replicas are current |
+|---|---|
+| Before | 15.5, 7.0 |
+| A threshold of 32 MiB | 8.2, 11.8 |
+| **Also whole small shards** | 8.2, 3.8, 4.9 |
+
+The first two rows alternated, and the third ran afterwards. No call failed.

@@ -7,6 +7,7 @@ Most entries name the tests that their change replaced. This one has the others.
 | `TestReadmeListsExactlyTheOpenBugsWithTheirTests` | Now `TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests`, since the table moved. It also fails if its pattern matches no row. |
 | `TestLeaderWithoutAStableLinkRefusesNoSuccessor` | Its [rule](link-quality.md) was replaced. The last phase of `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` requires the same of whole nodes. |
 | `TestGuideQuotesThisCode` | Now `TestGuidesQuoteThisCode`, which also checks the recipes. |
+| `TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog` | Its merged shard now has 8 MiB more, because [a small one is sent whole](restart-time.md#with-the-paced-catch-up). A third case checks that. |
 | The model of `loadpolicy_test.go` | Its rates have five times the noise, and pass through the production estimate. The assertions are unchanged. |
 
 ## Independent review

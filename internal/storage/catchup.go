@@ -14,6 +14,8 @@ const (
 	// A follower that lacks more than 1/farBacklogDivisor of LogRetentionBytes is offered the changed keys instead. It then
 	// writes each value once, and applies nothing. journal/restart-time.md has the measurements.
 	farBacklogDivisor = 16
+	// If the leader has merged the shard since, it sends all keys, provided that they take at most wholeShardFactor times its share of that backlog.
+	wholeShardFactor = 2
 	// maxOptionalTransfers replaces maxOutgoingTransfers for those offers, which are short and wait mostly for acknowledgments.
 	maxOptionalTransfers = 4
 )
@@ -90,6 +92,12 @@ func takeCommitLatency(replicas []*replica) time.Duration {
 	return totalDuration / time.Duration(totalCount)
 }
 
+// getBacklogBytes returns the size of the node's log, for all shards, after the last entry that peer has from the leader r.
+func getBacklogBytes(r *replica, peer *replicaPeer) int64 {
+	progress, _ := r.getProgress(peer)
+	return r.log.disk.CountLaterSegments(r.log.group, progress.Match+1) * r.incarnation.config.LogSegmentBytes
+}
+
 // offerChangedKeys starts one optional transfer to each follower that is far behind, and reports whether any is waiting or in progress.
 func (s *snapshotSender) offerChangedKeys(r *replica) (isPending bool) {
 	inc := r.incarnation
@@ -99,7 +107,7 @@ func (s *snapshotSender) offerChangedKeys(r *replica) (isPending bool) {
 		case peer.transfer != nil:
 			isPending = isPending || peer.transfer.isOptional
 		case !isLive || progress.Match == 0:
-		case r.log.disk.CountLaterSegments(r.log.group, progress.Match+1)*inc.config.LogSegmentBytes <= inc.config.LogRetentionBytes/farBacklogDivisor:
+		case getBacklogBytes(r, peer) <= inc.config.LogRetentionBytes/farBacklogDivisor:
 			peer.wasOfferedChanges = false
 		case !peer.wasOfferedChanges && progress.Match+maxSuccessorLag < r.log.applied.Index:
 			if isPending = true; s.activeCount < min(maxOptionalTransfers, inc.node.catchUpPacer.GetTransferCount()) {

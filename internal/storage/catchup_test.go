@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -76,13 +77,19 @@ func TestCatchUpIsLimitedOnlyOnABusyNodeWithACurrentFollower(t *testing.T) {
 
 func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
-	for _, isMerged := range []bool{false, true} {
-		t.Run(fmt.Sprint("isMerged=", isMerged), func(t *testing.T) {
+	for name, test := range map[string]struct{ isMerged, isSmall bool }{"not merged": {}, "merged": {true, false}, "merged and small": {true, true}} {
+		takesLog := test.isMerged && !test.isSmall
+		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, slowDownElections, func(config *Config) {
 				config.KeyCacheBytes, config.LogRetentionBytes, config.Tuning.CatchUpLimitRate = 16<<20, 4*recentTailBytes, -1 // The node is always busy.
 			})
 			leader := c.getNode(1).current.Load().engine.OpenShard(0, 16<<20)
 			c.createKeys(0, "old", 100)
+			for index := 0; index < 8 && takesLog; index++ {
+				incompressible := make([]byte, recentTailBytes)
+				_, _ = rand.Read(incompressible)
+				c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("padding", index), Value: incompressible})
+			}
 			require.NoError(t, leader.Flush())
 			c.createKeys(0, "shared", 10)
 			c.requireEqualReplicas()
@@ -93,27 +100,30 @@ func TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog(t *testing.T)
 			for index := range 2 * maxSuccessorLag {
 				c.executeOnShard(0, kv.Operation{Kind: kv.CompareAndSwap, Key: fmt.Sprint("new", index), Value: make([]byte, recentTailBytes/maxSuccessorLag)})
 			}
-			if isMerged {
+			if test.isMerged {
 				require.NoError(t, leader.Purge(t.Context()))
 			}
 			var chunkCount atomic.Int64
 			c.network.setFilter(func(sent sentMessage) bool {
 				for _, chunk := range sent.frame.GetSnapshotChunks() {
-					chunkCount.Add(1)
+					if chunkCount.Add(1); test.isSmall {
+						assert.False(t, chunk.IsIncremental)
+						continue
+					}
 					assert.Equal(t, chunk.SequenceNumber > 0, chunk.IsIncremental)
 					for _, record := range chunk.Records {
 						assert.NotContains(t, []string{"old99", "shared9"}, string(record.Key))
 					}
 				}
 				// The follower stays far behind until the transfer has started, and until it has ended if it is incremental.
-				return (isMerged && chunkCount.Load() > 0) || !slices.ContainsFunc(sent.frame.GetRaftMessages(), func(message *storagepb.RaftMessage) bool {
-					return len(message.Entries) > 0 && message.Index > 120 && message.Index < 2*maxSuccessorLag
+				return (takesLog && chunkCount.Load() > 0) || !slices.ContainsFunc(sent.frame.GetRaftMessages(), func(message *storagepb.RaftMessage) bool {
+					return len(message.Entries) > 0 && message.Index > 130 && message.Index < 2*maxSuccessorLag
 				})
 			})
 			c.startNode(3, disk)
 			c.requireEqualReplicas()
 			require.Positive(t, chunkCount.Load())
-			if isMerged {
+			if takesLog {
 				require.Zero(t, c.getStatus(3).InstalledSnapshotCount)
 			} else {
 				require.EqualValues(t, 1, c.getStatus(3).InstalledSnapshotCount)
