@@ -243,7 +243,7 @@ func measureLoad(period time.Duration, clientCount int, isSlow bool) load {
 	meter := loadMeter{isSlow: func() bool { return isSlow }, sampleTime: now, clients: map[uint64]struct{}{}}
 	for index := range 5000 {
 		now = now.Add(time.Millisecond)
-		meter.addRequests(now, period, requestBatch{clientID: uint64(index % (clientCount + 1))})
+		meter.addRequests(now, requestBatch{period: period, clientID: uint64(index % (clientCount + 1))})
 	}
 	return meter.getLoad()
 }

@@ -32,7 +32,7 @@ const headerBytes, credentialBytes = 7, 8
 // envelope is the payload of a frame on transport.ChannelRelay.
 type envelope struct {
 	hop hop
-	// A reply reports the load of both nodes that it has passed. The relayLoad of a hopForward is the relay's requestRate.
+	// A reply reports the load of both nodes that it has passed. A hopForward has the relay's workReport in these two fields.
 	relayLoad, destinationLoad load
 	address                    uint32
 	// credentialID is that of the certificate of a request's origin (A2).

@@ -89,17 +89,19 @@ func encodeRatio(ratio float64) load {
 // loadMeter measures the load of this node. Its methods are safe for concurrent use.
 type loadMeter struct {
 	isSlow func() bool
-	// latest is a load, and latestRate a requestRate.
-	latest, latestRate atomic.Uint32
+	// latest is a load.
+	latest       atomic.Uint32
+	latestReport atomic.Pointer[workReport]
 
 	mutex      sync.Mutex
 	sampleTime time.Time
-	// periodSum, periodCount and requestCount cover the time since sampleTime, and meanPeriod about two earlier samples.
-	periodSum, meanPeriod     time.Duration
-	periodCount, requestCount int
+	// The sums and counts cover the time since sampleTime, and the means about two earlier samples.
+	periodSum, meanPeriod                     time.Duration
+	meanUtilization                           float64
+	periodCount, requestCount, utilizationSum int
 	// clients holds the IDs of the clients' connections that have relayed since sampleTime.
 	clients map[uint64]struct{}
-	hotNode hotNodeDetector
+	cell    cellComparison
 }
 
 // requestBatch describes the requests of one read.
@@ -108,36 +110,49 @@ type requestBatch struct {
 	clientID uint64
 	// ownCount is the number of those for this node.
 	ownCount int
-	// relay is zero, or the node that has forwarded them and has reported relayRate.
-	relay     topology.NodeID
-	relayRate requestRate
+	// relay is zero, or the node that has forwarded them and has sent relayReport.
+	relay       topology.NodeID
+	relayReport workReport
+	// period and utilizationPercent are those of the loop at the time of the read.
+	period             time.Duration
+	utilizationPercent int
 }
 
 func (m *loadMeter) getLoad() load { return load(m.latest.Load()) }
 
-func (m *loadMeter) getRate() requestRate { return requestRate(m.latestRate.Load()) }
+func (m *loadMeter) getReport() workReport {
+	if report := m.latestReport.Load(); report != nil {
+		return *report
+	}
+	return workReport{}
+}
 
-// addRequests records batch, and the period of the loop.
-func (m *loadMeter) addRequests(now time.Time, period time.Duration, batch requestBatch) {
+func (m *loadMeter) addRequests(now time.Time, batch requestBatch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if batch.clientID != 0 {
 		m.clients[batch.clientID] = struct{}{}
 	}
-	m.hotNode.addReport(batch.relay, batch.relayRate)
-	m.periodSum, m.periodCount, m.requestCount = m.periodSum+period, m.periodCount+1, m.requestCount+batch.ownCount
-	elapsed := now.Sub(m.sampleTime)
-	if elapsed < loadSamplePeriod {
-		return
+	m.cell.addReport(batch.relay, batch.relayReport)
+	m.periodSum, m.periodCount = m.periodSum+batch.period, m.periodCount+1
+	m.requestCount, m.utilizationSum = m.requestCount+batch.ownCount, m.utilizationSum+min(batch.utilizationPercent, 100)
+	if now.Sub(m.sampleTime) >= loadSamplePeriod {
+		m.takeSample(now)
 	}
+}
+
+func (m *loadMeter) takeSample(now time.Time) {
 	servicePeriod := m.periodSum / time.Duration(m.periodCount) * time.Duration(max(len(m.clients), clientsPerCycle)) / clientsPerCycle
 	m.meanPeriod = (m.meanPeriod + servicePeriod) / 2
-	clear(m.clients)
-	sample, rate := encodeRatio(float64(m.meanPeriod)/float64(referencePeriod)), encodeRate(float64(m.requestCount)/elapsed.Seconds())
-	if m.hotNode.updateState(rate, servicePeriod > 0) || m.isSlow() {
+	m.meanUtilization = (m.meanUtilization + float64(m.utilizationSum)/float64(m.periodCount)) / 2
+	report := workReport{encodeRate(float64(m.requestCount) / now.Sub(m.sampleTime).Seconds()), uint8(m.meanUtilization)}
+	isHot, penalty := m.cell.updateState(report, servicePeriod > 0)
+	sample := min(encodeRatio(float64(m.meanPeriod)/float64(referencePeriod))+penalty, slowFlag-1)
+	if isHot || m.isSlow() {
 		sample |= slowFlag
 	}
 	m.latest.Store(uint32(sample))
-	m.latestRate.Store(uint32(rate))
-	m.sampleTime, m.periodSum, m.periodCount, m.requestCount = now, 0, 0, 0
+	m.latestReport.Store(&report)
+	clear(m.clients)
+	m.sampleTime, m.periodSum, m.periodCount, m.requestCount, m.utilizationSum = now, 0, 0, 0, 0
 }

@@ -48,7 +48,7 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			answerPing(connection, received)
 		case received.hop == hopForward:
 			hasRequest, batch.ownCount = true, batch.ownCount+1
-			batch.relay, batch.relayRate = connection.GetPeer().NodeID, requestRate(received.relayLoad)
+			batch.relay, batch.relayReport = connection.GetPeer().NodeID, workReport{requestRate(received.relayLoad), uint8(received.destinationLoad)}
 			executeRequest(connection, received.address, received, handler)
 		case received.hop == hopRequest && received.address == s.config.Self:
 			hasRequest, batch.ownCount = true, batch.ownCount+1
@@ -67,7 +67,9 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 		if isClient(connection) {
 			batch.clientID = connection.GetID()
 		}
-		s.meter.addRequests(time.Now(), s.config.Transport.GetLoop().GetPeriod(), batch)
+		loop := s.config.Transport.GetLoop()
+		batch.period, batch.utilizationPercent = loop.GetPeriod(), loop.GetUtilizationPercent()
+		s.meter.addRequests(time.Now(), batch)
 	}
 }
 
@@ -82,8 +84,9 @@ func executeRequest(connection *transport.Connection, originID uint32, received 
 }
 
 func (s *Server) forwardRequest(origin *transport.Connection, received *envelope) {
-	network, node := s.config.Transport, received.address
-	received.hop, received.address, received.relayLoad = hopForward, uint32(origin.GetID()), load(s.meter.getRate())
+	network, node, report := s.config.Transport, received.address, s.meter.getReport()
+	received.hop, received.address = hopForward, uint32(origin.GetID())
+	received.relayLoad, received.destinationLoad = load(report.rate), load(report.utilizationPercent)
 	if origin.GetID() <= maxConnectionID && network.GetFailure(node) == nil && sendEnvelope(network.GetNodeConnection(node), received, 0) {
 		return
 	}

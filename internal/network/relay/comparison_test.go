@@ -38,11 +38,11 @@ func (c *testMeters) runLoad(duration time.Duration, otherWork nodeWork, firstWo
 			if index < len(firstWork) {
 				work = firstWork[index]
 			}
-			batch := requestBatch{ownCount: work.rate}
+			batch := requestBatch{ownCount: work.rate, period: work.period}
 			if relayIndex := int(c.now.UnixMilli()) % len(c.meters); relayIndex != index && !c.meters[relayIndex].getLoad().isSlow() {
-				batch.relay, batch.relayRate = topology.NodeID(relayIndex+1), c.meters[relayIndex].getRate()
+				batch.relay, batch.relayReport = topology.NodeID(relayIndex+1), c.meters[relayIndex].getReport()
 			}
-			meter.addRequests(c.now, work.period, batch)
+			meter.addRequests(c.now, batch)
 		}
 	}
 	for index, meter := range c.meters {
@@ -79,11 +79,27 @@ func TestSuddenLoadOnAllNodesMakesNoneHot(t *testing.T) {
 }
 
 func TestRelaysOfThePreviousReleaseMakeNoNodeHot(t *testing.T) {
-	var detector hotNodeDetector
+	var comparison cellComparison
 	for range 2 * hotSampleCount {
 		for relay := range topology.NodeID(9) {
-			detector.addReport(relay+1, 0)
+			comparison.addReport(relay+1, workReport{})
 		}
-		require.False(t, detector.updateState(30, true))
+		isHot, penalty := comparison.updateState(workReport{30, 90}, true)
+		require.False(t, isHot)
+		require.Zero(t, penalty)
+	}
+}
+
+func TestPenaltyFollowsTheExcessOverTheMedianUtilization(t *testing.T) {
+	for _, test := range []struct {
+		own, median uint8
+		expected    load
+	}{{40, 60, 0}, {65, 60, 0}, {75, 60, 10}, {100, 30, maxUtilizationPenalty}, {100, 98, 0}} {
+		var comparison cellComparison
+		for relay, utilization := range []uint8{10, test.median, 100} {
+			comparison.addReport(topology.NodeID(relay+1), workReport{30, utilization})
+		}
+		_, penalty := comparison.updateState(workReport{30, test.own}, true)
+		require.Equal(t, test.expected, penalty, "utilization %d, median %d", test.own, test.median)
 	}
 }
