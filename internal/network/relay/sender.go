@@ -181,7 +181,8 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	isTicket := request.GetTicket() != nil // Aggregators already merge these, and commits wait for their latency (N6).
-	if (isTicket || request.SizeVT() > maxRelayedBytes) && network.Connect(node) {
+	isLarge := request.SizeVT() > maxRelayedBytes
+	if (isTicket || isLarge) && network.Connect(node) {
 		return network.Send(node, channel, payload, maxDelay)
 	}
 	s.connectNeighbors(g)
@@ -192,7 +193,11 @@ func (s *Sender) Send(node topology.NodeID, channel transport.Channel, payload t
 	if relay == 0 {
 		return network.Send(node, channel, payload, maxDelay)
 	}
-	return sendEnvelope(network.GetNodeConnection(relay), &envelope{hop: hopRequest, address: node, decoded: request}, maxDelay)
+	sent := &envelope{hop: hopRequest, address: node, decoded: request}
+	if isLarge {
+		return sendEnvelope(network.GetNodeConnection(relay), sent, maxDelay)
+	}
+	return network.Send(relay, transport.ChannelRelay, sent, maxDelay)
 }
 
 // choosePath returns the relay for a frame to m, or zero, and how long the frame waits. maxDelay is what it may wait anyway.
