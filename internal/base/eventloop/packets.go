@@ -13,6 +13,10 @@ const (
 	minSendShare, maxSendShare = 0.04, 0.09
 	maxWritePeriod             = 10 * time.Millisecond
 	sendShareSmoothing         = 500 * time.Millisecond
+	// The write period grows further, to maxSaturationFactor times that, while the utilization grows through this range.
+	// A saturated loop delays requests far more than the packets that it then saves.
+	minSaturation, maxSaturation = 0.75, 0.95
+	maxSaturationFactor          = 2.5
 	// cyclesPerWritePeriod keeps replication, which the write period does not delay, from taking the time that it saves.
 	cyclesPerWritePeriod = 4
 )
@@ -26,18 +30,22 @@ type packetPacing struct {
 	// sendTime is the duration of the tasks of Send in the current cycle.
 	sendTime  time.Duration
 	sendShare float64
+	// busyShare is the utilization over sendShareSmoothing.
+	busyShare float64
 	period    atomic.Int64
 }
 
 // endCycle returns the least time between the starts of two cycles. elapsed is the time since the start of the last one.
-func (p *packetPacing) endCycle(elapsed time.Duration) time.Duration {
+func (p *packetPacing) endCycle(elapsed, busyTime time.Duration) time.Duration {
 	p.sendShare = (p.sendShare*float64(sendShareSmoothing) + float64(p.sendTime)) / float64(sendShareSmoothing+elapsed)
+	p.busyShare = (p.busyShare*float64(sendShareSmoothing) + float64(busyTime)) / float64(sendShareSmoothing+elapsed)
 	p.sendTime = 0
 	var period time.Duration
 	if p.isSmallMachine && p.descriptorCount >= minPacedDescriptorCount {
 		period = time.Duration(min(max(p.sendShare-minSendShare, 0)/(maxSendShare-minSendShare), 1) * float64(maxWritePeriod))
 	}
-	p.period.Store(int64(period))
+	saturation := min(max(p.busyShare-minSaturation, 0)/(maxSaturation-minSaturation), 1)
+	p.period.Store(int64(float64(period) * (1 + (maxSaturationFactor-1)*saturation)))
 	return period / cyclesPerWritePeriod
 }
 

@@ -41,3 +41,18 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 		})
 	}
 }
+
+func TestWritePeriodGrowsWithSaturation(t *testing.T) {
+	for busyTime, expected := range map[time.Duration]time.Duration{
+		6 * time.Millisecond: maxWritePeriod, 8500 * time.Microsecond: 17500 * time.Microsecond, 12 * time.Millisecond: 25 * time.Millisecond,
+	} {
+		pacing := packetPacing{isSmallMachine: true, descriptorCount: minPacedDescriptorCount}
+		var interval time.Duration
+		for range 1000 {
+			pacing.sendTime = time.Millisecond
+			interval = pacing.endCycle(10*time.Millisecond, busyTime)
+		}
+		require.InEpsilon(t, expected, time.Duration(pacing.period.Load()), 0.01, "busyTime %s", busyTime)
+		require.Equal(t, maxWritePeriod/cyclesPerWritePeriod, interval, "replication keeps its interval")
+	}
+}

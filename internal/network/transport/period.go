@@ -21,7 +21,7 @@ const writeSpacingPercent = 75
 // announcePeriod runs before each write. The caller holds the mutex. Raft messages never wait for the peer.
 func (c *Connection) announcePeriod() {
 	c.writeTime = time.Now()
-	period := cyclePeriod(min(max(c.transport.loop.GetPeriod(), c.transport.loop.GetWritePeriod())/periodUnit, maxCyclePeriod))
+	period := cyclePeriod(max(min(c.transport.loop.GetPeriod()/periodUnit, maxCyclePeriod), c.transport.loop.GetWritePeriod()/periodUnit))
 	var flags byte
 	if c.transport.config.Credentials.Identity.Role != credentials.RoleStorage && c.transport.loop.PrefersLatency() {
 		flags = latencyBoundFlag
