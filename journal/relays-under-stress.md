@@ -41,6 +41,28 @@ The node sets the existing flag for a slow node, which origins of 0.4.0 obey too
 
 Now a client of crowded relays still draws a new standby only every 20 s, but compares it with its relay every 2 s, which needs no dial.
 
+With the corrected rule (de4e22f1) and cells of 7, the flag was set on 3 to 5 of the 42 nodes, and a node had about one handshake per second. A flagged node with a hot key wrote 1,900 to 3,000 packets per second, against 5,300 for the mean node.
+During the power loss of a zone, the mean node had at most 7 handshakes per second. Those builds also had [the changes to hot keys](latency-makes-work.md), which are what ended the collapse.
+After an overload, the store's own flag for slow nodes raises the share to a quarter or more, since it lasts for up to minutes.
+
+## Saturated nodes
+
+With `commits` at the full rate, the median VM was saturated at 1.30 busy cores, of which the process had about half. In `boards`, the loops were 32 to 97% busy, and the busiest relayed as much as the others: a paced loop's period hardly shows its utilization.
+
+- A relay whose utilization exceeds the median of its cell reports up to eight times its service period.
+- The [write period](packet-pacing.md) grows from 10 to 25 ms while the utilization grows from 75 to 95%.
+
+42 VMs, which lost a median of 0.2 cores to their hosts, with 1,005 new clients at 31,500/s and the hottest keys at their full rates. The rows are single unchecked runs, in this order.
+
+| Build | `boards`, 8 s: failed | `commits`, 22 s: done per second; failed | Its seconds 2 to 8: mean queueing of the nodes, ms; writes per second |
+|---|---|---|---|
+| f03b7e3e | 0.023% | 13,667; 50% | 101; 4,150 |
+| Both changes, on 9835a0a7 | 0.002% | 16,707; 41% | 44; 4,130 |
+| f03b7e3e | 21% | 13,317; 53% | 64; 4,570 |
+
+**The evidence is weak.** The two runs of one build differ as much as the builds, the bases differ, and I had calculated a fifth fewer writes. I kept both changes because no figure was worse.
+The first change alone, on other VMs, had `commits` at 461/2,673 ms against 501/2,845, and the same spread of utilization. Its `boards` run failed 0.15% after a stall, against none.
+
 ## Handshakes
 
 | Event | Before | Change |
@@ -80,3 +102,10 @@ Clearing `TCP_QUICKACK` after each read and write changed nothing.
 
 The rate limit of searches first applied to each node of such a zone. With 66 local nodes, two clients then resumed after 12 s instead of 7.
 A search now also tries the relay of the latest detour, without a limit. With 36 nodes, cells of 4 and 300 transactions/s, no call failed, and the slowest took about 2.7 s. Each figure is from one run.
+
+## Not done
+
+- Rehearsals on 42 machines have 2 to 5 links between cells per node, and 400 nodes have 38. By calculation, status queries there add 1,000 to 1,700 writes per second to a node.
+- Forwarding still waits for the cycle, and so for the agents of the relay. That wait averaged 1 to 4 ms in the stage Send, so it got no stage of its own.
+- Idle connections are not closed. They carry only TCP keepalives, and save a later handshake.
+- The restart of a zone of 0.4.0 nodes still slowed calls to 3 to 4 s on 12 local nodes with 200 clients, without a failure. Those shared four cores, and I did not find the cause.
