@@ -46,6 +46,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [mutation-directives.md](mutation-directives.md) | Mutations that move with the code |
 | [offline-export.md](offline-export.md) | Exporting given-up data directories offline |
 | [overlapping-queries.md](overlapping-queries.md) | Commit bounds and overlapping status queries |
+| [node-throttle.md](node-throttle.md) | A saturated node with many small clients computes and spreads its admitted share |
 | [overload-latency.md](overload-latency.md) | Short queues in a deep overload, and none inferred from a slower store |
 | [ownership-round.md](ownership-round.md) | The ownership round of a read |
 | [paced-admission.md](paced-admission.md) | Pacing the admission, not every cycle |

@@ -126,3 +126,10 @@ The test now waits until that node serves a shard, and then makes the same asser
 ## With [slow hot keys](latency-makes-work.md)
 
 `TestFrequentAbortsPauseTheRequiredOrder` gives its attempts distinct status shards, since each status shard now has its own pause too. The rates are the same.
+
+## With [the throttle of a node](node-throttle.md)
+
+| Test | Change |
+|---|---|
+| `TestAdmittedShareFollowsTheLatestReport`, `TestOnlyALongQueueStartsShedding`, `TestCallWithALongTimeoutStartsSheddingOnlyAtALongerQueue` | The client no longer computes a share. The tests of package `throttle` and `TestSheddingNodeRefusesAllButLatencyBoundCallers` replace them. |
+| `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes`, `TestResumedCallYieldsToNewCallsAndConfirmedQueues` | The share comes from a report. The calls of the first run concurrently, since they now wait. |

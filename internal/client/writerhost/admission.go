@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -20,9 +19,6 @@ const (
 	minSheddingWait = time.Second
 	// maxBriefCongestion is the time in which a node that has become slow notices that, announces its handovers and completes them.
 	maxBriefCongestion = 3 * time.Second
-	// maxAffectedNodeCount nodes can be slow together because of one disk or machine: its own, and the leaders whose
-	// quorums prefer it, of which there are two with five replicas.
-	maxAffectedNodeCount = 3
 	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
 	// timeoutClassCount is the number of shedding states. See getTimeoutClass.
@@ -57,6 +53,11 @@ func getTimeoutClass(timeout time.Duration) int {
 	return min(bits.Len64(uint64(max(timeout.Milliseconds(), 0))), timeoutClassCount-1)
 }
 
+// getSheddingThreshold returns the wait of a call with timeout that starts shedding.
+func getSheddingThreshold(timeout time.Duration) time.Duration {
+	return max(minSheddingWait, timeout/4)
+}
+
 // isShedding ignores the refusals of calls with a shorter timeout, which do not show that this one lacks time.
 func (s *shedder) isShedding(timeout, now time.Duration) bool {
 	for class := getTimeoutClass(timeout); class < timeoutClassCount; class++ {
@@ -75,7 +76,7 @@ func (s *shedder) extendShedding(timeout, now time.Duration) {
 // tryShed reports whether a call with timeout is refused instead of waiting at target for expectedWait. The wait of the oldest call
 // there starts shedding only if the queue grows: a few callers of slow nodes wait as long.
 func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
-	maxWait, isShedding := max(minSheddingWait, timeout/4), s.isShedding(timeout, now)
+	maxWait, isShedding := getSheddingThreshold(timeout), s.isShedding(timeout, now)
 	if isShedding {
 		maxWait = time.Duration(float64(sheddingWait) / s.severity.getFactor())
 	}
@@ -89,10 +90,10 @@ func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isO
 	return isShed
 }
 
-// isOverloaded reports whether the calls at target may be refused. They wait at first, unless at least minNodeCount nodes are congested.
-func (h *Host) isOverloaded(target *gate, minNodeCount int, now time.Duration) bool {
+// isOverloaded reports whether the calls at target may be refused. They wait at first, unless many nodes are congested.
+func (h *Host) isOverloaded(target *gate, now time.Duration) bool {
 	return target.IsCongested(now) &&
-		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.summarizeLoad(now).congestedCount >= minNodeCount)
+		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.summarizeLoad(now).hasManyCongested)
 }
 
 // isOverloadGeneral reports whether most nodes, or the client itself, have recently refused calls. A few slow nodes of a large cluster
@@ -108,31 +109,26 @@ func (h *Host) reserveCapacity(ctx context.Context, reserved []*node, shards []i
 	if len(shards) == 0 { // It ends work that others wait for.
 		return reserved, nil
 	}
-	now := h.getElapsed()
-	reserved, err := h.passGates(ctx, reserved, shards, arrivedAt, deadline-arrivedAt, now)
+	now, err := h.passThrottles(ctx, shards, arrivedAt, deadline-arrivedAt)
+	if err == nil {
+		reserved, err = h.passGates(ctx, reserved, shards, arrivedAt, deadline-arrivedAt, now)
+	}
 	h.gate.severity.countCall(errors.Is(err, writer.ErrOverloaded) && h.isOverloadGeneral(now), now)
 	return reserved, err
 }
 
 func (h *Host) passGates(ctx context.Context, reserved []*node, shards []int, arrivedAt, timeout, now time.Duration) ([]*node, error) {
-	// One rank serves all nodes, so they refuse the same calls.
-	rank := rand.Float64()
 	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
-		if reserved = append(reserved, found); rank >= found.getAdmittedShare(timeout, h.shedder.isShedding(timeout, now), now) &&
-			found.hasManyClients() && h.isOverloaded(&found.gate, maxAffectedNodeCount+1, now) {
-			h.shedder.extendShedding(timeout, now)
-			found.recordRefusal(now)
-			return reserved[:0], found.wrapError(shard, errShed)
-		}
+		reserved = append(reserved, found)
 		if wait := found.estimateWait(1); wait > longestWait {
 			full, fullIndex, requestCount, longestWait = &found.gate, index, 1, wait
 		}
 	}
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
-		if h.shedder.tryShed(full, longestWait, timeout, h.isOverloaded(full, 1, now), now) {
+		if h.shedder.tryShed(full, longestWait, timeout, h.isOverloaded(full, now), now) {
 			full.recordRefusal(now)
 			full.evictOldCalls(getTimeoutClass(timeout))
 		} else {

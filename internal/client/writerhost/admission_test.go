@@ -17,6 +17,7 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/throttle"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -194,7 +195,7 @@ func TestOverloadOfASlowNodeIsRefusedAtOnceAfterAQueueTimeout(t *testing.T) {
 				reserved, err := c.host.reserveCapacity(context.Background(), nil, []int{0}, now, now+2*time.Second)
 				if err == nil {
 					c.serveCall()
-					c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay}, c.getElapsed())
+					c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + 30*time.Millisecond}, c.getElapsed())
 					releaseRoom(reserved)
 				} else if index >= 200 && errors.Is(err, errQueueTimeout) {
 					lateTimeoutCount.Add(1)
@@ -226,21 +227,23 @@ func TestSheddingRefusesACallBehindOneThatHasWaitedTooLong(t *testing.T) {
 func TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes(t *testing.T) {
 	runModel(t, 1000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
 		const shortTimeout = 100 * time.Millisecond
-		refusalCounts := map[time.Duration]int{}
-		for range 500 {
+		var shortRefusalCount atomic.Int64
+		for index := range 500 {
 			time.Sleep(10 * time.Millisecond)
 			now := c.getElapsed()
-			c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay, ClientCount: 16}, now)
+			c.node.throttle.ObserveReport(throttle.Report(index%256<<8|16), now) // A share of one half.
 			for _, timeout := range []time.Duration{shortTimeout, defaultTimeout} {
-				reserved, err := c.host.reserveCapacity(t.Context(), nil, []int{0}, now, now+timeout)
-				releaseRoom(reserved)
-				if err != nil {
-					refusalCounts[timeout]++
-				}
+				c.group.Go(func() error {
+					reserved, err := c.host.reserveCapacity(t.Context(), nil, []int{0}, now, now+timeout)
+					if releaseRoom(reserved); err != nil && timeout == shortTimeout {
+						shortRefusalCount.Add(1)
+						return nil
+					}
+					return err
+				})
 			}
 		}
-		assert.Positive(t, refusalCounts[shortTimeout])
-		assert.Zero(t, refusalCounts[defaultTimeout])
+		assert.Positive(t, shortRefusalCount.Load())
 	})
 }
 

@@ -131,6 +131,9 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	h.shedder.severity = &h.gate.severity
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
+		if found.isThrottled(h.getElapsed()) {
+			expectedReplyInterval += throttledReplyInterval
+		}
 		return &found.peer, expectedReplyInterval
 	}
 	config.VersionGate = cluster.VersionGate
@@ -214,6 +217,9 @@ func (h *Host) ReceiveReplies(replies []*message.Message) {
 			}
 		}
 		for _, reply := range chunk {
+			if len(reply.ThrottleReports) > 0 {
+				h.observeThrottleReports(reply.ThrottleReports)
+			}
 			s := h.getStripe(reply.RequestId)
 			s.mutex.Lock()
 			s.writer.Receive(reply)

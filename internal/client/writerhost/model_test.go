@@ -36,6 +36,7 @@ const (
 	modelCallTimeout   = 5 * time.Second
 	modelStallTime     = 300 * time.Millisecond
 	modelKeysPerCall   = 4
+	hotKeyPeriod       = 8
 )
 
 // model is a cluster of production clients, routing tables and agents in virtual time. Only the
@@ -49,6 +50,8 @@ type model struct {
 	group     sync.WaitGroup
 	// hasUniqueKeys makes offerLoad free of conflicts.
 	hasUniqueKeys bool
+	// Each of hotKeys is in one of hotKeyPeriod calls.
+	hotKeys []string
 	// reportsSyncTime models the bundled store. An outside store reports none.
 	reportsSyncTime atomic.Bool
 	// serverDelays is added to each request, by the server of the store that has its shard.
@@ -100,7 +103,7 @@ func newModelWithServers(t *testing.T, nodeCount, clientCount, serverCount int) 
 		node := m.newProcess()
 		node.loop, node.store, m.nodes = eventloop.New(tuning.Values{}), store, append(m.nodes, node)
 		node.agents = agenthost.New(agenthost.Config{
-			Store: node, ShardCount: config.ShardCount, IDRetention: time.Hour, Loop: node.loop, ExpectedAgentCount: modelShardsPerNode,
+			NodeID: uint32(node.address), StoreServerCount: serverCount, Store: node, ShardCount: config.ShardCount, IDRetention: time.Hour, Loop: node.loop, ExpectedAgentCount: modelShardsPerNode,
 			Outbox: nodeOutbox{node}, GetLeaderHint: m.getLeader, GetSyncTime: node.getSyncTime,
 		})
 	}
@@ -179,7 +182,9 @@ func (p *process) sendMessage(address agent.Address, m *message.Message) {
 	}
 	jitter := time.Duration(rand.ExpFloat64() * float64(p.meanJitter.Load()))
 	receiver.postWork(p.getRemainingStall()+modelNetworkDelay+jitter, func() {
-		time.Sleep(time.Duration(receiver.messageCost.Load()))
+		if m.GetThrottleReport() == 0 { // Their rate is fixed, and a real node handles 20 to 100 times as many messages.
+			time.Sleep(time.Duration(receiver.messageCost.Load()))
+		}
 		messages := []*message.Message{m}
 		if receiver.table.Observe(topology.NodeID(p.address), messages); receiver.host != nil {
 			receiver.host.ReceiveReplies(messages)
@@ -197,6 +202,8 @@ func (p *process) countMessage(sender *process, m *message.Message) {
 	defer p.mutex.Unlock()
 	kind := strings.TrimPrefix(fmt.Sprintf("%T", m.Body), "*message.Message_")
 	switch {
+	case m.GetThrottleReport() != 0:
+		return
 	case message.IsReply(m) || !message.ExpectsReply(m):
 	case sender.host == nil:
 		kind = "Query"
@@ -314,6 +321,11 @@ func (m *model) offerLoad(rate int, duration time.Duration, target *process) (af
 			key := fmt.Sprint("key/", ranks.Uint64())
 			if m.hasUniqueKeys {
 				key = fmt.Sprint("key/", random.Uint64())
+			}
+			if len(keys) == 0 && len(m.hotKeys) > 0 {
+				if index := random.IntN(hotKeyPeriod); index < len(m.hotKeys) {
+					key = m.hotKeys[index]
+				}
 			}
 			keys[key] = true
 			if client == target || m.nodes[m.getLeader(record.GetKeyShard(key, m.placement.GetShardCount()))-1] == target {

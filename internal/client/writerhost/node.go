@@ -63,10 +63,10 @@ func (t *nodeTable) listNodes() []*node {
 
 // loadSummary describes all nodes that have served a shard.
 type loadSummary struct {
-	// congestedCount is 0 unless more than a third of the nodes are congested.
-	congestedCount      int
-	hasRefusingMajority bool
-	expiresAt           time.Duration
+	// Many means more than a third of the nodes.
+	hasManyCongested, hasManyThrottled bool
+	hasRefusingMajority                bool
+	expiresAt                          time.Duration
 	// isReplaced is set by the one caller that computes the next summary.
 	isReplaced atomic.Bool
 }
@@ -76,17 +76,20 @@ func (t *nodeTable) summarizeLoad(now time.Duration) *loadSummary {
 	if previous := t.summary.Load(); previous != nil && (now < previous.expiresAt || previous.isReplaced.Swap(true)) {
 		return previous
 	}
-	nodes, next, refusingCount := t.listNodes(), &loadSummary{expiresAt: now + summaryLifetime}, 0
-	for _, n := range nodes {
-		if n.IsCongested(now) {
-			next.congestedCount++
+	nodes := t.listNodes()
+	countNodes := func(isCounted func(*node, time.Duration) bool) (count int) {
+		for _, n := range nodes {
+			if isCounted(n, now) {
+				count++
+			}
 		}
-		if n.hasRefused(now) {
-			refusingCount++
-		}
+		return count
 	}
-	if next.hasRefusingMajority = 2*refusingCount > len(nodes); 3*next.congestedCount <= len(nodes) {
-		next.congestedCount = 0
+	next := &loadSummary{
+		hasManyCongested:    3*countNodes((*node).IsCongested) > len(nodes),
+		hasManyThrottled:    3*countNodes((*node).isThrottled) > len(nodes),
+		hasRefusingMajority: 2*countNodes((*node).hasRefused) > len(nodes),
+		expiresAt:           now + summaryLifetime,
 	}
 	t.summary.Store(next)
 	return next

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/delay"
+	"jubilee.example/jubilee/internal/protocol/throttle"
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
@@ -20,14 +21,10 @@ const (
 	denseReplyDelay = 50 * time.Millisecond
 	// The windows and the admitted share keep the delay of the replies below maxReplyDelay.
 	maxReplyDelay = 700 * time.Millisecond
-	// Above sparseTarget, each halvingDelay of queueing halves the share of the calls that start, up to maxHalvings times.
-	halvingDelay, maxHalvings = 30 * time.Millisecond, 5
-	// A call has time to wait while its timeout is queueingsPerTimeout times the queueing.
-	queueingsPerTimeout = 24
 	// crowdFactor multiplies all targets of a node with hundreds of clients. Their requests share packets only if they wait longer.
 	// It applies from minLargeClusterShards on. In a smaller cluster, the requests of one call already share packets.
 	crowdFactor, minLargeClusterShards = 2, 200
-	// After reportLifetime, a report loses half of the further time, so that refused calls do not prevent the next one.
+	// A resumed call ignores a report of queueing that is older than reportLifetime.
 	reportLifetime = 500 * time.Millisecond
 )
 
@@ -38,8 +35,7 @@ type nodeGate struct {
 	client *clientGate
 	// These are time.Durations. queueing is the latest report, and transitTime is the least of transitTimes.
 	queueing, reportedAt, transitTime atomic.Int64
-	// clientCount belongs to the latest report.
-	clientCount atomic.Uint32
+	throttle                          throttle.Follower
 
 	// transitBase is for latencies without their service time.
 	readBase, writeBase, transitBase delay.Base
@@ -93,27 +89,11 @@ func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) f
 	}
 	n.queueing.Store(int64(sample.Queueing))
 	n.reportedAt.Store(int64(now))
-	n.clientCount.Store(sample.ClientCount)
 	size := math.Log2(float64(min(max(n.usedCost.Load(), minLimit), initialLimit))/minLimit) / math.Log2(initialLimit/minLimit)
 	return n.client.severity.getFactor() * float64(sample.Queueing) / (float64(sparseTarget) - size*float64(sparseTarget-denseTarget))
 }
 
-// hasManyClients reports whether the least windows of the node's clients can form a queue. Otherwise the windows suffice.
-func (n *nodeGate) hasManyClients() bool {
-	return n.clientCount.Load() >= delay.MinQueueLength*requestCost/minLimit
-}
-
-// getAdmittedShare returns the share of the calls with timeout that may start. It is below 1 if the node has so many
-// clients that their least windows overload it, or if its queueing would take up the timeout of a commit.
-// Unless isShedding, that takes twice the queueing, which a burst or a stall seldom causes, and more if the timeout leaves time to wait.
-func (n *nodeGate) getAdmittedShare(timeout time.Duration, isShedding bool, now time.Duration) float64 {
-	target := min(sparseTarget, max(timeout/4, denseTarget))
-	queueing := time.Duration(n.queueing.Load())
-	if !isShedding && (queueing < max(2*target, min(timeout/queueingsPerTimeout, minSheddingWait)) || n.limit.Load() > minLimit) {
-		return 1
-	}
-	queueing -= max(now-time.Duration(n.reportedAt.Load())-reportLifetime, 0) / 2
-	// The share follows the queue less closely than a window, and would leave a node with a very short one idle.
-	excess := math.Sqrt(n.client.severity.getFactor())*float64(queueing) - float64(target)
-	return math.Exp2(-min(max(excess, 0)/float64(halvingDelay), maxHalvings))
+func (n *nodeGate) isThrottled(now time.Duration) bool {
+	share, _ := n.throttle.GetShare(now)
+	return share < 1
 }

@@ -64,30 +64,3 @@ func TestCongestionRemovesTheUnusedLimit(t *testing.T) {
 	n.ObserveReply(writer.LatencySample{IsRefused: true}, time.Second)
 	require.EqualValues(t, minLimit, n.limit.Load())
 }
-
-func TestAdmittedShareFollowsTheLatestReport(t *testing.T) {
-	n := newFullGate(1)
-	n.ObserveReply(writer.LatencySample{Queueing: sparseTarget}, 0)
-	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, true, 0), 0)
-	require.InDelta(t, 0.5, n.getAdmittedShare(4*(sparseTarget-halvingDelay), true, 0), 0.001, "a short timeout")
-	n.ObserveReply(writer.LatencySample{Queueing: sparseTarget + 2*halvingDelay}, 0)
-	require.InDelta(t, 0.25, n.getAdmittedShare(time.Minute, true, reportLifetime), 0.001)
-	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, true, reportLifetime+4*halvingDelay), 0, "the report has expired")
-}
-
-func TestOnlyALongQueueStartsShedding(t *testing.T) {
-	n := newFullGate(1)
-	n.ObserveReply(writer.LatencySample{Queueing: sparseTarget + halvingDelay}, 0)
-	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, false, 0), 0)
-	n.ObserveReply(writer.LatencySample{Queueing: time.Second}, 0)
-	require.InDelta(t, 1.0/32, n.getAdmittedShare(time.Minute, false, 0), 0.001)
-	n.limit.Store(2 * minLimit)
-	require.InDelta(t, 1, n.getAdmittedShare(time.Minute, false, 0), 0, "the window can still shrink")
-}
-
-func TestCallWithALongTimeoutStartsSheddingOnlyAtALongerQueue(t *testing.T) {
-	n := newFullGate(1)
-	n.ObserveReply(writer.LatencySample{Queueing: 900 * time.Millisecond}, 0)
-	require.InDelta(t, 1.0/32, n.getAdmittedShare(10*time.Second, false, 0), 0.001)
-	require.InDelta(t, 1, n.getAdmittedShare(30*time.Second, false, 0), 0)
-}

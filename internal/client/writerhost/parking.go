@@ -153,15 +153,18 @@ func (h *Host) recordOutage(parkedAt, now time.Duration) {
 
 // hasSpareCapacity reports whether a resumed operation may use the nodes of shards. A node's window and report also follow a disk that has
 // become slow. That matters only to the new calls of this client, which would wait behind the operation in the window. Without any,
-// the operation yields only to the calls of other clients: if the time in transit confirms the queue, or if the report would refuse them.
+// the operation yields only to the calls of other clients: if the time in transit confirms the queue, or if the node is throttled.
 func (h *Host) hasSpareCapacity(shards []int, now time.Duration) bool {
 	return h.gate.estimateWait(1) < 0 && !slices.ContainsFunc(shards, func(shard int) bool {
 		found, _ := h.findNode(shard)
+		if found.isThrottled(now) {
+			return true
+		}
 		isReportRecent := now-time.Duration(found.reportedAt.Load()) < reportLifetime
 		hasQueue := isReportRecent && time.Duration(found.queueing.Load()) > maxSpareQueueing
 		if h.hasNewCalls(now) {
 			return hasQueue || found.estimateWait(1) >= 0
 		}
-		return hasQueue && (h.isSlowInTransit(shard) || found.getAdmittedShare(h.options.DefaultTimeout, false, now) < 1)
+		return hasQueue && h.isSlowInTransit(shard)
 	})
 }

@@ -139,11 +139,11 @@ func TestResumedCallYieldsToNewCallsAndConfirmedQueues(t *testing.T) {
 		sample                         writer.LatencySample
 		hasNewCalls, isExpectedToYield bool
 	}{
-		"slow disk":                     {writer.LatencySample{Queueing: queueing, Latency: queueing, ServiceTime: queueing}, false, false},
-		"slow disk, new calls":          {writer.LatencySample{Queueing: queueing, Latency: queueing, ServiceTime: queueing}, true, true},
-		"queue in transit":              {writer.LatencySample{Queueing: queueing, Latency: queueing}, false, true},
-		"distant node":                  {writer.LatencySample{Latency: queueing}, true, false},
-		"report that refuses new calls": {writer.LatencySample{Queueing: time.Second}, false, true},
+		"slow disk":            {writer.LatencySample{Queueing: queueing, Latency: queueing, ServiceTime: queueing}, false, false},
+		"slow disk, new calls": {writer.LatencySample{Queueing: queueing, Latency: queueing, ServiceTime: queueing}, true, true},
+		"queue in transit":     {writer.LatencySample{Queueing: queueing, Latency: queueing}, false, true},
+		"distant node":         {writer.LatencySample{Latency: queueing}, true, false},
+		"throttled node":       {writer.LatencySample{Queueing: time.Second}, false, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := newModel(t, 3, 1).clients[0]
@@ -154,6 +154,9 @@ func TestResumedCallYieldsToNewCallsAndConfirmedQueues(t *testing.T) {
 			found, _ := client.host.findNode(0)
 			for range delayGroupSize {
 				found.ObserveReply(test.sample, client.host.getElapsed())
+			}
+			if test.sample.Queueing == time.Second {
+				sendReport(client.host, found.id, time.Second)
 			}
 			require.Equal(t, !test.isExpectedToYield, client.host.hasSpareCapacity([]int{0}, client.host.getElapsed()), name)
 		})

@@ -33,5 +33,8 @@ func (b *Backlog) changeItemCount(itemBytes, change int) {
 	b[CountIndex] += change
 }
 
+// GetActiveRequestCount returns the number of requests in progress, less one for each queued lock. Lock queues have their own bound (Q6).
+func (a *Agent) GetActiveRequestCount() int { return max(a.requests.length-a.locks.queuedCount, 0) }
+
 // GetBacklog returns the requests in progress. The host bounds their bytes.
 func (a *Agent) GetBacklog() Backlog { return a.pendingBytes }

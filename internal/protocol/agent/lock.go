@@ -82,7 +82,7 @@ func (l *lock) conflictsWithParts(readPart, writtenPart *item.Footprint) bool {
 	return l.readPart.Overlaps(writtenPart) || l.writtenPart.Overlaps(readPart)
 }
 
-func (l *lock) enqueueLock() {
+func (t *lockTable) enqueueLock(l *lock) {
 	if l.isQueued {
 		return
 	}
@@ -105,6 +105,7 @@ func (l *lock) enqueueLock() {
 	k.pinCount++
 	k.locks.insertLock(l)
 	l.isQueued = true
+	t.queuedCount++
 	l.updateIndexes()
 	if l.predecessor == nil { // A Prepare has just searched for it.
 		l.markCandidate()
@@ -173,6 +174,7 @@ func (t *lockTable) dequeueLock(l *lock) {
 	k.pinCount--
 	k.locks.removeLock(l)
 	l.isQueued = false
+	t.queuedCount--
 	l.resetPredecessor()
 	l.resetSuccessors()
 	t.cache.markChanged(k)

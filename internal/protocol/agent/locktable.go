@@ -22,6 +22,8 @@ type lockTable struct {
 	admission   lockAdmission
 
 	reservations map[record.ID][]*reservation
+	// queuedCount is the number of locks with isQueued.
+	queuedCount int
 	// suspectedWriters have let a lease expire, and have sent no message since (Q7).
 	suspectedWriters []Address
 	committedHolders committedHolders

@@ -91,7 +91,7 @@ func (r *prepareRequest) enqueueLocks() {
 		if p.key.prepareLoad == nil && p.isUpdate() {
 			p.key.prepareLoad = &queueLoad{}
 		}
-		p.enqueueLock()
+		r.agent.locks.enqueueLock(&p.lock)
 		if p.capacityState == capacityAwaited {
 			p.setCapacityState(capacityUnclaimed)
 		}

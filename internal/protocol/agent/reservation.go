@@ -124,7 +124,7 @@ func (r *readRequest) enqueueLocks() bool {
 			k.load = &queueLoad{}
 		}
 		own.locks = append(own.locks, l)
-		l.enqueueLock()
+		a.locks.enqueueLock(&l.lock)
 		a.markChanged(k)
 	}
 	return own.locks != nil

@@ -20,6 +20,9 @@ const (
 	statusReplyField
 )
 
+// throttleReportsField is the only length-delimited field outside the body.
+const throttleReportsField protowire.Number = 150
+
 // Decode is UnmarshalVT with one allocation for the parts of a frequent message, including the first
 // element of each list. An absent Attempt decodes as a zero one.
 func Decode(payload []byte) (*Message, error) {
@@ -38,14 +41,14 @@ func DecodeHeader(payload []byte) *Message {
 	}
 }
 
-// findBodyField returns the number of the first length-delimited field, or 0.
+// findBodyField returns the number of a length-delimited body, or 0.
 func findBodyField(payload []byte) protowire.Number {
 	for {
 		number, wireType, length := protowire.ConsumeField(payload)
 		if length < 0 {
 			return 0
 		}
-		if wireType == protowire.BytesType {
+		if wireType == protowire.BytesType && number != throttleReportsField {
 			return number
 		}
 		payload = payload[length:]

@@ -14,7 +14,7 @@ func IsReply(m *Message) bool {
 // ExpectsReply reports whether m, which is not a reply, is a request, as opposed to a notification.
 func ExpectsReply(m *Message) bool {
 	switch m.Body.(type) {
-	case *Message_Resolve, *Message_Inheritance, *Message_Vote:
+	case *Message_Resolve, *Message_Inheritance, *Message_Vote, *Message_ThrottleReport:
 		return false
 	}
 	return true

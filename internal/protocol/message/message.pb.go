@@ -525,6 +525,8 @@ type Message struct {
 	QueueingMs uint32 `protobuf:"varint,45,opt,name=queueing_ms,json=queueingMs,proto3" json:"queueing_ms,omitempty"`
 	// In a reply with queueing_ms, or of a node with very many clients: a lower bound of the number of its recent clients.
 	ClientCount uint32 `protobuf:"varint,60,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	// In a reply: the throttle.Report of this node, and of others, while they limit new calls.
+	ThrottleReports []uint64 `protobuf:"fixed64,150,rep,packed,name=throttle_reports,json=throttleReports,proto3" json:"throttle_reports,omitempty"`
 	// In a reply: how long the agent had the request. The rest of its latency was spent in transit.
 	ServiceTimeMs uint32 `protobuf:"varint,66,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	// In a Read and its reply: how much longer the caller waits, at most. 0 means no limit.
@@ -569,6 +571,7 @@ type Message struct {
 	//	*Message_KeyScanReply
 	//	*Message_LeaderQuery
 	//	*Message_LeaderAnswer
+	//	*Message_ThrottleReport
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -679,6 +682,13 @@ func (x *Message) GetClientCount() uint32 {
 		return x.ClientCount
 	}
 	return 0
+}
+
+func (x *Message) GetThrottleReports() []uint64 {
+	if x != nil {
+		return x.ThrottleReports
+	}
+	return nil
 }
 
 func (x *Message) GetServiceTimeMs() uint32 {
@@ -1010,6 +1020,15 @@ func (x *Message) GetLeaderAnswer() []byte {
 	return nil
 }
 
+func (x *Message) GetThrottleReport() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ThrottleReport); ok {
+			return x.ThrottleReport
+		}
+	}
+	return 0
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1129,6 +1148,11 @@ type Message_LeaderAnswer struct {
 	LeaderAnswer []byte `protobuf:"bytes,141,opt,name=leader_answer,json=leaderAnswer,proto3,oneof"`
 }
 
+type Message_ThrottleReport struct {
+	// A notification with a throttle.Report, which the receiving node adds to its replies. It reaches no agent.
+	ThrottleReport uint64 `protobuf:"fixed64,151,opt,name=throttle_report,json=throttleReport,proto3,oneof"`
+}
+
 func (*Message_Read) isMessage_Body() {}
 
 func (*Message_Prepare) isMessage_Body() {}
@@ -1184,6 +1208,8 @@ func (*Message_KeyScanReply) isMessage_Body() {}
 func (*Message_LeaderQuery) isMessage_Body() {}
 
 func (*Message_LeaderAnswer) isMessage_Body() {}
+
+func (*Message_ThrottleReport) isMessage_Body() {}
 
 // KeyRead selects a part of one item.
 type KeyRead struct {
@@ -4220,7 +4246,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xda\x13\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb2\x14\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -4235,7 +4261,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05owner\x182 \x01(\x06R\x05owner\x12\x1f\n" +
 	"\vqueueing_ms\x18- \x01(\rR\n" +
 	"queueingMs\x12!\n" +
-	"\fclient_count\x18< \x01(\rR\vclientCount\x12&\n" +
+	"\fclient_count\x18< \x01(\rR\vclientCount\x12*\n" +
+	"\x10throttle_reports\x18\x96\x01 \x03(\x06R\x0fthrottleReports\x12&\n" +
 	"\x0fservice_time_ms\x18B \x01(\rR\rserviceTimeMs\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18= \x01(\rR\ttimeoutMs\x12\x1d\n" +
@@ -4282,7 +4309,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bkey_scan\x18o \x01(\v2\".jubilee.message.v1.KeyScanRequestH\x00R\akeyScan\x12H\n" +
 	"\x0ekey_scan_reply\x18p \x01(\v2 .jubilee.message.v1.KeyScanReplyH\x00R\fkeyScanReply\x12$\n" +
 	"\fleader_query\x18\x8c\x01 \x01(\fH\x00R\vleaderQuery\x12&\n" +
-	"\rleader_answer\x18\x8d\x01 \x01(\fH\x00R\fleaderAnswerB\x06\n" +
+	"\rleader_answer\x18\x8d\x01 \x01(\fH\x00R\fleaderAnswer\x12*\n" +
+	"\x0fthrottle_report\x18\x97\x01 \x01(\x06H\x00R\x0ethrottleReportB\x06\n" +
 	"\x04body\"\xc7\x03\n" +
 	"\aKeyRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12C\n" +
@@ -4810,6 +4838,7 @@ func file_jubilee_message_v1_message_proto_init() {
 		(*Message_KeyScanReply)(nil),
 		(*Message_LeaderQuery)(nil),
 		(*Message_LeaderAnswer)(nil),
+		(*Message_ThrottleReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -60,6 +60,17 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.ThrottleReports) > 0 {
+		for iNdEx := len(m.ThrottleReports) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ThrottleReports[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ThrottleReports)*8))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.CredentialId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CredentialId))
@@ -908,6 +919,21 @@ func (m *Message_LeaderAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x8
 	i--
 	dAtA[i] = 0xea
+	return len(dAtA) - i, nil
+}
+func (m *Message_ThrottleReport) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_ThrottleReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ThrottleReport))
+	i--
+	dAtA[i] = 0x9
+	i--
+	dAtA[i] = 0xb9
 	return len(dAtA) - i, nil
 }
 func (m *KeyRead) MarshalVT() (dAtA []byte, err error) {
@@ -4008,6 +4034,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.CredentialId != 0 {
 		n += 10
 	}
+	if len(m.ThrottleReports) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ThrottleReports)*8)) + len(m.ThrottleReports)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4394,6 +4423,15 @@ func (m *Message_LeaderAnswer) SizeVT() (n int) {
 	_ = l
 	l = len(m.LeaderAnswer)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Message_ThrottleReport) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
 	return n
 }
 func (m *KeyRead) SizeVT() (n int) {
@@ -7073,6 +7111,69 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Body = &Message_LeaderAnswer{LeaderAnswer: v}
 			iNdEx = postIndex
+		case 150:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ThrottleReports = append(m.ThrottleReports, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ThrottleReports) == 0 {
+					m.ThrottleReports = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ThrottleReports = append(m.ThrottleReports, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottleReports", wireType)
+			}
+		case 151:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottleReport", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Message_ThrottleReport{ThrottleReport: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

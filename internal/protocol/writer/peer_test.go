@@ -15,13 +15,15 @@ import (
 // recordingObserver is a PeerObserver.
 type recordingObserver struct {
 	isCongested  bool
+	retryDelay   time.Duration
 	requestCount int
 	latencies    []time.Duration
 }
 
-func (o *recordingObserver) IsCongested(time.Duration) bool { return o.isCongested }
-func (o *recordingObserver) AddRequest(int)                 { o.requestCount++ }
-func (o *recordingObserver) RemoveRequest(int)              { o.requestCount-- }
+func (o *recordingObserver) IsCongested(time.Duration) bool             { return o.isCongested }
+func (o *recordingObserver) DrawRetryDelay(time.Duration) time.Duration { return o.retryDelay }
+func (o *recordingObserver) AddRequest(int)                             { o.requestCount++ }
+func (o *recordingObserver) RemoveRequest(int)                          { o.requestCount-- }
 
 func (o *recordingObserver) ObserveReply(sample LatencySample, _ time.Duration) {
 	o.latencies = append(o.latencies, sample.Latency)

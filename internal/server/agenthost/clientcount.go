@@ -11,6 +11,9 @@ import (
 // A client counts for one or two clientCountPeriods after its latest request.
 const clientCountPeriod = 2 * time.Second
 
+// hashMultiplier spreads consecutive numbers evenly over the high bits of the product.
+const hashMultiplier = 0x9e3779b97f4a7c15
+
 // clientCounter estimates the number of clients that share a Host. Each sets one of 64 bits, so the estimate is never
 // too high, and only a small one is precise. It is safe for concurrent use.
 type clientCounter struct {
@@ -24,7 +27,6 @@ func (c *clientCounter) addClient(address agent.Address, now time.Duration) {
 			c.previousBits.Store(0)
 		}
 	}
-	const hashMultiplier = 0x9e3779b97f4a7c15 // Consecutive addresses get different bits.
 	if bit := uint64(1) << (uint64(address) * hashMultiplier >> 58); c.currentBits.Load()&bit == 0 {
 		c.currentBits.Or(bit)
 	}

@@ -8,6 +8,7 @@ import (
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/base/memory"
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -33,6 +34,7 @@ type StateMachine interface {
 	Err() error
 	GetResolvedState() *record.ResolvedState
 	GetBacklog() agent.Backlog
+	GetActiveRequestCount() int
 	GetTaskWait(now time.Duration) time.Duration
 	GetStatistics() agent.Statistics
 }
@@ -46,6 +48,12 @@ type Config struct {
 	// Loop runs the agents until it is closed.
 	Loop *eventloop.Loop
 
+	// NodeID identifies the Host in its throttle reports. With 0, it sends none.
+	NodeID uint32
+	// StoreServerCount is the number of servers of an outside store. The shards of each have their own throttle.
+	StoreServerCount int
+	// VersionGate permits the forwarding of throttle reports.
+	VersionGate *version.Gate
 	// ExpectedAgentCount is the usual number of running agents. The default is ShardCount.
 	ExpectedAgentCount int
 	// CacheBytes bounds the key caches of ExpectedAgentCount agents together. The default is 384 MiB.

@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/sequencer"
+	"jubilee.example/jubilee/internal/protocol/throttle"
 )
 
 // localAddressBit marks the address of an agent of this Host. The other bits are its shard.
@@ -31,6 +32,8 @@ type Host struct {
 	bulk          bulkQueue
 	budget        budget
 	clients       clientCounter
+	throttles     []*serverThrottle // By shard modulo their number.
+	reportTable   *throttle.Table
 	loadBudget    *agent.LoadBudget
 	ticketLink    *sequencer.Link
 
@@ -47,6 +50,10 @@ func New(config Config) *Host {
 	h.loadBudget, h.bulk.quota = agent.NewLoadBudget(pool.GetQuota(memory.Loads)), pool.GetQuota(memory.WaitingPrepares)
 	h.ticketLink = sequencer.NewLink(sequencer.NewConfig(config.ShardCount), rand.Uint64())
 	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
+	h.reportTable = throttle.NewTable(config.NodeID, max(config.StoreServerCount, 1))
+	for range max(config.StoreServerCount, 1) {
+		h.throttles = append(h.throttles, newServerThrottle(h))
+	}
 	return h
 }
 
@@ -122,6 +129,10 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 	if shard >= len(h.supervisors) {
 		detail := fmt.Sprintf("shard %d is not below the shard count %d", shard, len(h.supervisors))
 		return newRefusal(request, &message.Failure{Reason: message.Failure_INVALID, Detail: detail})
+	}
+	if report := request.GetThrottleReport(); report != 0 {
+		h.reportTable.AddReport(throttle.Report(report), time.Since(h.startTime))
+		return nil
 	}
 	if h.config.IsShardCutOff(shard) || h.holdMessage(from, request) {
 		return nil

@@ -30,14 +30,15 @@ const (
 // fakeAgent answers each request at its next Flush. The clock of a reply is the number of that Flush.
 type fakeAgent struct {
 	agent.Environment
-	supervisor    *supervisor
-	replies       chan *message.Message // Those that the agent received.
-	pending       []func()
-	flushCount    uint64
-	deadline      time.Duration
-	taskWait      time.Duration
-	resolvedState *record.ResolvedState
-	err           error
+	supervisor         *supervisor
+	replies            chan *message.Message // Those that the agent received.
+	pending            []func()
+	flushCount         uint64
+	deadline           time.Duration
+	taskWait           time.Duration
+	activeRequestCount int
+	resolvedState      *record.ResolvedState
+	err                error
 }
 
 func (a *fakeAgent) Receive(from agent.Address, m *message.Message) {
@@ -61,6 +62,8 @@ func (a *fakeAgent) Flush() time.Duration {
 	a.pending = nil
 	return noDeadline
 }
+
+func (a *fakeAgent) GetActiveRequestCount() int { return a.activeRequestCount }
 
 func (a *fakeAgent) GetTaskWait(time.Duration) time.Duration { return a.taskWait }
 
@@ -119,6 +122,7 @@ func newHostFixture(t *testing.T) *hostFixture {
 	f.Host = New(Config{
 		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), MemoryPool: newTestPool(),
 		Outbox:        f,
+		NodeID:        1,
 		GetLeaderHint: func(int) uint32 { return leaderHint },
 		IsShardCutOff: func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
 		NewAgent: func(_ agent.Config, environment agent.Environment) StateMachine {

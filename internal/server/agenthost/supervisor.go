@@ -46,6 +46,7 @@ type supervisor struct {
 	// wasReady reports that one of the agents has taken the shard.
 	wasReady bool
 	meter    queueingMeter
+	backlog  backlogMeter
 
 	createdAt        time.Duration
 	replacementDelay time.Duration
@@ -94,7 +95,9 @@ func (s *supervisor) flushAgent() {
 	if s.agent == nil {
 		return
 	}
-	s.queueingMs.Store(uint32(s.meter.getQueueing(s.elapsed).Milliseconds()))
+	queueing := s.meter.getQueueing(s.elapsed)
+	s.queueingMs.Store(uint32(queueing.Milliseconds()))
+	s.host.throttles[s.shard%len(s.host.throttles)].addQueueing(s.shard, max(queueing, s.backlog.getDelay(s.agent.GetActiveRequestCount(), s.elapsed)))
 	s.deadline = s.agent.Flush()
 	s.meter.addTaskWait(s.agent.GetTaskWait(s.elapsed), s.elapsed)
 	if !s.wasReady && s.agent.IsReady() {
@@ -170,7 +173,10 @@ func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 		}
 		reply = host.newNotOwnerRefusal(reply) // An agent does not know the leader.
 	}
-	reply.QueueingMs = s.queueingMs.Load()
+	if reply.GetReadReply() != nil || reply.GetPrepareReply() != nil {
+		s.backlog.resultCount++
+	}
+	reply.QueueingMs, reply.ThrottleReports = s.queueingMs.Load(), host.reportTable.GetReports(s.elapsed)
 	if clientCount := host.clients.getCount(); reply.QueueingMs > 0 || clientCount >= message.ManyClientCount {
 		reply.ClientCount = clientCount
 	}

@@ -206,6 +206,9 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 	n.routes = router.NewTable(placement, n.relays)
 	n.initializeLeases()
 	n.agents = agenthost.New(agenthost.Config{
+		NodeID:             config.NodeID,
+		VersionGate:        n.transport.GetVersionGate(),
+		StoreServerCount:   len(cmp.Or(cluster.Store, &topology.Store{}).Servers),
 		MemoryPool:         n.memoryPool,
 		Store:              n.getAgentStore(),
 		ShardCount:         cluster.ShardCount,
