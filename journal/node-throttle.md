@@ -65,13 +65,18 @@ The VMs and the other code changed between the groups of rows, so only rows of o
 | 4 | No throttle; starved VMs, and overloads of 16 to 22 s | 0.02%; 21% | 50%; 53% | 50% |
 | | **A trigger at 250 ms or 5,500; then from 110 ms or 2,400** | 0.003% | 26% | 28% |
 | | The trigger at 380 ms or 8,400 | 20% | 38% | 40% |
+| 5 | No throttle; quiet VMs, and `commits` for 22 s | 0; 0 | 0 | 0 |
+| | The trigger at 250 ms, with a first share of a fifth | **6.5%** | 0 | 0 |
+| | The final trigger (3900f7db) | 0; 0 | | At 200%: 23%, and 47,000/s done |
 
 - **Group 1 measured the wrong thing.** It revealed the last two faults of the list above.
 - **A throttle that is always on harms a load near the capacity** (groups 2 and 3). One stall of a VM cut a share to 3%. The waiting calls then arrived faster than the normal load, and held the hot nodes at the target, where they are slower than below it.
   Raising the target made that worse. So a high trigger now starts the throttle, and a low target follows. The runs of group 3 also met [jumps of the clocks](latency-makes-work.md).
 - **In group 4, the throttle completed 1.6 times as many calls in both overloads.** Of the calls at 160%, 0.9% failed other than by a refusal, against 16%.
+- **The 6.5% of group 5** began with a restarted node that led 10 shards, and queued for 317 ms before any throttling. The hot nodes waited for it, and started refusals after 3 s, about when their backlog drained.
+  Refusals now start after 3.5 s at the earliest, instead of 2 s. That case was not repeated. In the model, up to 1.3% of the affected calls of the first 7 s now time out, where none did.
 
-The final trigger is 200 ms or 5,000 requests, and the first share is about a fifth. With 250 ms, the model's slow node completed as few as 3% of its calls in seconds 4 to 8, in 8 of 12 runs under 30%. With 200 ms it completed 31 to 70% in 20 runs.
+The final trigger is 200 ms or 5,000 requests. With 250 ms, the model's slow node completed as few as 3% of its calls in seconds 4 to 8, in 8 of 12 runs under 30%. With 200 ms it completed 31 to 70% in 20 runs.
 
 ## Limits
 

@@ -37,8 +37,8 @@ func TestSaturatedNodeOfSmallClientsRefusesOnlyItsExcess(t *testing.T) {
 	for name, hotKeys := range map[string][]string{"hot key": {"hot"}, "slow machine": nil} {
 		t.Run(name, func(t *testing.T) {
 			runSmallClients(t, hotKeys, 0.6, func(t *testing.T, m *model, target *process) {
-				first, firstOthers := m.offerLoad(smallClientRate, 4*time.Second, target)
-				affected, others := m.offerLoad(smallClientRate, 4*time.Second, target)
+				first, firstOthers := m.offerLoad(smallClientRate, 7*time.Second, target)
+				affected, others := m.offerLoad(smallClientRate, 3*time.Second, target)
 				target.messageCost.Store(0)
 				m.offerLoad(smallClientRate, 2*time.Second, target)
 				later, _ := m.offerLoad(smallClientRate, time.Second, target)

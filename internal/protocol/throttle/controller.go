@@ -22,8 +22,8 @@ const (
 	// The level falls by at most one per doublingInterval, so that the waiting calls do not start all at once.
 	doublingInterval = 250 * time.Millisecond
 	// The share that is not admitted is averaged over averagingDuration. Waiting calls draw again, so it grows with their
-	// backlog. Shedding starts and ends at these means, and thus no sooner than 2 s after the throttling.
-	averagingDuration                    = 1400 * time.Millisecond
+	// backlog. Shedding starts and ends at these means, and thus no sooner than 3.5 s after the throttling, so the backlog of a failover can drain.
+	averagingDuration                    = 2500 * time.Millisecond
 	sheddingStartShare, sheddingEndShare = 0.75, 0.1
 	// holdDuration is how long a Controller stays active at level 0.
 	holdDuration = 2 * time.Second

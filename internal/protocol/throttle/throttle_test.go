@@ -43,14 +43,14 @@ func TestLevelFollowsTheQueueingAfterATrigger(t *testing.T) {
 
 func TestOnlyASustainedBacklogStartsShedding(t *testing.T) {
 	var c controllerRun
-	require.False(t, c.holdQueueing(time.Second, 2*time.Second).IsShedding(), "a brief saturation")
+	require.False(t, c.holdQueueing(time.Second, 3500*time.Millisecond).IsShedding(), "a brief saturation")
 	require.False(t, c.holdQueueing(0, 2*time.Second).IsShedding(), "its end")
 	for range 20 {
 		c.holdQueueing(0, 800*time.Millisecond)
 		require.False(t, c.holdQueueing(time.Second, 200*time.Millisecond).IsShedding(), "repeated stalls")
 	}
 	require.False(t, c.holdQueueing(targetQueueing+halvingDelay, time.Minute).IsShedding(), "a short backlog")
-	require.True(t, c.holdQueueing(time.Second, 2*time.Second).IsShedding())
+	require.True(t, c.holdQueueing(time.Second, 3*time.Second).IsShedding())
 	require.True(t, c.holdQueueing(targetQueueing+halvingDelay, time.Minute).IsShedding(), "the refusals have removed the backlog")
 	require.False(t, c.holdQueueing(targetQueueing+time.Millisecond, 10*time.Second).IsShedding(), "the excess has ended")
 }
