@@ -75,6 +75,7 @@ These are from the code, and were not timed.
 
 **`upgrade finalize` closed every idle connection.** A node announces its new state on each connection. That frame counted as a message that needs an answer, but the receiver consumed it without one.
 So 3 s later, the node closed all connections that had carried nothing else, also those to other nodes. With 12 local nodes and 200 clients at 700/s, that stopped most calls for 2 s. The frame no longer counts.
+The same run then had no stall, and neither had an upgrade of 42 VMs with 1,005 clients.
 
 ## The wait of replies
 
@@ -105,6 +106,8 @@ A search now also tries the relay of the latest detour, without a limit. With 36
 
 ## Not done
 
+- The peak of a small cluster with 1,000 clients is unchanged. Three nodes on two cores of a busy host, with 2,000 callers, did 2,537, 3,039 and 3,017 transactions/s before (de81350a), and 2,696, 3,076 and 3,113 after (194ed622).
+  In another alternating series there, the ratio to 16 clients was 0.56, 0.65 and 0.55, against a target of 0.8 and [0.75 to 0.84 on separate cores](packet-cost.md#relays-in-a-small-cluster).
 - Rehearsals on 42 machines have 2 to 5 links between cells per node, and 400 nodes have 38. By calculation, status queries there add 1,000 to 1,700 writes per second to a node.
 - Forwarding still waits for the cycle, and so for the agents of the relay. That wait averaged 1 to 4 ms in the stage Send, so it got no stage of its own.
 - Idle connections are not closed. They carry only TCP keepalives, and save a later handshake.
