@@ -22,6 +22,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [client-cache-misses.md](client-cache-misses.md) | Cache misses in a saturated client |
 | [continuous-backup.md](continuous-backup.md) | Continuous backup |
 | [coordinator-rebalancing.md](coordinator-rebalancing.md) | Coordinators behind a load balancer |
+| [correlated-failures.md](correlated-failures.md) | Correlated failures: targets and results |
 | [cycle-pacing.md](cycle-pacing.md) | Fewer and cheaper cycles |
 | [degraded-service.md](degraded-service.md) | Service on a degraded network or disk: targets and results |
 | [descending-pages.md](descending-pages.md) | Descending pages |

@@ -84,3 +84,19 @@ c83fd853 has all changes above. Each fault ran once on a new cluster at 10,500/s
 **The target is met for every loss, and missed for two returns.** Both start with 33 nodes that reopen their disks and replay their logs at once, which a cut does not need. That takes the cores of the other nodes here:
 on 12 processes, the returning third used 1.3 to 1.4 of four cores for a second, against 0.5 afterwards. On separate machines the return from a pause failed nothing. I did not isolate that cause on 99 processes.
 The long absence also exposed [a defect of the controller](bug-returning-zone-declares-nodes-dead.md), which explains the late peak and some of the early copies. Its fix has not run on 99 processes.
+
+## The cause on shared cores
+
+I had blamed the returning nodes for taking the cores of the others. `benchmarks/zones.sh` now gives each zone and the clients a quarter of the cores, which tests that. 837aae11 ran a pause of 20 s three times each way, alternately, on 99 processes at 10,500/s.
+The host withheld up to a third of the VM's time, and four runs failed calls before the fault. No answer was wrong.
+
+| Cores | Wait for the host, s | Failed before the fault | During it | In 13 s of the return |
+|---|---|---|---|---|
+| Shared | 29; 256; 292 | 84%; **0**; 0.02% | 20%; **0**; 0.3% | 1.6%; **18%**; 12% |
+| A quarter each | 82; 624; 406 | **0**; 66%; 4.9% | **0**; 30%; 3.1% | **1.2%**; 49%; 57% |
+
+**So that guess was at most a part: with cores of its own, the return still had 1.2% refused,** all in its first 4 s. 36 processes on four cores reproduced it with 1.7% at 900/s, and 15 processes at 1,500/s failed nothing.
+In a profile of 36, the survivors' core spent 10% of the first 3 s on TLS handshakes, against 0.3% before. No function of the catch-up gained 1%. That core was fully used throughout, and that run was overloaded before its fault.
+
+The handshakes grow with the number of nodes per core, and a saturated core turns any added work into a queue. On [42 machines](hot-and-saturated-nodes.md#a-zone-on-42-machines), a survivor had about 5 per second, and the return failed 26 calls.
+**The target for a return on 99 processes remains missed.**

@@ -61,6 +61,26 @@ and the new term starts after its known commit.
 **Safety.** The lookup would return the same two records: no term lies between them in the leader's log. The three conditions are those under which `Leader.Contradicts` is false for both, and each has a mutation `successor.*`.
 In every other case the client asks as before. Clients of 0.4.0 ignore the fields, and nodes of 0.4.0 send none, so the first zone of an upgrade still costs each client a connection to each other node.
 
+## A zone on 42 machines
+
+A build with both changes and an early throttle ran `boards` at 31,500/s from 1,005 clients, with four keys at their full rates. It is one run.
+
+- **A power loss.** All shards served again within 2 s, and the rate was a quarter for one second and three quarters for three more. 1.9% of the calls of 65 s failed, nearly all by that throttle's refusals. The p99 was above twice the normal one until 7 s after the loss.
+- **The return** after 30 s failed 26 calls, but had a p99 of 2.6 to 4.1 s for 5 s. I suspected the catch-up. The counters show instead that a condition or a closure held one hot key for 2 s, which also happened 20 s later without a fault.
+
+## The upgrade from 0.4.0
+
+| Zones restarted together, `wait-stoppable` before each; one run each | Longest `wait-stoppable` | Failed |
+|---|---|---|
+| 30 processes, 100 clients, 450/s, a core per zone and one for the clients; before the predecessor in replies | 1 s | 218 of 22,292 |
+| The same with 1b6538a3, which also has later changes of the relays | 1 s | 12 of 22,499 |
+| 60 processes, 200/s | 2 s | 72%; the calls never recovered |
+| 42 machines, 1,005 clients, 10,400/s with hot keys | 1 s | 5.8% |
+
+**The target of 0.01% is missed.** On the machines, the nodes of 0.4.0 were overloaded by the hot keys before the first restart, and no call failed once all ran the new release.
+On 60 processes the 100 clients shared one core, and dialled each old leader for its lookup. That core stayed saturated, handshakes timed out and were repeated, and no call completed until the load stopped. Nothing bounds a process's concurrent handshakes.
+Restarting one node at a time saturated that core too, and failed 38% and 6% in two runs. Handshakes were a tenth of its profile then, so that setup has too little slack to judge the procedure.
+
 ## The cost of a hot shard in Raft
 
 A temporary build counted the proposals of three one-core nodes with 15 shards at 3,000 commits/s on one key. Each row is 3 s of one run. In the second rows, `set-faults` delayed each message by up to 30 ms, and calls were refused.
