@@ -85,6 +85,19 @@ In the model, `commits` with an outage of 0.3 s then had no abort instead of 3,7
 A hot card's record had about 2 MB, and each CAS rewrote it. Encoding, replicating and applying it took over a fifth of its node's time. It is now written four times per commit latency.
 The model's values are small, so only the runs on machines cover that.
 
+## Result on 42 machines
+
+1,005 clients offered 31,500/s with the hot keys' full rates. Each cell is one unchecked run. The changes were not measured one by one there, and the later builds also have changes of the relays and the store.
+
+| Build | New clients | `commits`, 22 s | A shard cut off | 160% of the load |
+|---|---|---|---|---|
+| Before, on other VMs | 37 to 44% failed | 37% failed | | 41% failed |
+| d6010f10, before the section on gaps | 198/751, none failed | 241/603, none failed | | |
+| 302961eb, all changes | 200/668, none failed | 260/944, none failed | 0.001% failed | 227/865, none failed |
+
+**These VMs were quiet, and the margin is small.** On VMs that lost up to half of their time to their hosts, the build before the previous section failed 50% of `commits` and of the 160%, and 0.02 and 21% with new clients.
+The last row shows no gain of the previous section's two changes, and a higher p99 of `commits`. One run cannot tell that from noise, and only the model supports them.
+
 ## Not changed
 
 - **One read-modify-write stops a hot card for about 1.5 s** at these latencies. It waits for all versions, and then holds the key for its own rounds (C3). With 20 million keys, `boards` does that to one of its 20 hottest cards about once in 20 s, by calculation.

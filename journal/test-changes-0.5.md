@@ -127,6 +127,14 @@ The test now waits until that node serves a shard, and then makes the same asser
 
 `TestFrequentAbortsPauseTheRequiredOrder` gives its attempts distinct status shards, since each status shard now has its own pause too. The rates are the same.
 
+Three mutations survived after these changes:
+
+| Mutation | Reason | Change |
+|---|---|---|
+| `C6.ownVersion` | The race needs an evicted status record, and a pending one now stays four times as long. | `TestRaceDeposedAgentDoesNotCommitRecreatedRecord` waits 300 ms instead of 100. |
+| `R1.reducedIndex` | G9 no longer reduces the versions of a busy key while their status shard answers. | `TestVersionIndexEqualsScan` runs a second time with a higher threshold. |
+| `Q6.stalePrepare` | `TestConditionalCommitsKeepHalfOfCapacityInOverload` now meets its bounds without that rule. | Its full record must now reach 900 commits/s instead of 450. It has 1,196 with the rule, and 684 without. A new test also checks the rule directly. |
+
 ## With [the throttle of a node](node-throttle.md)
 
 | Test | Change |

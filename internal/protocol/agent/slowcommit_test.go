@@ -89,3 +89,15 @@ func TestAbortsPauseTheRequiredOrderForTheirStatusShard(t *testing.T) {
 	t4.sendPrepare(setField("b"), acceptSequencer, func(request *message.PrepareRequest) { request.Attempt = newLocalAttempt(1) }).run(h)
 	require.NotZero(t, h.lastReply.GetPrepareReply().RequiredSequencer)
 }
+
+func TestPrepareThatHasWaitedTooLongYieldsToTheNextUpdate(t *testing.T) {
+	for wait, expected := range map[time.Duration]string{100 * time.Millisecond: "T2 prepared", 700 * time.Millisecond: "T2 BLOCKED"} {
+		h := newHarness(func(config *Config) { config.MinBlockerTimeout, config.OverloadedLockWait = time.Minute, time.Minute })
+		for _, writer := range []transaction{t1, t2, t3} {
+			writer.sendPrepare(requireAbsent("a"), setField("a")).run(h)
+		}
+		h.advanceTime(wait)
+		t1.sendRetraction().run(h)
+		require.Contains(t, h.events, expected)
+	}
+}

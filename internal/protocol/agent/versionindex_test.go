@@ -14,8 +14,13 @@ import (
 )
 
 func TestVersionIndexEqualsScan(t *testing.T) {
+	requireIndexEqualsScan(t, 2)
+	requireIndexEqualsScan(t, 9) // G9 applies while the key has fewer versions, but still has its index.
+}
+
+func requireIndexEqualsScan(t *testing.T, minIndexedVersions int) {
 	// The short CommitWindow lets commits reduce undecided versions (G9).
-	h := newHarness(func(c *Config) { c.MinIndexedVersions, c.CommitWindow = 2, 50*time.Microsecond })
+	h := newHarness(func(c *Config) { c.MinIndexedVersions, c.CommitWindow = minIndexedVersions, 50*time.Microsecond })
 	random := rand.New(rand.NewPCG(1, 1))
 	drawName := func() string { return fmt.Sprint(random.IntN(12)) }
 	var prepared []transaction

@@ -63,12 +63,12 @@ func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
-		newRequest     func(int) writer.CommitRequest
-		capacity, rate float64
+		newRequest               func(int) writer.CommitRequest
+		capacity, rate, minShare float64
 	}{
-		"bounded additions":     {newSeatRequest, 600, 2000},
-		"conditions on the key": {newMemberRequest, 28, 200},
-		"full record":           {newManagedMemberRequest, 900, 3000},
+		"bounded additions":     {newSeatRequest, 600, 2000, 0.5},
+		"conditions on the key": {newMemberRequest, 28, 200, 0.5},
+		"full record":           {newManagedMemberRequest, 900, 3000, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const measuredSeconds = 3
@@ -78,7 +78,7 @@ func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
 			counts = commitCounts{}
 			m.offerCommits(c.rate, measuredSeconds*time.Second, &counts, c.newRequest)
 			t.Logf("%+v", counts)
-			require.Greater(t, float64(counts.successCount)/measuredSeconds, c.capacity/2)
+			require.Greater(t, float64(counts.successCount)/measuredSeconds, c.capacity*c.minShare)
 			require.Greater(t, counts.refusalCount, 10*counts.failureCount)
 		})
 	}

@@ -237,7 +237,7 @@ func TestRaceDeposedAgentDoesNotCommitRecreatedRecord(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		request := s.newIncrement()
 		beginCAS, commits := s.startWithLateBeginCAS(request)
-		s.runFor(100 * time.Millisecond) // The agent evicts the status record.
+		s.runFor(300 * time.Millisecond) // The agent evicts a pending status record after four times HistoryRetention.
 		deposed := s.deposeSilently(2)
 		commits.deliverAll()
 		s.waitUntilCollected()
