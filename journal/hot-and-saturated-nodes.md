@@ -33,6 +33,7 @@ One hot node kept only its hot shard from the third second on, and its agent alo
 | Two nodes of one group had a hot shard each. "Hot" meant far above *every* peer, so neither was, and they moved their shards after 4 and 4.5 s. | A busy node is hot if one shard has a third of its rate. |
 | In a later run with a zone's power loss, three ordinary nodes moved a shard within 2 s, on rates that included the backlog. | Without a hot shard, the sum stays zero for 4 s after a node has gained a shard. |
 | A node with a delay of 11 ms moved four shards to a hot node with 2 ms, which passed them on. | A hot recipient counts as 50 ms slower. |
+| Just after a restart, a starved node led ten shards and queued for 0.3 to 0.5 s. It moved one after 4 s, while a peer that had just caught up led none. | From 150 ms of reported queueing, a busy node waits neither for those 4 s nor for the spaced steps. Tested only as a unit. |
 
 The round trips of hot nodes exceeded the least by only 20 to 50 ms while their shards reported 400 to 600 ms: a long agent runs beside the loop. So the rate, not the delay, must trigger these moves.
 
@@ -66,7 +67,8 @@ In every other case the client asks as before. Clients of 0.4.0 ignore the field
 A build with both changes and an early throttle ran `boards` at 31,500/s from 1,005 clients, with four keys at their full rates. It is one run.
 
 - **A power loss.** All shards served again within 2 s, and the rate was a quarter for one second and three quarters for three more. 1.9% of the calls of 65 s failed, nearly all by that throttle's refusals. The p99 was above twice the normal one until 7 s after the loss.
-- **The return** after 30 s failed 26 calls, but had a p99 of 2.6 to 4.1 s for 5 s. I suspected the catch-up. The counters show instead that a condition or a closure held one hot key for 2 s, which also happened 20 s later without a fault.
+- **With the final throttle,** 3900f7db failed 10 of 2 million calls in the same faults. The p99 was still 1.2 to 3.3 s for 6 s after the loss, and as high for 12 s of the return.
+- **The first run's return** after 30 s failed 26 calls, but had a p99 of 2.6 to 4.1 s for 5 s. I suspected the catch-up. The counters show instead that a condition or a closure held one hot key for 2 s, which also happened 20 s later without a fault.
 
 ## The upgrade from 0.4.0
 

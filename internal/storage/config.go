@@ -98,6 +98,8 @@ type Config struct {
 	// leaders to less busy replicas, and so does a loaded node that is slower than its peers. It must not block.
 	TakeRequestCount func(shard int) uint64
 	MinBalancedRate  float64
+	// GetQueueing, if set, returns the time for which those requests wait in the node. It must not block.
+	GetQueueing func() time.Duration
 	// CountSegments, if set, returns the sent and the lost TCP segments of the connection to peer. It must not block.
 	CountSegments func(peer NodeID) (sentCount, lostCount uint32)
 	// Logger defaults to discarding all records.

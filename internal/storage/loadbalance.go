@@ -119,7 +119,9 @@ func (b *loadBalancer) handleTick() {
 	isCatchingUp := inc.node.catchUpPacer.IsActive()
 	b.hasReturnedPeer = slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.hasJustReturned && (peer.isEligible || isCatchingUp) })
 	sample := b.sampleRequestRate(time.Now())
-	sample.delay = delay
+	if sample.delay = delay; inc.config.GetQueueing != nil {
+		sample.queueing = inc.config.GetQueueing()
+	}
 	b.addSample(sample, peers)
 	b.isSlow.Store(!b.acceptsLeaders)
 	hasPlannedHandover := b.hasPlannedHandover()

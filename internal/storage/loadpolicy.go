@@ -47,6 +47,8 @@ const (
 	minBusyImbalance, minBusySamples = 4.0, 3
 	// A busy node is hot if one shard has minHotShardShare of its rate.
 	minHotShardShare = 1.0 / 3
+	// From minUrgentQueueing on, a busy node waits neither for the end of a backlog nor for the steps of a returned peer.
+	minUrgentQueueing = 150 * time.Millisecond
 	// hotAgentDelay is added to the delay of a hot node, whose links do not show the queue of its agent.
 	hotAgentDelay = 50 * time.Millisecond
 	// minMovedShare is the share of a busy node's rate below which a shard does not repay a handover.
@@ -72,6 +74,8 @@ type loadSample struct {
 	latestRate, maxShardRate float64
 	// hasNewShard means that a rate may include the backlog of a failover.
 	hasNewShard bool
+	// queueing is Config.GetQueueing, which the delay lacks if agents run beside the event loop.
+	queueing time.Duration
 }
 
 func (s *loadSample) addShard(rate shardRate) {
@@ -126,6 +130,7 @@ type loadPolicy struct {
 	// isHot keeps the shard with maxShardRate, whose handover would interrupt the most calls, and moves the others without delay.
 	isHot        bool
 	maxShardRate float64
+	isQueueing   bool
 	// refillSample is the one at which the node has maxStepBurst steps again.
 	refillSample uint64
 	// movedRate is the sum over the handovers since the last interval without any.
@@ -159,9 +164,9 @@ func (p *loadPolicy) updateImbalance(sample loadSample, peers []*nodeLoad) {
 		}
 	}
 	excess := sample.latestRate/max(minPeerRate, 1) - 1/maxRecipientShare
-	p.maxShardRate = sample.maxShardRate
+	p.maxShardRate, p.isQueueing = sample.maxShardRate, sample.queueing >= minUrgentQueueing
 	hasHotShard := p.maxShardRate >= max(p.minRate, minHotShardShare*p.requestRate)
-	isSettling := sample.hasNewShard || p.moveSample != 0 && p.sampleCount <= p.moveSample+stepIntervalSamples
+	isSettling := sample.hasNewShard && !p.isQueueing || p.moveSample != 0 && p.sampleCount <= p.moveSample+stepIntervalSamples
 	if isSettling && !hasHotShard || max(p.requestRate, sample.latestRate) < p.minRate {
 		excess = -minBusyImbalance
 	}
@@ -231,7 +236,7 @@ func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
 }
 
 func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
-	isMovable := p.isHot && move.shardRate < p.maxShardRate || !p.isHot && p.isStepDue(move)
+	isMovable := p.isHot && move.shardRate < p.maxShardRate || !p.isHot && (p.isQueueing || p.isStepDue(move))
 	return p.isBusy() && isMovable && p.isWithinStep(move) && move.shardRate >= minMovedShare*p.requestRate &&
 		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move)
 }

@@ -317,3 +317,16 @@ func TestSlowNodeMovesShardsToAHotPeerOnlyIfItIsVerySlow(t *testing.T) {
 	m.nodes[1].stallDelay = 0.3
 	require.Positive(t, m.runSeconds(2))
 }
+
+func TestQueueingNodeMovesShardsAtOnceOnlyToALessBusyPeer(t *testing.T) {
+	countMoves := func(queueing time.Duration, peerRate float64) (moveCount int) {
+		policy := loadPolicy{minRate: 4000, hasReturnedPeer: true}
+		for range 2 * minBusySamples {
+			peer := &nodeLoad{loadPoint: loadPoint{requestRate: peerRate}, isEligible: true, acceptsLeaders: true, hasJustReturned: true}
+			policy.addSample(loadSample{loadPoint: loadPoint{requestRate: 20_000}, latestRate: 20_000, hasNewShard: true, queueing: queueing}, []*nodeLoad{peer})
+			moveCount += 1 + policy.takeMove([]leaderMove{{shardRate: 2000, recipient: peer}})
+		}
+		return moveCount
+	}
+	require.Equal(t, []int{1, 0, 0}, []int{countMoves(minUrgentQueueing, 0), countMoves(minUrgentQueueing/2, 0), countMoves(time.Second, 20_000)})
+}

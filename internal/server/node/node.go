@@ -269,6 +269,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		OnHandoverPlanned:     n.agents.ExpectHandover,
 		IsReadyForHandover:    n.agents.IsReadyForHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
+		GetQueueing:           n.agents.GetQueueing,
 		CountSegments:         n.countRaftSegments,
 		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),
 		Logger:                n.config.Logger,
