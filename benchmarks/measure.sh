@@ -3,6 +3,7 @@
 # Usage: benchmarks/measure.sh JUBILEE_BINARY [SECTION...]
 # It needs Linux and jq, and for the section peers Go, and PostgreSQL's executables in PATH. LOG names a file for the logs.
 # A line has transactions per second and per core-second, the p50/p99 of commits and reads in ms, and the failed calls.
+# It ends with the share of the CPU time that the host of a virtual machine has withheld, if that is 1% or more.
 # The default rates suit 32 cores and 64 GiB of memory; the variables below change them.
 set -uo pipefail
 : "${KEYS:=100000}" "${DURATION:=3s}" "${PEAK_CALLERS:=2048}" "${HOT_RATE:=20000}" "${FAULT_RATE:=25000}" "${LOG:=/dev/null}"
@@ -22,18 +23,25 @@ line_filters='
 def format: if . >= 20 then round elif . >= 1 then . * 10 | round / 10 else . * 100 | round / 100 end;
 def format_line($load): "\($name) \($load): \(.transactions_per_second | round); \(.transactions_per_core_second | round); " +
   "\(.commit_p50_ms | format)/\(.commit_p99_ms | format); \(.read_p50_ms | format)/\(.read_p99_ms | format); \(.failed)";
+def format_steal: if $steal > 0 then "; steal \($steal)%" else "" end;
 def format_open_loop: format_line("at \(.offered_rate | round)/s");
 def format_closed_loops: .closed_loops[] | format_line("x\(.concurrency)");
 def format_scenario: .scenario | "\($name): p99 \([.phases[].unaffected.commit_p99_ms | round] | join("/")); " +
   "outage \(.outage_seconds // 0 | format) s; failed \([.phases[].unaffected.failed] | add) + \([.phases[].affected.failed] | add // 0) affected";
 '
 
+# read_cpu_ticks prints the steal time and the total time of all CPUs.
+read_cpu_ticks() { awk '/^cpu / { print $9, $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9 }' /proc/stat; }
+
 # print_result NAME FILTER COMMAND... formats the JSON output of COMMAND. A failed run, as after a violation, has no figures.
 print_result() {
-  local result
+  local result start_steal start_total end_steal end_total
   sync # No run inherits the dirty pages of its predecessor.
+  read -r start_steal start_total < <(read_cpu_ticks)
   result=$("${@:3}" 2>>"$LOG") || { echo "$1: exit code $?"; exit_code=1; return; }
-  jq -r --arg name "$1" "$line_filters $2" <<<"$result"
+  read -r end_steal end_total < <(read_cpu_ticks)
+  jq -r --arg name "$1" --argjson steal $((100 * (end_steal - start_steal) / (end_total - start_total + 1))) \
+    "$line_filters ($2) + format_steal" <<<"$result"
   checked_count=$((checked_count + $(jq '.checked_transactions // ([.rows[].checked_transactions] | add)' <<<"$result")))
 }
 
