@@ -17,4 +17,4 @@ The targets followed a model's stress test of 0.4.0. Each entry has the method a
 | The stress scenarios pass with five replicas or the setting | All that ran pass with the setting | Met | [Scenarios](zone-failover.md#the-stress-scenarios) |
 | 99 processes at 60% of the peak, a zone killed, paused or cut: 0.1% failed, and twice the p99 from 5 s on | None failed, and the p99 was normal | Met | [99 processes](catch-up-rate.md#99-processes-again) |
 | The same during its return | 0 after a cut, 2.2% after 10 minutes, and 1.2% or more after a pause | **Missed** | [The cause](catch-up-rate.md#the-cause-on-shared-cores) |
-| A restarted node votes within 10 s | 6.5 to 17.5 s on 42 machines. After two changes, 3.8 to 8.2 s on three processes | **Missed** on machines, and not run there again | [Restart](restart-time.md#with-the-paced-catch-up) |
+| A restarted node votes within 10 s | 6.3 to 11.6 s when a whole zone of 42 machines returns after 30 s | **Missed** by 4 of 14 nodes | [Restart](restart-time.md#with-the-paced-catch-up) |

@@ -67,7 +67,8 @@ In every other case the client asks as before. Clients of 0.4.0 ignore the field
 A build with both changes and an early throttle ran `boards` at 31,500/s from 1,005 clients, with four keys at their full rates. It is one run.
 
 - **A power loss.** All shards served again within 2 s, and the rate was a quarter for one second and three quarters for three more. 1.9% of the calls of 65 s failed, nearly all by that throttle's refusals. The p99 was above twice the normal one until 7 s after the loss.
-- **With the final throttle,** 3900f7db failed 10 of 2 million calls in the same faults. The p99 was still 1.2 to 3.3 s for 6 s after the loss, and as high for 12 s of the return.
+- **With the final throttle,** 3900f7db failed 10 of 2 million calls in the same faults. The p99 was still 1.2 to 3.3 s for 6 s after the loss, and up to 3.8 s for 12 s of the return.
+  A lock on a hot key explains the first half. In the second, a hot shard returned to its preferred replica, which then had 10,500 pending requests. A hot shard now stays until its rate falls; that has run only in the model.
 - **The first run's return** after 30 s failed 26 calls, but had a p99 of 2.6 to 4.1 s for 5 s. I suspected the catch-up. The counters show instead that a condition or a closure held one hot key for 2 s, which also happened 20 s later without a fault.
 
 ## The upgrade from 0.4.0

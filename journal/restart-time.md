@@ -60,3 +60,4 @@ The other six had been merged meanwhile, as small shards often are, and took the
 | **Also whole small shards** | 8.2, 3.8, 4.9 |
 
 The first two rows alternated, and the third ran afterwards. No call failed.
+With both changes, the same fault on 42 other VMs took **6.3 to 11.6 s, and 4 of 14 nodes missed the target.** Every replica received a snapshot, three of them whole.

@@ -235,8 +235,12 @@ func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
 		min(p.delay, p.delays[delayWindowSamples-1]) > slowDelayRatio*p.predictDelay(move)+slowDelayMargin
 }
 
+func (p *loadPolicy) isHotShard(move leaderMove) bool {
+	return p.isHot && move.shardRate >= p.maxShardRate
+}
+
 func (p *loadPolicy) reducesPeakLoad(move leaderMove) bool {
-	isMovable := p.isHot && move.shardRate < p.maxShardRate || !p.isHot && (p.isQueueing || p.isStepDue(move))
+	isMovable := !p.isHotShard(move) && (p.isHot || p.isQueueing || p.isStepDue(move))
 	return p.isBusy() && isMovable && p.isWithinStep(move) && move.shardRate >= minMovedShare*p.requestRate &&
 		move.getRecipientRate() < maxRecipientShare*p.requestRate && p.isRecipientFast(move)
 }
@@ -286,7 +290,7 @@ func (p *loadPolicy) takeReturn(move leaderMove) bool {
 		p.movedRate = 0
 	}
 	isWithinStep := p.movedRate == 0 || p.movedRate+move.shardRate <= maxReturnShare*p.requestRate
-	if !p.isStepDue(move) || !move.recipient.isEligible || !isWithinStep || !p.isRecipientFast(move) ||
+	if p.isHotShard(move) || !p.isStepDue(move) || !move.recipient.isEligible || !isWithinStep || !p.isRecipientFast(move) ||
 		move.getRecipientRate() > max(maxReturnRatio*p.requestRate, maxRecipientShare*p.minRate) {
 		return false
 	}

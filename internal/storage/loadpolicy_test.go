@@ -330,3 +330,18 @@ func TestQueueingNodeMovesShardsAtOnceOnlyToALessBusyPeer(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 0, 0}, []int{countMoves(minUrgentQueueing, 0), countMoves(minUrgentQueueing/2, 0), countMoves(time.Second, 20_000)})
 }
+
+func TestHotShardReturnsToItsPreferredReplicaOnlyAtALowerRate(t *testing.T) {
+	m := newLoadModel(1, 3, 0.1)
+	m.shards[0].rate, m.nodes[0].isEligible = 40*modelShardRate, false
+	for _, shard := range m.shards[:modelShardsPerNode] {
+		m.moveLeader(shard, 1)
+	}
+	m.runSeconds(30)
+	m.nodes[0].isEligible = true
+	m.runSeconds(60)
+	require.Equal(t, 1, m.shards[0].leader)
+	m.shards[0].rate = modelShardRate
+	m.runSeconds(60)
+	require.Equal(t, 0, m.shards[0].leader)
+}
