@@ -17,7 +17,9 @@ go run ./internal/verify/scalemodel --sample 0.02 --clients 10000 --min-timeout 
 ```
 
 That keeps the hot keys' absolute rates, and 1,020 clients. Without the slowdown, commits take 202/265, about as on 42 machines.
-With hops of 15 ms and a slowdown of 4, a quarter of the calls failed. The top card then got 8,298 Reads per second for its share of 3,100, and answered 680.
+With 102 clients, hops of 15 ms and a slowdown of 4, a quarter of the calls failed. The top card then got 8,298 Reads per second for its share of 3,100, and answered 680.
+
+The ranges below come from that run, and from one with 5% of the nodes six times slower.
 
 | Cause | Evidence | Change |
 |---|---|---|
@@ -98,12 +100,16 @@ The model's values are small, so only the runs on machines cover that.
 **These VMs were quiet, and the margin is small.** On VMs that lost up to half of their time to their hosts, the build before the previous section failed 50% of `commits` and of the 160%, and 0.02 and 21% with new clients.
 The last row shows no gain of the previous section's two changes, and a higher p99 of `commits`. One run cannot tell that from noise, and only the model supports them.
 
+On four cores of a busy machine, `hot-put` with 2,048 calls in progress ran eight times per build, alternating. It gave 9,777 to 19,178 commits/s with the changes, and 10,130 to 18,628 before.
+The medians were 12,500 and 12,300, so only a large change would have shown.
+
 ## Not changed
 
 - **One read-modify-write stops a hot card for about 1.5 s** at these latencies. It waits for all versions, and then holds the key for its own rounds (C3). With 20 million keys, `boards` does that to one of its 20 hottest cards about once in 20 s, by calculation.
 - A hot card's record is still encoded whole for each CAS.
+- An election still moves the clocks.
 - A write that waits for many guards visits each when it is woken. That did not appear in the profiles.
-- With a slowdown of 5, the model still fails 8% of its calls. The hot nodes' tickets are then too old to order their commits, and readers synchronize.
+- With a slowdown of 5, the model still failed 8% of its calls, with only the changes of the first table. Readers then synchronized, probably because the hot nodes' tickets were too old to order their commits.
 - Status keys that callers place at random make a hot key wait for the slowest shard.
 
 ## Safety
