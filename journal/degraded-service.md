@@ -35,6 +35,22 @@ Requiring a busy processor for it was not tried, because the gain of relays for 
 
 The log now writes asynchronously, which the review's filter of `fdatasync` does not delay. The filter of this run refused `io_uring`, and delayed the completions of `io_submit`.
 
+## With the throttle of a node
+
+[The throttle](node-throttle.md) replaced the clients' admitted share. These rows were measured again on c35acdd4, on four cores of a host with a load average of 30 to 110. The capacity of one core drifted between 3,000 and 5,500 transactions/s within a run.
+
+| Fault | Result | Runs | Verdict |
+|---|---|---|---|
+| Random delays up to 14 ms | None failed. Commits 102/178 with 2 clients; 185/329 and 239/585 with 100. The constant delay was not repeated. | 1; 2 | No failure; the ratio is unchecked |
+| The same, with loss and duplicates | At most 1 of 8,939 failed. p99 at most 2.7 times | 1; 2 | Met |
+| 3% packet loss in one zone | None failed. Worst second after the tenth: 114 and 161, against 28 to 56 in the quieter run's normal phase. In one run, 655 calls were refused in one second after the loss had ended. | 2 | **Unclear on this host** |
+| A zone is paused; it returns | None failed. Worst second 856 and 2,748; then 305 and 278. The slower run had reached 901 before the fault. | 2 | **Met in one run of two** |
+| Twice the peak, 16 clients | 4,904/s of 12,000, with a peak of 4,646. Median second's p99 354, against 44 to 308 at half the peak. A run in which the peak fell to 2,500 to 4,000 did 3,564/s of 13,000. | 2 | Goodput met. **The p99 is 1.1 to 8 times normal** |
+| Over twice the peak, 1,000 clients | 2,498/s of 8,000, with a peak of 2,682; p99 4,575. Before the throttle and other changes: 1,835/s, and five times as many timeouts. | 1 each | Goodput met; **p99 missed** |
+| Twice the full load on 42 VMs, 1,005 clients | 47,000/s of 63,000; they hold 50,400. Only on 3900f7db. | 1 | Goodput met; **p99 missed** |
+
+The other rows were not repeated on real processes. Their clients are too few for the throttle, and their tests in the model pass.
+
 ## The other goals
 
 | Goal | State |
@@ -44,7 +60,7 @@ The log now writes asynchronously, which the review's filter of `fdatasync` does
 | Service time is told from queueing | Done; see the row of slow syncs |
 | One memory pool per process | [Done for a node](memory-pool.md). A coordinator and a client keep their own budgets. |
 | Items load by chunk | Not built. A request loads each item whole, and [frees what it does not use](bug-whole-items-exceed-load-budget.md). |
-| Half of the 14 mechanisms of flow control | **Missed:** [11 remain](many-clients-at-full-load.md). |
+| Half of the 14 mechanisms of flow control | **Missed:** [11 remain](many-clients-at-full-load.md). The throttle replaced one. |
 | Eleven known issues | All are fixed, and no test uses `AllowFailure`. [A narrower case of one](bug-large-fields-exceed-load-budget.md) is open. |
 
 Three related known issues were read, and left open. [slow-candidate-delays-commits](bug-slow-candidate-delays-commits.md) has only fixes that weaken the detection of lost writes.

@@ -30,7 +30,7 @@ No guarantee depends on a report. It only delays or refuses a call that has sent
 ## In the model
 
 The [model](node-admission.md#the-model) had 40 nodes, 220 clients and 3,000 calls/s for 12 s, so a client sent each node 1.4 first requests per second. The report costs a model node nothing, since a real one handles 20 to 100 times as many messages.
-The rows use the first constants: no trigger, a target of 100 ms, halving per 30 ms, and no limit on the fall of the share. Cells are the affected calls that were done, refused and timed out, in one run each.
+Except for the last, the rows use the first constants: no trigger, a target of 100 ms, halving per 30 ms, and no limit on the fall of the share. Cells are the affected calls that were done, refused and timed out, in one run each.
 
 | Variant | A hot key's node at 1.5 times its capacity | A node at 2 times | All at 1.5 times | A node at 3 times for 2 s |
 |---|---|---|---|---|
@@ -39,8 +39,10 @@ The rows use the first constants: no trigger, a target of 100 ms, halving per 30
 | Without the eight other nodes | 1,568; 5,143; 714 | 463; 2,039; 811 | 9,700; 20,916; 2,071 | 1,375; 571; 0 |
 | Retries do not wait | 3,148; 4,260; 17 | 1,476; 1,837; 0 | 15,927; 16,760; 0 | 1,946; 0; 0 |
 | Timeouts are not extended | 3,435; 3,990; 0 | 1,087; 2,202; 24 | 15,576; 17,108; 3 | 1,946; 0; 0 |
+| **The final constants** (b4e80758) | 3,541; 3,870; 14 | 643; 2,382; 288 | 14,403; 18,271; 13 | 1,946; 0; 0 |
 
-Before, no affected call of the second and third column was done after the first 4 s. The other calls had a p99 of 2,997 and 1,060 in the first two columns, and now of 955 and 238.
+Before, no affected call of the second and third column was done after the first 4 s. The other calls had a p99 of 2,997 and 1,060 in the first two columns, and then of 955 and 238.
+The trigger, which [real nodes need](#on-42-machines), costs most in the second column.
 
 - **Wrong guess: stale reports need a low gain.** With halving per 80 to 120 ms, an integral term or a derivative term, the queue passed 0.5 s at the onset, and hundreds of calls timed out. A steep function of fresh reports was as good as any, and simpler.
 - **A general overload needs a rule in the client.** The least of a call's shares holds it back, so no single node saw a backlog, and admitted calls had a p99 of over 4 s. A long wait now starts refusals while a third of the nodes are throttled.
@@ -83,5 +85,6 @@ The final trigger is 200 ms or 5,000 requests. With 250 ms, the model's slow nod
 - Flow control still has 11 mechanisms: the throttle only replaced one.
 - A hot key throttles all calls of its node, until the node has given up its other shards.
 - Waiting calls start in random order, so a few wait for seconds before refusals begin.
-- A sudden overload of all nodes by 2.5 times still collapsed the model for the 12 s of its run: 5% were done, and 6% timed out.
+- All nodes at 2.5 times their capacity still collapse the model for as long as that lasts: from the third second to the 20th, 3 calls were done. Such a model node handles under two messages per client and second, and copies and probes take most of them.
+  With the capacity restored after 6 s, no call failed from 4 s later on.
 - A client of 0.5.0 has only its windows for a node of 0.4.0, and one of 0.4.0 ignores the reports. So during an upgrade, the refusals of upgraded nodes fall on the new clients. Reports are forwarded only after `upgrade finalize`.
