@@ -75,3 +75,18 @@ A second run, at 66d0b2e2 with `ITEMS=16200000 TMPDIR=/dev/shm`, kept all files 
 
 So the disk had been the limit, and without it both sizes exceed 15 MB/s per node. Two targets are missed here. Four times the nodes gave only 1.6 times the rate, at twice the CPU time per GB.
 The VM's 32 cores are about 16 physical ones, which may explain that; only separate machines can tell. And with decompression and replay, the command takes more than a third of the 12 to 15 core-seconds per GB of 0.4.0.
+
+## On separate machines
+
+Questions: does the rate grow with the number of two-core VMs? If not, is the machine that runs the commands the limit?
+
+The backup had 3.13 GB and 30 shards, and lay in memory on the loading machines. Each row is one run, and every restored cluster equalled the source. The last row had other VMs.
+
+| Nodes; loading machines; processes | Seconds | MB/s | Per node | Core-seconds per GB in the commands |
+|---|---|---|---|---|
+| 3; 1; 3 | 51.2 | 61 | 20.4 | 6.3 |
+| 12; 1; 3 | 29.8 | 105 | 8.7 | 6.0 |
+| 12; 3; 6 | 21.1 | 148 | 12.4 | 6.0 |
+
+So 12 nodes miss the target of 15 MB/s each, and four times the nodes gave at most 2.4 times the rate. One loading machine was probably a limit: it sent plain HTTP at about 150 MB/s in all.
+With three, the cause is not known. The nodes' VMs spent about twice as long in the kernel as in user code, which includes their network's tunnel, and one lost more time to its host than it used. Every process writes to all nodes, so the slowest may set the rate.
