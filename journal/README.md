@@ -9,6 +9,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 
 | Entry | Subject |
 |---|---|
+| [400-nodes-after-the-hot-key-fixes.md](400-nodes-after-the-hot-key-fixes.md) | 400 machines again, after the fixes for hot keys |
 | [400-nodes-with-1000-clients.md](400-nodes-with-1000-clients.md) | 1,000 clients on 400 machines in three zones |
 | [hot-keys-on-42-machines.md](hot-keys-on-42-machines.md) | The overload of 1,000 clients, on 42 machines |
 | [agent-components.md](agent-components.md) | Components of the agent |
