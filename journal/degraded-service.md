@@ -37,15 +37,16 @@ The log now writes asynchronously, which the review's filter of `fdatasync` does
 
 ## With the throttle of a node
 
-[The throttle](node-throttle.md) replaced the clients' admitted share. These rows were measured again on c35acdd4, on four cores of a host with a load average of 30 to 110. The capacity of one core drifted between 3,000 and 5,500 transactions/s within a run.
+[The throttle](node-throttle.md) replaced the clients' admitted share. These rows were measured again on c35acdd4 and b4e80758, on four cores of a host with a load average of 30 to 110.
+The capacity of one core drifted between 2,000 and 5,500 transactions/s, also within a run, so the ratios are weak evidence.
 
 | Fault | Result | Runs | Verdict |
 |---|---|---|---|
 | Random delays up to 14 ms | None failed. Commits 102/178 with 2 clients; 185/329 and 239/585 with 100. The constant delay was not repeated. | 1; 2 | No failure; the ratio is unchecked |
 | The same, with loss and duplicates | At most 1 of 8,939 failed. p99 at most 2.7 times | 1; 2 | Met |
-| 3% packet loss in one zone | None failed. Worst second after the tenth: 114 and 161, against 28 to 56 in the quieter run's normal phase. In one run, 655 calls were refused in one second after the loss had ended. | 2 | **Unclear on this host** |
-| A zone is paused; it returns | None failed. Worst second 856 and 2,748; then 305 and 278. The slower run had reached 901 before the fault. | 2 | **Met in one run of two** |
-| Twice the peak, 16 clients | 4,904/s of 12,000, with a peak of 4,646. Median second's p99 354, against 44 to 308 at half the peak. A run in which the peak fell to 2,500 to 4,000 did 3,564/s of 13,000. | 2 | Goodput met. **The p99 is 1.1 to 8 times normal** |
+| 3% packet loss in one zone | None failed. Worst second after the tenth: 114, 161 and 92, against 901, 56 and 284 before the fault. In the first run, 655 calls were refused in one second after the loss had ended. | 3 | Met; **those refusals are unexplained** |
+| A zone is paused; it returns | None failed. Worst second 2,748, 856 and 2,417; then 278, 305 and 832. Only the second run had a quiet normal phase. | 3 | Pause: **met in one run of three.** Return: met |
+| Twice the peak, 16 clients | 4,904/s of 12,000, with a peak of 4,646. Median second's p99 354, against 44 to 308 at half the peak. In three runs on a slower host, 13,000/s was over three times the peak: 2,066 to 3,564/s were done, with a median p99 of 207 to 261. | 1 + 3 | Goodput met. **The p99 is 1.1 to 8 times normal** |
 | Over twice the peak, 1,000 clients | 2,498/s of 8,000, with a peak of 2,682; p99 4,575. Before the throttle and other changes: 1,835/s, and five times as many timeouts. | 1 each | Goodput met; **p99 missed** |
 | Twice the full load on 42 VMs, 1,005 clients | 47,000/s of 63,000; they hold 50,400. Only on 3900f7db. | 1 | Goodput met; **p99 missed** |
 
