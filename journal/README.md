@@ -29,6 +29,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [descending-pages.md](descending-pages.md) | Descending pages |
 | [embedded-begin.md](embedded-begin.md) | Begin inside the home shard's Prepare |
 | [feed-segment-deltas.md](feed-segment-deltas.md) | Segments as deltas against the prepare records |
+| [final-timing-of-0.5.md](final-timing-of-0.5.md) | The final timing on one machine, against 0.4.0, the baseline, PostgreSQL and etcd |
 | [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
 | [five-replicas.md](five-replicas.md) | Five replicas |
 | [hot-and-saturated-nodes.md](hot-and-saturated-nodes.md) | Relieving a hot or saturated node within two seconds |
