@@ -206,6 +206,7 @@ func TestRebuildEndsOnALinkThatIsSlowerThanTheWrites(t *testing.T) {
 }
 
 func TestEachRoundOfASlowTransferIsInstalled(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithStaleNode(t, 1, 1<<20)
 		var earlyChunk atomic.Pointer[sentMessage]

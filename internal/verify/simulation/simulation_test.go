@@ -75,6 +75,7 @@ func TestQuickSeedsWithForwarding(t *testing.T) {
 }
 
 func TestQuickSeedsWithTickets(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runQuickProfile(t, "tickets", "writer: N5 ReadAt for tickets", "oracle: ordered commit reported", "fault: tickets lost")
 }
 
