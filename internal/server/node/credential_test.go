@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -49,7 +50,11 @@ func (c *testCluster) addService(name, readPrefix string) service {
 	require.NoError(c.t, c.admin.AddCredential(c.ctx, credential))
 	_, err = c.admin.WaitForTable(c.ctx)
 	require.NoError(c.t, err)
-	loaded, err := credentials.Load(c.Config, credentials.Identity{Role: credentials.RoleClient, ServiceName: name})
+	// A transport reloads its files, and a later credential of this name replaces those of the cluster.
+	config := *c.Config
+	config.CredentialsDirectory = c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(config.CredentialsDirectory, os.DirFS(c.CredentialsDirectory)))
+	loaded, err := credentials.Load(&config, credentials.Identity{Role: credentials.RoleClient, ServiceName: name})
 	require.NoError(c.t, err)
 	network := transport.New(transport.Config{Cluster: c.Config, Credentials: loaded})
 	c.t.Cleanup(network.Close)
