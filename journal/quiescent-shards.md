@@ -48,6 +48,12 @@ belong to the garbage collection of the protocol.
 A leader that is cut off steps down up to 7 ticks later. It serves nothing meanwhile. If a leader steps down and its revocation is lost, its followers learn of it from its campaign, or after 5.5 s.
 A shard with more than ten requests per second is rarely suspended, so a loaded cluster gains nothing.
 
+## A silence of 7 ticks was an election timeout
+
+`TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` saw an election in 14 of 2,800 runs. A follower resumes after 7 silent ticks, and then counted only Raft messages.
+But its leader sends empty frames until the revocation has arrived, and a second stall delayed that beyond the remaining 3 ticks. The first frame after the silence now counts as a heartbeat, and 1,760 runs had no election.
+It only delays a campaign, once per suspension, so safety does not depend on it. A lost revocation can still cause an election.
+
 ## Idle agents
 
 The rest was not Raft. A node with 1,000 idle shards still ran 178 cycles and 24 syncs per second, and each wake-up of a process costs about 25 polls of the runtime's monitor thread. A log of the writes showed three sources.

@@ -24,6 +24,7 @@ type failover struct {
 // tickFollower replaces Raft's random timeout, of up to twice electionTicks.
 func (f *failover) tickFollower(r *replica) {
 	leader := r.findPeer(r.leader)
+	r.quiescence.observeLeaderFrames(leader)
 	//mutation:electionGrace.follower true 2 of 2
 	if leader == nil || !leader.isWithinGrace() {
 		r.raft.Tick()

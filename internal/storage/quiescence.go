@@ -30,6 +30,8 @@ type quiescence struct {
 	isSuspended bool
 	// requestTick is the tick of the last request.
 	requestTick uint64
+	// silentSinceTick is zero, or the tick of the leader's last frame before the silence that has resumed this follower.
+	silentSinceTick uint64
 }
 
 // suspension lets a tick skip a replica without loading its memory. It applies only to that replica, and before endTick.
@@ -140,6 +142,15 @@ func (q *quiescence) resumeTicks() {
 	}
 }
 
+// observeLeaderFrames lets the first frame after a silence count as a heartbeat, because the leader stays suspended until
+// it has the revocation. leader may be nil.
+func (q *quiescence) observeLeaderFrames(leader *replicaPeer) {
+	//mutation:quiescence.endOfSilence false 1 of 4
+	if leader != nil && q.silentSinceTick != 0 && leader.receiveTick == q.silentSinceTick && leader.session.receiveTick > q.silentSinceTick {
+		leader.receiveTick, q.silentSinceTick = leader.session.receiveTick, 0
+	}
+}
+
 // tickReplicas runs a tick on the replicas that are not suspended, and lists them in activeReplicas.
 func (inc *incarnation) tickReplicas() {
 	for _, s := range inc.sessions {
@@ -169,8 +180,9 @@ func (inc *incarnation) tickReplicas() {
 // resumeReplicas resumes those that depend on the peer.
 func (s *peerSession) resumeReplicas() {
 	for _, r := range s.incarnation.replicas {
-		if peer := r.findPeer(s.peer); peer != nil && r.quiescence.dependsOn(peer) {
+		if peer := r.findPeer(s.peer); peer != nil && r.quiescence.dependsOn(peer) && r.quiescence.isSuspended {
 			r.quiescence.resumeTicks()
+			r.quiescence.silentSinceTick = s.receiveTick
 		}
 	}
 }

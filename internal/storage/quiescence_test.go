@@ -66,6 +66,28 @@ func TestQuiescentShardReplacesASilentLeaderWithinTheUsualTime(t *testing.T) {
 	})
 }
 
+func TestQuiescentFollowerKeepsALeaderWhoseFramesReturnWithinTheElectionTimeout(t *testing.T) {
+	runQuiescentShard(t, func(s *simulation, leader *simulatedNode, followers []*simulatedNode) {
+		follower := followers[0]
+		session := follower.getReplica().findPeer(leader.id).session
+		s.blockLinks([]*simulatedNode{leader}, followers[:1])
+		s.runForDuration(simulatedTick) // The frames in transit arrive.
+		silentSinceTick := session.receiveTick
+		runUntilSilenceHas := func(tickCount uint64) {
+			s.runUntil("the follower has taken its ticks", time.Second, func() bool { return follower.incarnation.tickCount >= silentSinceTick+tickCount })
+		}
+		runUntilSilenceHas(quiescentSilenceTicks - 1)
+		s.blockLinks(followers[:1], []*simulatedNode{leader})
+		runUntilSilenceHas(quiescentSilenceTicks)
+		s.network.blockedLinks = [][2]NodeID{{follower.id, leader.id}} // The leader lacks the revocation, and sends only empty frames.
+		require.False(t, follower.getReplica().quiescence.isSuspended)
+		runUntilSilenceHas(electionTicks)
+		require.True(t, leader.getReplica().quiescence.isSuspended)
+		require.Equal(t, leader.id, follower.getStatus().Leader)
+		s.removeFaults()
+	})
+}
+
 func TestQuiescentFollowersLearnThatTheirLeaderHasSteppedDown(t *testing.T) {
 	runQuiescentShard(t, func(s *simulation, leader *simulatedNode, followers []*simulatedNode) {
 		leader.runStep(func() {

@@ -57,6 +57,7 @@ var recoveryMutations = []mutation{
 	{name: "batch.generation", detector: "TestWaitingAppendsKeepTheirGeneration", testPackage: storagePackage},
 	{name: "quiescence.keepAlive", detector: "TestQuiescentShardKeepsItsLeaderAndServesAtOnce", testPackage: storagePackage},
 	{name: "quiescence.silence", detector: "TestQuiescentShardReplacesASilentLeaderWithinTheUsualTime", testPackage: storagePackage},
+	{name: "quiescence.endOfSilence", detector: "TestQuiescentFollowerKeepsALeaderWhoseFramesReturnWithinTheElectionTimeout", testPackage: storagePackage},
 	{name: "quiescence.stepDown", detector: "TestQuiescentFollowersLearnThatTheirLeaderHasSteppedDown", testPackage: storagePackage},
 	{name: "quiescence.knownCommit", detector: "TestQuiescentLeaderStepsDownWhenItLacksAKnownCommit", testPackage: storagePackage},
 	{name: "replication.repairGap", detector: "TestLostAppendDoesNotSuspendLaterOnes", testPackage: storagePackage},
