@@ -30,6 +30,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [embedded-begin.md](embedded-begin.md) | Begin inside the home shard's Prepare |
 | [feed-segment-deltas.md](feed-segment-deltas.md) | Segments as deltas against the prepare records |
 | [final-timing-of-0.5.md](final-timing-of-0.5.md) | The final timing on one machine, against 0.4.0, the baseline, PostgreSQL and etcd |
+| [final-check-of-0.5.md](final-check-of-0.5.md) | History check, simulations of the store and reproductions on the final code |
 | [five-replicas-in-the-store.md](five-replicas-in-the-store.md) | Five replicas in the store |
 | [five-replicas.md](five-replicas.md) | Five replicas |
 | [hot-and-saturated-nodes.md](hot-and-saturated-nodes.md) | Relieving a hot or saturated node within two seconds |
@@ -66,6 +67,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [review-of-0.5-safety-fixes.md](review-of-0.5-safety-fixes.md) | Review of the safety fixes of 0.5.0 |
 | [review-of-backups-and-references.md](review-of-backups-and-references.md) | Review and history check of continuous backups, references and the changes beside them |
 | [review-of-five-replicas-and-feeds.md](review-of-five-replicas-and-feeds.md) | Review and history check of five replicas, feeds and the changes beside them |
+| [review-of-hot-keys-and-relays.md](review-of-hot-keys-and-relays.md) | Review of the last changes to hot keys, relays and leaders |
 | [review-of-tickets-and-watches.md](review-of-tickets-and-watches.md) | Review of tickets, hot keys and watches |
 | [rolling-upgrades.md](rolling-upgrades.md) | Rolling upgrades: fence every node, then permit new formats |
 | [selective-recovery.md](selective-recovery.md) | Recovering some keys from a backup |

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/version"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // intactMajorityTimeout is the promised time until an intact majority serves.
@@ -112,6 +113,28 @@ func TestReturnedReplicaVotesWithoutALeader(t *testing.T) {
 		s.runForDuration(10 * time.Second)
 		s.partitionNodes(s.nodes[:1], s.nodes)
 		s.waitForWrite(intactMajorityTimeout)
+	})
+}
+
+// Node 2 misses the trusted position that follows the rebuild of node 3.
+func TestIntactMajorityServesAfterAPartitionDuringARebuild(t *testing.T) {
+	runWithoutDiskRollback(t, 0, func(s *simulation) {
+		s.runUntil("node 1 leads", progressTimeout, s.nodes[0].getReplica().isReadyLeader)
+		s.dataLossNode = s.nodes[2]
+		s.replaceDisk(s.nodes[2], -1)
+		s.runUntil("node 3 has all reports", progressTimeout, func() bool { return s.nodes[2].getReplica().raft != nil })
+		s.partitionNodes(s.nodes[1:2], s.nodes)
+		s.runUntil("node 3 has caught up", progressTimeout, func() bool { return s.hasRecovered(s.nodes[2]) })
+		s.runForDuration(intactMajorityTimeout)
+
+		s.partitionNodes(s.nodes[:1], s.nodes)
+		s.rebootNodes(s.nodes[1])
+		startedCount := s.register.startedWriteCount
+		s.runForDuration(intactMajorityTimeout)
+		knownbug.ExpectFailure(s.t, "absent-voter-misses-trusted-position", func(t require.TestingT) {
+			require.Greater(t, s.register.lastAcknowledgedID, startedCount)
+		})
+		s.waitUntilConverged()
 	})
 }
 

@@ -1,0 +1,12 @@
+# A voter that misses a new trusted position does not count as intact
+
+State: open.
+
+[The final check](final-check-of-0.5.md) found it with `TestSimulationOfFiveReplicas -simulation-first-seed 4600083 -simulation-seeds 2`. That seed fails at b4a4112a too.
+
+- **Effect.** With `--assume-no-disk-rollback`, an intact majority does not serve within 5 s. It waits for the other voters, or for `accept-loss`. No write is lost, and no answer is wrong.
+- **Cause.** A leader [advances the trusted position](assume-no-disk-rollback.md#rules) when a voter rejects an append with an empty log. Another voter that is cut off at that moment has a log that ends
+  before the new position. After a restart it looks like the former disk of the empty voter, and needs every report.
+- **Window.** The empty voter needs that node's report first, so the node must be cut off between its report and the new position. In the seed, the position followed the last report by 0.15 s.
+- **Possible fix.** The configuration could name the revoked voter, and keep the earlier position for the others. That changes a rule of recovery, and was not tried.
+- **Test.** `TestIntactMajorityServesAfterAPartitionDuringARebuild`, with three replicas.
