@@ -6,6 +6,7 @@ Most entries name the tests that their change replaced. This one has the others.
 |---|---|
 | `TestReadmeListsExactlyTheOpenBugsWithTheirTests` | Now `TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests`, since the table moved. It also fails if its pattern matches no row. |
 | `TestLeaderWithoutAStableLinkRefusesNoSuccessor` | Its [rule](link-quality.md) was replaced. The last phase of `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` requires the same of whole nodes. |
+| `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes` (new in 0.5.0) | Its 500 pairs of calls arrive in 1 s instead of 5. In 4% of the runs, a long call lost every random draw for 2.5 s, and its own wait started the shedding, as designed. It now passes 4,000 of 4,000 runs, and fails 20 of 20 if a short call's timeout starts shedding for all. |
 | `TestGuideQuotesThisCode` | Now `TestGuidesQuoteThisCode`, which also checks the recipes. |
 | `TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog` | Its merged shard now has 8 MiB more, because [a small one is sent whole](restart-time.md#with-the-paced-catch-up). A third case checks that. |
 | The model of `loadpolicy_test.go` | Its rates have five times the noise, and pass through the production estimate. The assertions are unchanged. |
