@@ -62,6 +62,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [quiescent-shards.md](quiescent-shards.md) | Quiescent shards |
 | [recovery-decision.md](recovery-decision.md) | One decision function for recovery |
 | [referenced-keys.md](referenced-keys.md) | Opening a large board in one snapshot |
+| [release-check-of-0.5.md](release-check-of-0.5.md) | Release check of 0.5.0 as a user: old data, old programs, installation and input files |
 | [remove-undo.md](remove-undo.md) | Removing `node undo` and rule G13 |
 | [reordered-replication.md](reordered-replication.md) | Replication over a network that reorders frames |
 | [review-of-0.5-safety-fixes.md](review-of-0.5-safety-fixes.md) | Review of the safety fixes of 0.5.0 |
