@@ -75,6 +75,7 @@ Entries keep the names of their time: settledTs is now resolvedTs, its exception
 | [service-credentials.md](service-credentials.md) | Service credentials |
 | [space-allocation.md](space-allocation.md) | One allocator for disk space, and a planner that knows sizes |
 | [sync-service-time.md](sync-service-time.md) | A slow sync is not a queue |
+| [targets-of-0.5.md](targets-of-0.5.md) | The targets of 0.5.0 |
 | [test-changes-0.5.md](test-changes-0.5.md) | Released tests that changed after 0.4.0 |
 | [short-manual.md](short-manual.md) | A manual for a newcomer |
 | [test-tiers.md](test-tiers.md) | Quick and integration tests, and parallel CI |
