@@ -3,7 +3,7 @@
 Each series had its own VM with 32 cores (AMD EPYC), and alternated the builds. Every run of Jubilee and etcd was checked, with no violation. 8b23ec4e is release 0.4.0, and c968f6f the baseline.
 The commands are those of `benchmarks/measure.sh BINARY SECTION...` at a113b21b. Cells list the runs in order. Latencies are p50/p99 in ms, and ratios are of medians.
 
-The product code of 138d038d differs from that of a113b21b by one rule of leader placement. 3006686e and 302961eb precede the nodes' throttle and the last changes for hot keys and relays.
+The product code of 138d038d and ffe192e7 differs from that of a113b21b by one rule of leader placement. One later fix, for quiescent shards, was not timed. 3006686e and 302961eb precede the nodes' throttle and the last changes for hot keys and relays.
 
 ## Targets
 
@@ -11,8 +11,8 @@ The product code of 138d038d differs from that of a113b21b by one rule of leader
 |---|---|---|---|
 | 4,500/s: per core | 2 times | 1.77 times | **Missed** |
 | The same: commit latency | No higher | 7.7/15.2 against 7.1/12.2 | **Missed** |
-| Saturated, steady state: per core | 1.5 times | 1.04 times, in one disturbed pair | **Missed** |
-| Highest rate within the latency limits | 80,000/s | 12,369/s against 24,278 in short searches | **Missed, and worse** |
+| Saturated, steady state: per core | 1.5 times | 1.07 times (2,664), in one pair of runs | **Missed** |
+| Highest rate within the latency limits | 80,000/s | Steady state: not found; 60,000/s exceeds them in both builds. Short searches: 12,369/s against 24,278. | **Missed, and worse in short runs** |
 | Peak of `commits` | 1.6 times | 1.01 times | **Missed** |
 | 32 callers, against PostgreSQL | 1 | 0.89 (by round: 1.04, 0.87, 0.85) | **Missed** |
 | One caller: read; commit | 0.55; 0.75 times | 0.39; 0.52 times | Met |
@@ -103,9 +103,30 @@ With 16 clients the new build did 0.87 times the release's rate, which flatters 
 |---|---|---|---|---|---|---|---|
 | First | 8b23ec4e | 45,978 | 2,414 | 178/590 | 116/432 | 4,183,775 | 2,442; 6,302 |
 | | 302961eb | 42,512 | 2,508 | 41/281 | 17.3/196 | 5,228,139 | 1,298; 5,767 |
+| Second | 8b23ec4e | 59,202 | 2,480 | 30/285 | 11.4/203 | 215,945 | 182; 8,071 |
+| | ffe192e7 | 59,866 | 2,664 | 26/100 | 10/45 | 10,411 | 24; 7,736 |
 
-The first VM's host was overloaded. 302961eb fell to 14,066/s in one period of 10 s, and served the whole load in its last 50 s. Single runs on that VM gave, for 8b23ec4e and 302961eb, 51,485 and 22,218/s with 16 clients,
+The first VM's host was overloaded. 302961eb fell to 14,066/s in one second. Single runs on that VM gave, for 8b23ec4e and 302961eb, 51,485 and 22,218/s with 16 clients,
 20,563 and 14,453/s with 1,000, 8,832 and 1,443/s on 64 nodes, and searches of 6,458 and 7,210/s. The host withheld ten times as much from 302961eb in the first three, so I repeated them all.
+
+On the second VM, 19 of 30 sampled seconds of ffe192e7 were within the latency limits, and 3 of the release's, which had 1% of steal time. Each build ran once, not three times.
+
+## The latency below the peak is worse
+
+The searches suggested a regression, so two alternating rounds of `RATES="14000 18000 40000" benchmarks/measure.sh BINARY rates` followed on that quiet VM.
+
+| Load | Build | Per core | Commit | Read |
+|---|---|---|---|---|
+| 14,000/s | 8b23ec4e | 1,513; 1,493 | 10.5/18.1; 10.6/18.5 | 4.5/8.7; 4.5/9.0 |
+| | ffe192e7 | 1,556; 1,657 | 8.9/17.2; 9.9/23 | 3.9/8.6; 4.2/11.1 |
+| 18,000/s | 8b23ec4e | 1,832; 1,833 | 12/21; 11.8/22 | 5.1/10.7; 5.0/11.2 |
+| | ffe192e7 | 1,865; 1,763 | 11.4/26; 10.6/23 | 4.9/13.5; 4.5/12.3 |
+| 40,000/s | 8b23ec4e | 2,252; 2,185 | 16.8/37; 17.4/45 | 7.0/18.8; 7.2/24 |
+| | ffe192e7 | 2,919; 2,781 | **25/73; 29/77** | **10.8/37; 12.2/37** |
+
+So the new build exceeds the limits at 40,000/s, where the release keeps them, and nearly keeps them again at 60,000/s. A search stops at the first such rate.
+The probable cause is [the driver that runs the cycles within an admission interval alone](paced-admission.md#nodes-with-many-cores), up to a utilization of 1.8: it saturates before cycles overlap.
+A lower `followUpUtilization` is the thing to try. **I did not test that, and it is not fixed.** Nodes with two cores never overlap cycles.
 
 ## The baseline and other systems: c968f6f and 3006686e
 
