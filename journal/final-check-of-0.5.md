@@ -99,6 +99,18 @@ Copies of these scripts were adapted. No limit was changed.
 | 2 of the example board | The new text of an unknown outcome, and a later cut | The example now makes further calls before that commit. |
 | 2 that delay `fdatasync` | `io_uring_setup` and `io_setup` fail. | The delay misses asynchronous log writes. So these test the synchronous fallback. |
 
+## After the last change
+
+Only 0d05bf43, which [delays a quiescent follower's campaign](quiescent-shards.md), changed the product after b4e80758. These ran on 7428084c, for two thirds of the durations above. None had a violation.
+
+| Run | Result |
+|---|---|
+| `audit --feed`, seed 2001; with five replicas, 2002 | 37,450 and 60,769 calls |
+| Zones: mixed releases, 2003; 66 nodes with 200 clients, 2101 | 132,331 and 39,524 |
+| `bench`, 2103; `contractor`, 2102 | 44,565 and 2,788 |
+| The store's simulations, 160 seeds from 4700000; its random faults, 10 seeds | All passed, with 1,092 simulated runs |
+| 30% packet loss on one node | 5 of 5 passed |
+
 ## Not checked
 
 - More than 66 nodes, and more than 200 clients. Nothing recorded whether a checked run activated [the throttle](node-throttle.md).

@@ -12,6 +12,7 @@ A model that wrote none of these changes read each argument against its code. "S
 | The random simulation ran N8 only 17 times in 6,000 seeds. | The profile `ordered-lists` runs it in most seeds. |
 | The longer retention of states tested the size of the new write, but the undo log keeps the old value. Deleted values of 1 MiB stayed four times as long. | Fixed in 9835a0a7 |
 | A follower missed its election timeout if the grace shrank during the silence. Raft's random timeout still applied. | Fixed in 4e39b6bd |
+| The mutation `electionGrace.leader` survived 3 of 14 runs. | Its test now runs five clusters, and detected it in 30 of 30. |
 | No test covers the transport's part of [the packet pacing](packet-pacing.md): that it announces and obeys the write period. | Open. Only speed depends on it. |
 
 ## Review
@@ -29,6 +30,7 @@ A model that wrote none of these changes read each argument against its code. "S
 | [Small shards that are sent whole](restart-time.md#with-the-paced-catch-up) | Sound. To the follower that is a delayed ordinary snapshot: it is staged beside the data, and dropped if the log overtakes it. |
 | [The election grace](hot-and-saturated-nodes.md#elections) | Sound. In the Raft library, a heartbeat response without a context only marks the follower as active, and resumes appends. No read relies on a lease. |
 | Replies that name the previous leader | Sound. A client accepts one exactly if the query would have returned its known leader and then the present one. |
+| [The first frame after a quiescent leader's silence](quiescent-shards.md) | Sound. It delays a campaign by at most one election timeout per suspension. |
 | The balancer, announced handovers at a shutdown, and the repeated queries of `wait-stoppable` | They change when handovers start, and no rule. |
 | [Relays under stress](relays-under-stress.md) | They change only paths and delays. A large request now takes the relay while no direct connection exists. |
 | Errors that omit referenced names, a denied probe, and imports with a service credential | Sound. A credential's name cannot contain the separator of its progress keys. |
@@ -44,4 +46,5 @@ No limit, timing, workload or seed of a released fault test was loosened. These 
 | `TestBacklogOfAFailoverMovesNoLeader` | It now tests the behavior in the model instead of a field. |
 | `TestServiceContinuesThroughPartialPartitionsInAClusterWithCells` | New. Its injected faults come without the large write, which leaves a direct connection only once that has failed. |
 | `TestFollowerThatIsFarBehindReceivesTheChangedKeysOrElseTheLog` | As strict. Padding keeps its second case on the log. |
-| The tests of the client's admitted share | They went with their mechanism. `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes` still fails on any refusal of a long timeout. |
+| The tests of the client's admitted share | They went with their mechanism. `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes` still fails on any refusal of a long timeout. Its calls now arrive in 1 s instead of 5 s, since a long call that waits for 2.5 s is refused by design. |
+| `TestCertificateDecidesTheRightsOnEveryPath` | As strict. Its revoked client can no longer reload the next certificate of that name. |

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,6 +36,12 @@ func startBusyCluster(t *testing.T, shardCount int, adjustments ...func(*Config)
 }
 
 func TestSilenceOfASaturatedLeaderCausesAnElectionOnlyLater(t *testing.T) {
+	for index := range 5 { // Without the leader's grace, about one run in six passes.
+		t.Run(strconv.Itoa(index), requireLateElectionOfSaturatedLeader)
+	}
+}
+
+func requireLateElectionOfSaturatedLeader(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startBusyCluster(t, 1, func(config *Config) { // No handover off the slow links raises the term during the first silence.
 			config.OnHandoverPlanned, config.IsReadyForHandover = func(int) {}, func(int) bool { return false }
