@@ -41,15 +41,16 @@ Some documented commands change on purpose, and the changelog has their upgrade 
 
 ## The README's commands
 
-They ran in a fresh clone, as the user `nobody`, under `taskset` on two cores. Other work kept the host's load average between 60 and 270, and some of it used those cores.
+They ran in a fresh clone, as the user `nobody`, under `taskset` on two cores. Other work kept the host's load average mostly between 60 and 270, and some of it used those cores.
 
 | Commit | `go run ./cmd/jubilee demo`, empty build cache | Compiling the tests | `go test ./...`, compiled |
 |---|---|---|---|
 | 3bef7bfa | 2 min 36 s, with the downloads | 2 min 4 s | 3 min 46 s |
 | 138d038d | 3 min 22 s | 2 min 24 s | 4 min 31 s; again, 4 min 57 s |
 | a4b543e4, after four more tests left the quick tier | | | 4 min 14 s; one test failed, see [below](#findings) |
+| 31af6e24, while the host became quiet | | | 3 min 39 s |
 
-The other runs passed. The target of 5 minutes is met with little slack, and only once the tests are compiled.
+The other runs passed. The target of 5 minutes is met, with little slack on a busy host, and only once the tests are compiled.
 
 `go test -tags documentation -run '^TestDocumented' ./cmd/jubilee` passed. It installs the command and the library from a Git URL outside the checkout, by the blocks of `docs/install.md`, and runs
 the quick start, the API's examples and the recipes. At 463d3019, the quick start and the recipes also passed on etcd.

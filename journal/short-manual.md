@@ -22,7 +22,7 @@ cat README.md docs/*.md clients/typescript/README.md examples/board/README.md | 
 |---|---|---|
 | 8b23ec4e | 45,110 | 2,399 |
 | b4a4112a, with the new features | 48,792 | 903 |
-| After this work | 42,873 | 1,074 |
+| After this work, with the final figures | 43,031 | 1,115 |
 
 **The target is met by moving internals, not by shorter prose.** At 8b23ec4e, the sections in the first row below had 4,734 words, and about 3,000 more have left `recovery.md` and `own-store.md`.
 Without those, the set had about 37,400 words then, so the text that a user needs has grown by about 15%. That growth is the new features and the recipes.
