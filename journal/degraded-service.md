@@ -18,7 +18,7 @@ The review ran the zone and disk rows at 6,500 transactions/s on eight or more c
 | The same, with 1% dropped and 1% duplicated | At most 0.1% fail; p99 at most 3 times | Not measured | None failed. 2 clients: commits 278 against 233, reads 178 against 106. 100 clients: 370 against 222, and 243 against 116. At most 2.1 times | 1 each | Met |
 | 3% packet loss in one zone | p99 at most 3 times, within 10 s | 22 to 32 times | None failed. Worst second 97 and 33, against 42 to 61 and 29 to 75 before the fault; at most 33 from the third second on | 2 | Met |
 | 30% loss of one node's packets | Its scenario passes 20 times in a row | Failed | 20 of 20. No call of about 16,000 failed in any, and each had 4 takeovers | 20 | Met |
-| All syncs slow from 1 to 50 ms | At most 0.1% refused | About half for 35 s | None failed in the 45 s from the slowdown on; commits 300/756 | 1 | Met |
+| All syncs slow from 1 to 50 ms | At most 0.1% refused | About half for 35 s | None failed in the 45 s from the slowdown on; commits 300/756 | 1 | Met at that load; [**missed** at 6,500/s](final-check-of-0.5.md#findings) |
 | A zone is paused | Worst second 1 s | 2.4 s | 997 and 713; 1,342 at a host load of 50. None failed | 3 | **Met in two runs of three** |
 | It returns | The same | | 42, 69 and 244. None failed | 3 | Met |
 | A few calls have short timeouts | No other call is refused | 15 to 24% | 0 of 32,872 | 3 phases | Met |

@@ -125,8 +125,16 @@ The searches suggested a regression, so two alternating rounds of `RATES="14000 
 | | ffe192e7 | 2,919; 2,781 | **25/73; 29/77** | **10.8/37; 12.2/37** |
 
 So the new build exceeds the limits at 40,000/s, where the release keeps them, and nearly keeps them again at 60,000/s. A search stops at the first such rate.
-The probable cause is [the driver that runs the cycles within an admission interval alone](paced-admission.md#nodes-with-many-cores), up to a utilization of 1.8: it saturates before cycles overlap.
-A lower `followUpUtilization` is the thing to try. **I did not test that, and it is not fixed.** Nodes with two cores never overlap cycles.
+We suspected [the driver that runs the cycles within an admission interval alone](paced-admission.md#nodes-with-many-cores), up to a utilization of 1.8. Three alternating rounds of 4 s at 40,000/s refuted that:
+
+| Build | Per core | Commit |
+|---|---|---|
+| 8b23ec4e; its first run failed 2.7% | 1,688; 2,248; 2,369 | 60/1,221; 16/38; 16/39 |
+| b7414e52 | 2,842; 2,834; 2,865 | 23/59; 26/70; 25/69 |
+| With `followUpUtilization` at 0.9 | 2,902; 2,690; 2,801 | 24/59; 25/71; 25/80 |
+| With `admission_interval: 0s` | 2,856; 2,948; 2,942 | 25/69; 23/61; 25/59 |
+
+**The cause is unknown, and it is not fixed.** The clients' batching and the lazy followers were not tested.
 
 ## The baseline and other systems: c968f6f and 3006686e
 

@@ -32,13 +32,13 @@ A figure belongs to the commit that its entry names. The sections on CPU, on 400
 | Target | Result | Verdict |
 |---|---|---|
 | 4,500/s: twice per core, with no higher commit latency | 1.77 times; 7.7/15.2 against 7.1/12.2 | **Missed** |
-| Saturated: 1.5 times per core; 80,000/s within the limits; `commits` 1.6 times | About the release's peak, and a lower rate within the limits | **Missed** |
+| Saturated: 1.5 times per core; 80,000/s within the limits; `commits` 1.6 times | 1.07 times, in one pair; below 40,000/s, where the release keeps the limits; 1.01 times | **Missed** |
 | 32 callers: as fast as PostgreSQL | 0.89 | **Missed** |
 | One caller: reads in 0.55 and commits in 0.75 of the time | 0.39; 0.52 | Met |
 | 1,000 clients: 0.8 of the peak with 16 | 0.70 | **Missed** |
 | 1,000 idle shards: 5% of a core | 3.8% | Met |
 | 200 allocations per commit | [510 to 630](peak-throughput.md) | **Missed** |
-| Nothing gets worse | The share of JSON, values from 512 KiB, and the latency with a small cache did | **Missed** |
+| Nothing gets worse | The share of JSON, values from 512 KiB, the latency with a small cache, and the commit latency at 40,000/s (25/69 against 16/39) did | **Missed** |
 
 ## Degraded networks and disks; zones
 
@@ -105,9 +105,10 @@ A figure belongs to the commit that its entry names. The sections on CPU, on 400
 | Target | Result | Verdict |
 |---|---|---|
 | Mutations move with the code, and each is detected | About 890: `.ci/run mutation` | Met |
-| `Agent` and `replica` have half of their 276 and 199 methods | 135 and 71 | Met |
-| The quick tests take 5 minutes on two cores; all checks 20 on 32 | 3 min 46 s to 4 min 57 s, once compiled; 14 to 17 minutes, and 23 beside other load | Met |
-| The pages for users are no longer | 42,873 against 45,110 words, but [only by moving internals out of them](short-manual.md) | Met as counted |
+| `Agent` and `replica` have half of their 276 and 199 methods | 135 and 71. Embedded types promote about 67 more to `Agent`. | Met |
+| No condition hides a write; the files that every change touches are split | 19 conditions of the agent call `waitFor…`, and two of the engine delete files. `message.proto` and `admin.proto` are whole. | **Partly missed** |
+| The quick tests take 5 minutes on two cores; all checks 20 on 32 | 3 min 39 s to 4 min 57 s, once compiled; 14 to 17 minutes, and 23 beside other load | Met |
+| The pages for users are no longer | 43,030 against 45,110 words, but [only by moving internals out of them](short-manual.md) | Met as counted |
 
 ## The final check
 
