@@ -3865,6 +3865,8 @@ type SnapshotRequest struct {
 	BarrierTimeoutMs uint32 `protobuf:"varint,8,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
 	// For RESTORE_ITEMS, in key order. Their versions are ignored.
 	Items []*record.Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
+	// For PIN: the pin is released right after its barrier, so it may exceed the shard's limit by one (B1).
+	IsTransient bool `protobuf:"varint,15,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
 	// Restricts PIN, RENEW, SCAN or RELEASE to the pins and keys of that feed (F9).
 	FeedId      uint64              `protobuf:"fixed64,20,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
 	FeedCatalog *record.FeedCatalog `protobuf:"bytes,21,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
@@ -3967,6 +3969,13 @@ func (x *SnapshotRequest) GetItems() []*record.Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *SnapshotRequest) GetIsTransient() bool {
+	if x != nil {
+		return x.IsTransient
+	}
+	return false
 }
 
 func (x *SnapshotRequest) GetFeedId() uint64 {
@@ -4559,7 +4568,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fKeyScanReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
 	"\x0euncertain_keys\x18\x02 \x03(\tR\runcertainKeys\x12(\n" +
-	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xb3\x06\n" +
+	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xd6\x06\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -4572,7 +4581,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vdecided_ids\x18\a \x03(\v2\x1c.jubilee.record.v1.DecidedIdR\n" +
 	"decidedIds\x12,\n" +
 	"\x12barrier_timeout_ms\x18\b \x01(\rR\x10barrierTimeoutMs\x12-\n" +
-	"\x05items\x18\t \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12\x17\n" +
+	"\x05items\x18\t \x03(\v2\x17.jubilee.record.v1.ItemR\x05items\x12!\n" +
+	"\fis_transient\x18\x0f \x01(\bR\visTransient\x12\x17\n" +
 	"\afeed_id\x18\x14 \x01(\x06R\x06feedId\x12A\n" +
 	"\ffeed_catalog\x18\x15 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\x128\n" +
 	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\x12\x1d\n" +

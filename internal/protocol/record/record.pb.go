@@ -1414,9 +1414,12 @@ type FeedState struct {
 	// One per feed of the catalog, in its order.
 	Logs []*FeedLog `protobuf:"bytes,2,rep,name=logs,proto3" json:"logs,omitempty"`
 	// Every logged Prepare at or below this is aborted or in the segments (F5).
-	LoggedTs      uint64 `protobuf:"fixed64,3,opt,name=logged_ts,json=loggedTs,proto3" json:"logged_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoggedTs uint64 `protobuf:"fixed64,3,opt,name=logged_ts,json=loggedTs,proto3" json:"logged_ts,omitempty"`
+	// The service time of the shard (F7), and the epoch from which it counts. Both are 0 if an agent of release 0.5.0 has written the state.
+	ServiceTimeMs    uint64 `protobuf:"varint,10,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
+	ServiceTimeEpoch uint64 `protobuf:"varint,11,opt,name=service_time_epoch,json=serviceTimeEpoch,proto3" json:"service_time_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedState) Reset() {
@@ -1466,6 +1469,20 @@ func (x *FeedState) GetLogs() []*FeedLog {
 func (x *FeedState) GetLoggedTs() uint64 {
 	if x != nil {
 		return x.LoggedTs
+	}
+	return 0
+}
+
+func (x *FeedState) GetServiceTimeMs() uint64 {
+	if x != nil {
+		return x.ServiceTimeMs
+	}
+	return 0
+}
+
+func (x *FeedState) GetServiceTimeEpoch() uint64 {
+	if x != nil {
+		return x.ServiceTimeEpoch
 	}
 	return 0
 }
@@ -1587,8 +1604,10 @@ func (x *Change) GetWrites() []*KeyWrite {
 
 // ChangeBlock is the content of a prepare record (F3) or of a segment (F4), in ascending order of timestamp.
 type ChangeBlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// In a segment: FeedState.service_time_ms when it was written (F7).
+	ServiceTimeMs uint64 `protobuf:"varint,10,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,6 +1647,13 @@ func (x *ChangeBlock) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ChangeBlock) GetServiceTimeMs() uint64 {
+	if x != nil {
+		return x.ServiceTimeMs
+	}
+	return 0
 }
 
 // ScanProgress lets the next owner continue a repeated scan (G8).
@@ -1738,9 +1764,11 @@ type SnapshotPin struct {
 	// Unless it is 0, no commitTs above snapshot_ts is issued. A commit that waits this long releases the pin (V6).
 	BarrierTimeoutMs uint32 `protobuf:"varint,3,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
 	// Unless it is 0, the pin belongs to a consumer of that feed (F9).
-	FeedId        uint64 `protobuf:"fixed64,4,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeedId uint64 `protobuf:"fixed64,4,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// The service time that must pass, in addition to expiry_ts, before the lease ends (S6). Releases before 0.5.1 store 0.
+	RemainingLeaseMs uint32 `protobuf:"varint,10,opt,name=remaining_lease_ms,json=remainingLeaseMs,proto3" json:"remaining_lease_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotPin) Reset() {
@@ -1797,6 +1825,13 @@ func (x *SnapshotPin) GetBarrierTimeoutMs() uint32 {
 func (x *SnapshotPin) GetFeedId() uint64 {
 	if x != nil {
 		return x.FeedId
+	}
+	return 0
+}
+
+func (x *SnapshotPin) GetRemainingLeaseMs() uint32 {
+	if x != nil {
+		return x.RemainingLeaseMs
 	}
 	return 0
 }
@@ -2143,11 +2178,14 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\fstart_offset\x18\x03 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12#\n" +
-	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"\x92\x01\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"\xe8\x01\n" +
 	"\tFeedState\x128\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\acatalog\x12.\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1a.jubilee.record.v1.FeedLogR\x04logs\x12\x1b\n" +
-	"\tlogged_ts\x18\x03 \x01(\x06R\bloggedTs\"Z\n" +
+	"\tlogged_ts\x18\x03 \x01(\x06R\bloggedTs\x12&\n" +
+	"\x0fservice_time_ms\x18\n" +
+	" \x01(\x04R\rserviceTimeMs\x12,\n" +
+	"\x12service_time_epoch\x18\v \x01(\x04R\x10serviceTimeEpoch\"Z\n" +
 	"\bKeyWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\n" +
@@ -2156,20 +2194,24 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x06Change\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x123\n" +
-	"\x06writes\x18\x03 \x03(\v2\x1b.jubilee.record.v1.KeyWriteR\x06writes\"B\n" +
+	"\x06writes\x18\x03 \x03(\v2\x1b.jubilee.record.v1.KeyWriteR\x06writes\"j\n" +
 	"\vChangeBlock\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\"=\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12&\n" +
+	"\x0fservice_time_ms\x18\n" +
+	" \x01(\x04R\rserviceTimeMs\"=\n" +
 	"\fScanProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06due_ts\x18\x02 \x01(\x06R\x05dueTs\"\x1c\n" +
 	"\x06Intent\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"\x92\x01\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"\xc0\x01\n" +
 	"\vSnapshotPin\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x06R\n" +
 	"snapshotTs\x12\x1b\n" +
 	"\texpiry_ts\x18\x02 \x01(\x06R\bexpiryTs\x12,\n" +
 	"\x12barrier_timeout_ms\x18\x03 \x01(\rR\x10barrierTimeoutMs\x12\x17\n" +
-	"\afeed_id\x18\x04 \x01(\x06R\x06feedId\"|\n" +
+	"\afeed_id\x18\x04 \x01(\x06R\x06feedId\x12,\n" +
+	"\x12remaining_lease_ms\x18\n" +
+	" \x01(\rR\x10remainingLeaseMs\"|\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x14\n" +

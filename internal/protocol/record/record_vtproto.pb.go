@@ -1123,6 +1123,16 @@ func (m *FeedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServiceTimeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceTimeEpoch))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ServiceTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceTimeMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.LoggedTs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoggedTs))
@@ -1297,6 +1307,11 @@ func (m *ChangeBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServiceTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceTimeMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1429,6 +1444,11 @@ func (m *SnapshotPin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemainingLeaseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingLeaseMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.FeedId != 0 {
 		i -= 8
@@ -2086,6 +2106,12 @@ func (m *FeedState) SizeVT() (n int) {
 	if m.LoggedTs != 0 {
 		n += 9
 	}
+	if m.ServiceTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceTimeMs))
+	}
+	if m.ServiceTimeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceTimeEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2145,6 +2171,9 @@ func (m *ChangeBlock) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ServiceTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2199,6 +2228,9 @@ func (m *SnapshotPin) SizeVT() (n int) {
 	}
 	if m.FeedId != 0 {
 		n += 9
+	}
+	if m.RemainingLeaseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingLeaseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4929,6 +4961,44 @@ func (m *FeedState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LoggedTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeMs", wireType)
+			}
+			m.ServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeEpoch", wireType)
+			}
+			m.ServiceTimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5262,6 +5332,25 @@ func (m *ChangeBlock) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeMs", wireType)
+			}
+			m.ServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5540,6 +5629,25 @@ func (m *SnapshotPin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FeedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingLeaseMs", wireType)
+			}
+			m.RemainingLeaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingLeaseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8657,6 +8765,44 @@ func (m *FeedState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LoggedTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeMs", wireType)
+			}
+			m.ServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeEpoch", wireType)
+			}
+			m.ServiceTimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8994,6 +9140,25 @@ func (m *ChangeBlock) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceTimeMs", wireType)
+			}
+			m.ServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9273,6 +9438,25 @@ func (m *SnapshotPin) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FeedId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingLeaseMs", wireType)
+			}
+			m.RemainingLeaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingLeaseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
