@@ -25,16 +25,20 @@ type Write struct {
 	// growthBytes bounds the size that Operations add to any item.
 	growthBytes int
 	credit      growthCredit
-	// largeDeltaCount counts the counter additions beyond maxSmallDelta.
-	largeDeltaCount int
+	// deltaUnitCount bounds the sum of the magnitudes of the counter additions, in units of deltaUnit.
+	deltaUnitCount int64
 	// additionSums caches getAdditionSums.
 	additionSums *additionSums
 	// fieldFootprint caches the names of the operations that set or delete a field.
 	fieldFootprint *Footprint
 }
 
-// maxSmallDelta is so small that record.MaxItemEntries such additions change a counter by less than 2^62.
-const maxSmallDelta = 1 << 44
+const (
+	// deltaUnit is so large that the sum of the units of all writes in memory cannot overflow.
+	deltaUnit = 1 << 40
+	// maxSmallChange is the most that can be added to any counter within half of the int64 range.
+	maxSmallChange = 1 << 62
+)
 
 // NewWrite returns the write of operations, without those that a later put or delete overwrites.
 func NewWrite(operations []*record.Operation) Write {
@@ -44,8 +48,9 @@ func NewWrite(operations []*record.Operation) Write {
 	write := Write{Operations: operations, Footprint: NewOperationsFootprint(operations)}
 	for _, operation := range operations {
 		write.growthBytes += len(operation.Name) + len(operation.Value) + record.CounterBytes
-		if operation.Delta > maxSmallDelta || operation.Delta < -maxSmallDelta {
-			write.largeDeltaCount++
+		if operation.Delta != 0 {
+			unitCount := operation.Delta / deltaUnit
+			write.deltaUnitCount += max(unitCount, -unitCount) + 1
 		}
 	}
 	return write
@@ -53,15 +58,16 @@ func NewWrite(operations []*record.Operation) Write {
 
 // Totals sums up a set of writes, so that most limit checks need not visit them.
 type Totals struct {
-	growthBytes, operationCount, largeDeltaCount int
-	credit                                       growthCredit
+	growthBytes, operationCount int
+	deltaUnitCount              int64
+	credit                      growthCredit
 }
 
 // Add adds write to the set if sign is 1, and removes it if sign is -1.
 func (t *Totals) Add(write *Write, sign int) {
 	t.growthBytes += sign * write.growthBytes
 	t.operationCount += sign * len(write.Operations)
-	t.largeDeltaCount += sign * write.largeDeltaCount
+	t.deltaUnitCount += int64(sign) * write.deltaUnitCount
 	t.credit.sizeBytes += sign * write.credit.sizeBytes
 	t.credit.entryCount += sign * write.credit.entryCount
 }
@@ -78,7 +84,7 @@ func IsFarFromLimits(base *Item, pending Totals, write *Write) bool {
 	}
 	return base.GetValueBytes()+base.SumEntryBytes()+pending.growthBytes-pending.credit.sizeBytes <= record.MaxItemBytes &&
 		base.CountEntries()+pending.operationCount-pending.credit.entryCount <= record.MaxItemEntries &&
-		pending.largeDeltaCount == 0 && !slices.ContainsFunc(write.Operations, isLargeCounter)
+		pending.deltaUnitCount <= maxSmallChange/deltaUnit && !slices.ContainsFunc(write.Operations, isLargeCounter)
 }
 
 func isAddition(operation *record.Operation) bool {

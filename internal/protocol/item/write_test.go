@@ -87,6 +87,28 @@ func TestCheckLimits(t *testing.T) {
 	}
 }
 
+// The net growth of additions to one existing counter is 0, however many they are.
+func TestManySmallAdditionsAreNotFarFromLimits(t *testing.T) {
+	for _, sign := range []int64{1, -1} {
+		base := New(nil)
+		base.SetEntry(&record.Entry{Name: "n", HasCounter: true, Counter: sign * (1<<62 - 1)})
+		buildAdditions := func(count int) *Write {
+			write := buildWrite(slices.Repeat([]*record.Operation{addCounter(sign << 44)}, count)...)
+			write.UseNetGrowth(base)
+			return write
+		}
+		overflowing, half := buildAdditions(307200), buildAdditions(153600)
+		require.ErrorContains(t, CheckLimits(base, nil, nil, overflowing), "could overflow")
+		require.False(t, IsFarFromLimits(base, Totals{}, overflowing))
+
+		var pending Totals
+		require.True(t, IsFarFromLimits(base, pending, half))
+		pending.Add(half, 1)
+		require.ErrorContains(t, CheckLimits(base, nil, []*Write{half}, half), "could overflow")
+		require.False(t, IsFarFromLimits(base, pending, half))
+	}
+}
+
 func applyToCopy(start *Item, write *Write) *Item {
 	result := start.cloneItem()
 	for _, operation := range write.Operations {
