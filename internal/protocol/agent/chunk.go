@@ -12,6 +12,8 @@ import (
 const (
 	// maxChunkRuns bounds the runs of a complete item. Each load that is followed by a spill adds one.
 	maxChunkRuns = 8
+	// maxLogToItemRatio is the size of a log, relative to its item, that is worth a load of the item's omitted entries.
+	maxLogToItemRatio = 3
 	// encodedEntryBytes estimates the encoding overhead of an entry.
 	encodedEntryBytes = 8
 )
@@ -29,6 +31,8 @@ type chunkState struct {
 	// nextRuns and nextOverlay replace runs and overlay when the spill in progress completes.
 	nextRuns    []*record.ChunkRun
 	nextOverlay overlay
+	// isRewriting reports that the spill in progress writes the whole item.
+	isRewriting bool
 }
 
 // overlay holds changed entries, deletions included.
@@ -55,28 +59,6 @@ func getChunkKey(key string, run *record.ChunkRun, index uint32) string {
 }
 
 func (c *chunkState) isSpilling() bool { return c != nil && c.nextRuns != nil }
-
-// restoreEntries fills state from a data record and its chunks. It returns nil if there are no chunks.
-func restoreEntries(state *item.Item, data *record.Data, chunks []record.Chunk) *chunkState {
-	var restored *chunkState
-	if len(chunks) > 0 {
-		restored = &chunkState{runs: data.ChunkRuns}
-	}
-	for index := range chunks {
-		for _, entry := range chunks[index].Entries {
-			state.SetEntry(entry)
-			restored.runBytes += getEncodedBytes(entry)
-		}
-	}
-	for _, entry := range data.Entries {
-		state.SetEntry(entry)
-		if restored != nil {
-			//mutation:L2.overlay skip
-			restored.overlay.setEntry(entry)
-		}
-	}
-	return restored
-}
 
 // splitEntries returns the chunk runs and the inline entries that together give the entries of state. The deletions
 // in the overlay have no bound during a spill, so the item itself replaces an overlay that exceeds both it and chunkBytes.
@@ -116,6 +98,21 @@ func (a *Agent) updateChunks(k *keyState, footprint *item.Footprint) {
 	if !c.isSpilling() && c.overlay.sizeBytes > a.config.MaxInlineBytes {
 		isRewriteDue := c.runBytes+c.overlay.sizeBytes > 2*itemBytes || len(c.runs) >= maxChunkRuns
 		a.startSpill(k, isRewriteDue && !state.LacksEntries())
+		a.limitLogSize(k)
+	}
+}
+
+// limitLogSize rewrites a log that has outgrown its item, which happens while the item lacks entries (L4). It loads those first,
+// and must be called again when they have arrived, before a request can omit them.
+func (a *Agent) limitLogSize(k *keyState) {
+	c, state := k.chunks, k.base.GetItem()
+	switch {
+	case c == nil || c.isRewriting || state.CountEntries() == 0 || c.runBytes <= maxLogToItemRatio*sumEncodedBytes(state):
+	case state.LacksEntries():
+		a.startLoad(k)
+	default:
+		k.chunks = &chunkState{runs: c.runs, runBytes: c.runBytes, overlay: c.overlay} // This abandons an append in progress.
+		a.startSpill(k, true)
 	}
 }
 
@@ -130,6 +127,7 @@ func (a *Agent) startSpill(k *keyState, isWhole bool) {
 	} else {
 		a.countPath(pathOverlaySpilled)
 	}
+	c.isRewriting = isWhole
 	run := &record.ChunkRun{Epoch: a.getEpoch()}
 	//mutation:L1.uniqueKeys true 2 of 2
 	if !isWhole && c.canAppend {

@@ -262,8 +262,10 @@ func (c *keyCache) addIdleKey(k *keyState) {
 }
 
 // estimateItemBytes returns the memory of the resident content.
-func (k *keyState) estimateItemBytes() int {
-	entryCount, sizeBytes := k.base.GetItem().MeasureResidentContent()
+func (k *keyState) estimateItemBytes() int { return estimateResidentBytes(k.base.GetItem()) }
+
+func estimateResidentBytes(state *item.Item) int {
+	entryCount, sizeBytes := state.MeasureResidentContent()
 	return sizeBytes + entryOverheadBytes*entryCount
 }
 

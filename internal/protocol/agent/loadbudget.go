@@ -104,8 +104,12 @@ func (l *keyLoad) chargeRecord(encoded []byte, entries []*record.Entry) bool {
 		return true
 	}
 	a.reduceCharge(k, 0)
+	expectedBytes := l.sizeBytes
+	if l.chunks.isReading() {
+		expectedBytes *= 2
+	}
 	l.isEnded, k.isPostponed, l.chunks = true, true, nil
-	l.resumeLoad(max(l.sizeBytes+min(l.unreadChunkCount, 1)*l.sizeBytes, k.decodedBytes))
+	l.resumeLoad(max(expectedBytes, k.decodedBytes))
 	return false
 }
 

@@ -191,10 +191,10 @@ func (l *keyLoad) finishCompletion() {
 		return
 	default:
 		a.countPath(pathEntriesRestored)
-		stored := item.New(l.data.Value)
-		restoreEntries(stored, &l.data, l.chunks)
+		stored, _ := l.buildItem()
 		k.base.RestoreContent(stored)
 		a.measureIdleKey(k)
+		a.limitLogSize(k)
 	}
 	l.endCompletion()
 }
