@@ -205,6 +205,9 @@ type nodeConfigureCommand struct {
 
 func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error {
 	request := &topologypb.Change_SetSettings{MaxMoves: c.MaxMoves, AssumesNoDiskRollback: c.AssumeNoDiskRollback}
+	if c.ReplicaCount != nil {
+		request.ReplicaCount = new(uint32(*c.ReplicaCount))
+	}
 	if timeout := c.DeadNodeTimeout; timeout != nil {
 		if err := checkFlagMinimum("dead-node-timeout", timeout, topology.MinDeadNodeTimeout); err != nil && *timeout != 0 {
 			return withExitCode(exitUsage, err)
@@ -212,12 +215,7 @@ func (c *nodeConfigureCommand) Run(ctx context.Context, env *environment) error 
 		request.DeadNodeTimeoutMs = new(uint64(timeout.Milliseconds()))
 	}
 	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		if c.ReplicaCount != nil {
-			if err := client.SetReplicaCount(ctx, *c.ReplicaCount); err != nil {
-				return err
-			}
-		}
-		if err := client.Configure(ctx, request); err != nil {
+		if err := client.ChangeSettings(ctx, request); err != nil {
 			return err
 		}
 		if expected := c.AssumeNoDiskRollback; expected != nil {

@@ -6,26 +6,16 @@ import (
 
 	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/topology"
-	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
 
-// SetReplicaCount stores the setting, after which the controller changes the shards. WaitUntilBalanced waits for that.
-func (c *Client) SetReplicaCount(ctx context.Context, replicaCount int) error {
-	if replicaCount != topology.DefaultReplicaCount {
-		statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		if err := c.GetClusterStatus(statusContext, nil).checkClientsAreUpgraded(); err != nil {
-			return err
-		}
+// checkReplicaCount refuses a replicaCount that a connected client cannot use.
+func (c *Client) checkReplicaCount(ctx context.Context, replicaCount int) error {
+	if replicaCount == topology.DefaultReplicaCount {
+		return nil
 	}
-	if err := c.Configure(ctx, &topologypb.Change_SetSettings{ReplicaCount: new(uint32(replicaCount))}); err != nil {
-		return err
-	}
-	if actual := topology.GetReplicaCount(c.GetPlacement().GetTable()); actual != replicaCount {
-		return fmt.Errorf("%w: the replica count is %d: another command has changed it, or the controller runs a release before 0.5.0",
-			ErrRefused, actual)
-	}
-	return nil
+	statusContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	return c.GetClusterStatus(statusContext, nil).checkClientsAreUpgraded()
 }
 
 func (s *ClusterStatus) checkClientsAreUpgraded() error {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/config/topology/topologypb"
 )
 
 // FormatSettings describes the settings of `jubilee node configure`.
@@ -20,6 +22,27 @@ func FormatSettings(deadNodeTimeout time.Duration, maxMoves uint32, replicaCount
 		text += ", assuming no disk rollback"
 	}
 	return text
+}
+
+// ChangeSettings stores all of settings as one change, or none of them. The controller then changes the replica count
+// of the shards, for which WaitUntilBalanced waits.
+func (c *Client) ChangeSettings(ctx context.Context, settings *topologypb.Change_SetSettings) error {
+	replicaCount := int(cmp.Or(settings.GetReplicaCount(), topology.DefaultReplicaCount))
+	if err := c.checkReplicaCount(ctx, replicaCount); err != nil {
+		return err
+	}
+	if settings.GetAssumesNoDiskRollback() || replicaCount != topology.DefaultReplicaCount {
+		if err := c.checkControllersAreUpgraded(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.Configure(ctx, settings); err != nil {
+		return err
+	}
+	if actual := topology.GetReplicaCount(c.GetPlacement().GetTable()); settings.ReplicaCount != nil && actual != replicaCount {
+		return fmt.Errorf("the replica count is %d: another command has changed it, or the controller runs a release before 0.5.0", actual)
+	}
+	return nil
 }
 
 // WaitForRollbackSetting waits until the replicas have stored the expected value of Settings.AssumesNoDiskRollback.

@@ -81,6 +81,7 @@ type operator struct {
 
 func (o *operator) runUpgrade() {
 	stopLoad, zones := o.startLoad(o.hasFaults), slices.Collect(slices.Chunk(o.nodes, nodeCount/zoneCount))
+	o.requireOldControllerStoresNoSetting()
 	o.replaceCoordinator(o.coordinators[0], o.newExecutable) // The other one stays old.
 	for _, executable := range []string{o.newExecutable, o.oldExecutable} {
 		o.replaceNodes(zones[0], executable)
@@ -129,6 +130,15 @@ func (o *operator) runGatedCommands() (results []error) {
 		results = append(results, err)
 	}
 	return results
+}
+
+// requireOldControllerStoresNoSetting requires that all nodes are old.
+func (o *operator) requireOldControllerStoresNoSetting() {
+	if o.config.Store == nil {
+		_, err := o.runCommand(o.newExecutable, "node", "configure", "--assume-no-disk-rollback", "--max-moves=7", "--config", o.configPath)
+		require.ErrorContains(o.t, err, "runs release 0.4.0")
+		require.NotContains(o.t, o.requireCommand(o.newExecutable, "node", "configure", "--config", o.configPath), "max moves 7")
+	}
 }
 
 // requireFiveReplicasRefused requires that an old client is connected.

@@ -1,6 +1,7 @@
 package placementtest
 
 import (
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 func (c *testCluster) killNodes(ids ...topology.NodeID) {
@@ -36,6 +38,14 @@ func TestReplicaCountChangesUnderLoad(t *testing.T) {
 		c.runNodeCommand("configure", "--replica-count=3")
 		c.requireReplicaCount(3)
 	}))
+}
+
+func TestRefusedSettingKeepsTheReplicaCount(t *testing.T) {
+	c := startClusterWithReplicas(t, 5, 3, "", "", "", "", "")
+	output, err := exec.CommandContext(c.ctx, testbinary.GetPath(t), "node", "configure", "--replica-count=3", "--max-moves=2000", "--config", c.ConfigPath).CombinedOutput()
+	require.ErrorContains(t, err, "exit status 2")
+	require.Contains(t, string(output), "max moves 2000")
+	require.Contains(t, c.runNodeCommand("configure"), "5 replicas")
 }
 
 func TestChangeOfTheReplicaCountSurvivesARestartOfAllNodes(t *testing.T) {
