@@ -50,6 +50,7 @@ type server struct {
 	allowsAsynchronousStandbys bool
 	generation                 atomic.Pointer[generation]
 	commits                    commitLog
+	provenReloadID             atomic.Value // The latest string with which proveStandbyWait has succeeded.
 	lastHost                   atomic.Pointer[pgconn.FallbackConfig]
 }
 

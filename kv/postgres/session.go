@@ -47,7 +47,12 @@ func (s *server) prepareSession(ctx context.Context, connection *pgconn.PgConn) 
 		return err
 	}
 	connection.CustomData()[generationKey] = previous
-	if err := connection.Exec(ctx, s.statements.barrier).Close(); err != nil {
+	const reloadIDColumn = 2
+	results, err := connection.Exec(ctx, s.statements.barrier).ReadAll()
+	if err == nil {
+		err = s.confirmStandbyWait(ctx, connection, string(results[0].Rows[0][reloadIDColumn]))
+	}
+	if err != nil {
 		return err
 	}
 	if connection.CustomData()[generationKey] == nil {
@@ -74,10 +79,15 @@ func handleNotice(connection *pgconn.PgConn, notice *pgconn.Notice) {
 	}
 }
 
-// sendBatch fails unless the session that executed batch is of the current generation afterwards.
-func (s *server) sendBatch(ctx context.Context, batch *pgx.Batch) error {
+// sendBatch fails unless the session that executed batch is of the current generation afterwards. batch fills barrier.
+func (s *server) sendBatch(ctx context.Context, batch *pgx.Batch, barrier *barrierResult) error {
 	return s.describeError(s.pool.AcquireFunc(markConnectable(ctx), func(connection *pgxpool.Conn) error {
 		err := connection.SendBatch(ctx, batch).Close()
+		if err == nil {
+			if err := s.confirmStandbyWait(ctx, connection.Conn().PgConn(), barrier.reloadID); err != nil {
+				return errors.Join(err, connection.Conn().Close(ctx))
+			}
+		}
 		if connection.Conn().PgConn().CustomData()[generationKey] != s.generation.Load() {
 			return errors.Join(errReplaced, err, connection.Conn().Close(ctx))
 		}

@@ -45,7 +45,7 @@ func TestResultFromAnEarlierPrimaryIsDiscarded(t *testing.T) {
 		_, err := s.Execute(t.Context(), []adapter.Operation{{Operation: kv.Operation{Kind: kv.CompareAndSwap, Key: "key"}}}, nil)
 		return err
 	})
-	require.ErrorIs(t, s.sendBatch(t.Context(), &batch), errReplaced)
+	require.ErrorIs(t, s.sendBatch(t.Context(), &batch, &barrierResult{}), errReplaced)
 }
 
 // Another session gets its table lock between the commit of a batch and its final read. The standby confirms that commit, but not the

@@ -39,7 +39,7 @@ func newStatements(quotedTable string) statements {
 	// Sessions use different rows, so that their commits do not queue for one lock. The value of a row counts its commits.
 	newBarrier := func(condition string) string {
 		return expand(writeMarker + `INSERT INTO {table} AS stored (shard, key, value) SELECT -1 - pg_backend_pid() % 1024, '', int8send(1) WHERE ` + condition +
-			` ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT, value = int8send({commit_count} + 1) RETURNING shard, {commit_count}`)
+			` ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT, value = int8send({commit_count} + 1) RETURNING shard, {commit_count}, ` + reloadIDSQL)
 	}
 	return statements{
 		createTable: expand(`CREATE TABLE IF NOT EXISTS {table} (
@@ -89,12 +89,13 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 		}
 	}
 	batch := beginTransaction(ctx)
-	var barrierShard, commitCount int64
+	var barrier barrierResult
 	if len(reads) > 0 {
 		// A GetRelaxed too must not return a write whose wait for the standby was canceled. The commit replicates it.
 		s.queueReads(batch, operations, reads, results)
 	}
-	if len(writes) > 0 {
+	hasWrites := len(writes) > 0
+	if hasWrites {
 		// With one lock order, the batches of different agents cannot deadlock.
 		slices.SortFunc(writes, func(a, b int) int { return compareKeys(operations[a], operations[b].Shard, operations[b].Key) })
 		for len(writes) > 0 {
@@ -102,19 +103,18 @@ func (s *server) Execute(ctx context.Context, operations, finalGets []adapter.Op
 			s.queueWrites(batch, operations, writes[:count], results)
 			writes = writes[count:]
 		}
-		batch.Queue(s.statements.barrier).QueryRow(func(row pgx.Row) error { return row.Scan(&barrierShard, &commitCount) })
-		batch.Queue(writeMarker + "COMMIT")
+		barrier.queueCommit(batch, s.statements.barrier)
 		if len(finalReads) > 0 { // They can see unreplicated commits: see journal/bug-postgres-read-after-write-not-durable.md.
 			s.queueReads(batch, operations, finalReads, results)
 		}
 	} else {
-		s.queueCommit(batch, true)
+		barrier.queueCommit(batch, s.statements.confirm)
 	}
-	if err := s.sendBatch(ctx, batch); err != nil {
+	if err := s.sendBatch(ctx, batch, &barrier); err != nil {
 		return nil, err
 	}
-	if commitCount > 0 {
-		s.commits.addCommit(barrierShard, commitCount)
+	if hasWrites {
+		s.commits.addCommit(barrier.shard, barrier.commitCount)
 	}
 	return results, nil
 }
@@ -126,12 +126,19 @@ func beginTransaction(ctx context.Context) *pgx.Batch {
 	return batch
 }
 
-// queueCommit ends a transaction of reads. With isLinearizable it commits only on a server that is still the primary: one that
-// is writable, and whose synchronous standbys acknowledge it. A replaced primary would still answer reads and mismatches.
-func (s *server) queueCommit(batch *pgx.Batch, isLinearizable bool) {
-	if isLinearizable {
-		batch.Queue(s.statements.confirm)
-	}
+// barrierResult is the row that the statement barrier or confirm has returned, if any.
+type barrierResult struct {
+	shard, commitCount int64
+	reloadID           string
+}
+
+// queueCommit ends a transaction with statement, so that it commits only on a server that is still the primary: one that is
+// writable, and whose synchronous standbys acknowledge it. A replaced primary would still answer reads and mismatches.
+func (r *barrierResult) queueCommit(batch *pgx.Batch, statement string) {
+	batch.Queue(statement).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{&r.shard, &r.commitCount, &r.reloadID}, func() error { return nil })
+		return err
+	})
 	batch.Queue(writeMarker + "COMMIT")
 }
 
@@ -230,8 +237,8 @@ func (s *server) Scan(ctx context.Context, shard int, request kv.ScanRequest) (p
 		})
 		return err
 	})
-	s.queueCommit(batch, false)
-	err = s.sendBatch(ctx, batch)
+	batch.Queue(writeMarker + "COMMIT")
+	err = s.sendBatch(ctx, batch, &barrierResult{})
 	page.HasMore = len(page.Entries) == limit || pageBytes >= maxPageBytes
 	return page, err
 }
