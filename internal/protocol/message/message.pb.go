@@ -393,7 +393,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Failure_Reason int32
@@ -494,7 +494,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -3546,7 +3546,9 @@ type FeedRequest struct {
 	// The agent moves its clock to this, so that no shard holds the others back. It affects only progress.
 	ClockTs uint64 `protobuf:"fixed64,6,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
 	// The request fails unless the feed's prefix begins with this, for which the node checks the credential (A3).
-	KeyPrefix     string `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	KeyPrefix string `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	// With feed_id 0: the reply has `barrier` instead of the state. An agent of release 0.5.0 ignores it.
+	Barrier       *FeedBarrierRequest `protobuf:"bytes,11,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3630,6 +3632,148 @@ func (x *FeedRequest) GetKeyPrefix() string {
 	return ""
 }
 
+func (x *FeedRequest) GetBarrier() *FeedBarrierRequest {
+	if x != nil {
+		return x.Barrier
+	}
+	return nil
+}
+
+// FeedBarrierRequest opens or closes a barrier for the keys with FeedRequest.key_prefix (F11).
+type FeedBarrierRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. If it is 0, the request only reads the clock.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// To open: how long the barrier may delay Prepares.
+	PauseTimeoutMs uint32 `protobuf:"varint,2,opt,name=pause_timeout_ms,json=pauseTimeoutMs,proto3" json:"pause_timeout_ms,omitempty"`
+	// Unless it is 0, the request moves the clock to FeedRequest.clock_ts, and closes the barrier whose reply had this value.
+	OpenedTs      uint64 `protobuf:"fixed64,3,opt,name=opened_ts,json=openedTs,proto3" json:"opened_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBarrierRequest) Reset() {
+	*x = FeedBarrierRequest{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBarrierRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBarrierRequest) ProtoMessage() {}
+
+func (x *FeedBarrierRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBarrierRequest.ProtoReflect.Descriptor instead.
+func (*FeedBarrierRequest) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FeedBarrierRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FeedBarrierRequest) GetPauseTimeoutMs() uint32 {
+	if x != nil {
+		return x.PauseTimeoutMs
+	}
+	return 0
+}
+
+func (x *FeedBarrierRequest) GetOpenedTs() uint64 {
+	if x != nil {
+		return x.OpenedTs
+	}
+	return 0
+}
+
+type FeedBarrierReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// After opening: a tick of the clock, and the status shards of the undecided entries.
+	OpenedTs     uint64   `protobuf:"fixed64,1,opt,name=opened_ts,json=openedTs,proto3" json:"opened_ts,omitempty"`
+	StatusShards []uint32 `protobuf:"varint,2,rep,packed,name=status_shards,json=statusShards,proto3" json:"status_shards,omitempty"`
+	// After closing: no Prepare that executed while the barrier was open has replied in that time.
+	IsIntact bool `protobuf:"varint,3,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// After closing: how long the barrier has delayed the first such Prepare.
+	PausedUs      uint32 `protobuf:"varint,4,opt,name=paused_us,json=pausedUs,proto3" json:"paused_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBarrierReply) Reset() {
+	*x = FeedBarrierReply{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBarrierReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBarrierReply) ProtoMessage() {}
+
+func (x *FeedBarrierReply) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBarrierReply.ProtoReflect.Descriptor instead.
+func (*FeedBarrierReply) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *FeedBarrierReply) GetOpenedTs() uint64 {
+	if x != nil {
+		return x.OpenedTs
+	}
+	return 0
+}
+
+func (x *FeedBarrierReply) GetStatusShards() []uint32 {
+	if x != nil {
+		return x.StatusShards
+	}
+	return nil
+}
+
+func (x *FeedBarrierReply) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
+func (x *FeedBarrierReply) GetPausedUs() uint32 {
+	if x != nil {
+		return x.PausedUs
+	}
+	return 0
+}
+
 type FeedReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stored state, if feed_id is 0.
@@ -3642,15 +3786,19 @@ type FeedReply struct {
 	// No segment that begins below this is needed for the transactions above through_ts. It may be 0.
 	ScanStartTs uint64 `protobuf:"fixed64,5,opt,name=scan_start_ts,json=scanStartTs,proto3" json:"scan_start_ts,omitempty"`
 	// The status shard of the oldest attempt that holds through_ts back, or else this shard.
-	BlockingShard uint32 `protobuf:"varint,6,opt,name=blocking_shard,json=blockingShard,proto3" json:"blocking_shard,omitempty"`
-	ClockTs       uint64 `protobuf:"fixed64,7,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	BlockingShard uint32            `protobuf:"varint,6,opt,name=blocking_shard,json=blockingShard,proto3" json:"blocking_shard,omitempty"`
+	ClockTs       uint64            `protobuf:"fixed64,7,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
+	Barrier       *FeedBarrierReply `protobuf:"bytes,11,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// With the state: those of the shard record (F13), and the time since the takeover, rounded up (F12).
+	PastOwners    []*record.PastOwner `protobuf:"bytes,12,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
+	OwnerAgeMs    uint64              `protobuf:"varint,13,opt,name=owner_age_ms,json=ownerAgeMs,proto3" json:"owner_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedReply) Reset() {
 	*x = FeedReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3810,7 @@ func (x *FeedReply) String() string {
 func (*FeedReply) ProtoMessage() {}
 
 func (x *FeedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3823,7 @@ func (x *FeedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedReply.ProtoReflect.Descriptor instead.
 func (*FeedReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FeedReply) GetState() *record.FeedState {
@@ -3727,6 +3875,27 @@ func (x *FeedReply) GetClockTs() uint64 {
 	return 0
 }
 
+func (x *FeedReply) GetBarrier() *FeedBarrierReply {
+	if x != nil {
+		return x.Barrier
+	}
+	return nil
+}
+
+func (x *FeedReply) GetPastOwners() []*record.PastOwner {
+	if x != nil {
+		return x.PastOwners
+	}
+	return nil
+}
+
+func (x *FeedReply) GetOwnerAgeMs() uint64 {
+	if x != nil {
+		return x.OwnerAgeMs
+	}
+	return 0
+}
+
 // KeyScanRequest lists the keys with key_prefix above start_after, from at most `limit` data records (S13).
 type KeyScanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3739,7 +3908,7 @@ type KeyScanRequest struct {
 
 func (x *KeyScanRequest) Reset() {
 	*x = KeyScanRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3920,7 @@ func (x *KeyScanRequest) String() string {
 func (*KeyScanRequest) ProtoMessage() {}
 
 func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3933,7 @@ func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScanRequest.ProtoReflect.Descriptor instead.
 func (*KeyScanRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyScanRequest) GetKeyPrefix() string {
@@ -3802,7 +3971,7 @@ type KeyScanReply struct {
 
 func (x *KeyScanReply) Reset() {
 	*x = KeyScanReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3983,7 @@ func (x *KeyScanReply) String() string {
 func (*KeyScanReply) ProtoMessage() {}
 
 func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3996,7 @@ func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScanReply.ProtoReflect.Descriptor instead.
 func (*KeyScanReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyScanReply) GetKeys() []string {
@@ -3873,14 +4042,16 @@ type SnapshotRequest struct {
 	// For UPDATE_FEEDS: shard 0 replaces only the catalog with this version.
 	PreviousCatalogVersion uint64 `protobuf:"varint,22,opt,name=previous_catalog_version,json=previousCatalogVersion,proto3" json:"previous_catalog_version,omitempty"`
 	// With feed_id: as in FeedRequest.
-	KeyPrefix     string `protobuf:"bytes,30,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	KeyPrefix string `protobuf:"bytes,30,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	// For RENEW with feed_id: a new pin may replace this one, until a request without the flag renews it (F9).
+	IsEvictable   bool `protobuf:"varint,31,opt,name=is_evictable,json=isEvictable,proto3" json:"is_evictable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4063,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4076,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -4006,6 +4177,13 @@ func (x *SnapshotRequest) GetKeyPrefix() string {
 	return ""
 }
 
+func (x *SnapshotRequest) GetIsEvictable() bool {
+	if x != nil {
+		return x.IsEvictable
+	}
+	return false
+}
+
 type SnapshotReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockTs uint64                 `protobuf:"fixed64,1,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
@@ -4030,7 +4208,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4220,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4233,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -4146,7 +4324,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4336,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4349,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -4538,7 +4716,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12)\n" +
 	"\x10registration_ids\x18\x03 \x03(\x04R\x0fregistrationIds\x12(\n" +
-	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xdb\x01\n" +
+	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\x9d\x02\n" +
 	"\vFeedRequest\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x19\n" +
 	"\bafter_ts\x18\x02 \x01(\x06R\aafterTs\x12\x1b\n" +
@@ -4549,7 +4727,17 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bclock_ts\x18\x06 \x01(\x06R\aclockTs\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\n" +
-	" \x01(\tR\tkeyPrefix\"\x94\x02\n" +
+	" \x01(\tR\tkeyPrefix\x12@\n" +
+	"\abarrier\x18\v \x01(\v2&.jubilee.message.v1.FeedBarrierRequestR\abarrier\"k\n" +
+	"\x12FeedBarrierRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
+	"\x10pause_timeout_ms\x18\x02 \x01(\rR\x0epauseTimeoutMs\x12\x1b\n" +
+	"\topened_ts\x18\x03 \x01(\x06R\bopenedTs\"\x8e\x01\n" +
+	"\x10FeedBarrierReply\x12\x1b\n" +
+	"\topened_ts\x18\x01 \x01(\x06R\bopenedTs\x12#\n" +
+	"\rstatus_shards\x18\x02 \x03(\rR\fstatusShards\x12\x1b\n" +
+	"\tis_intact\x18\x03 \x01(\bR\bisIntact\x12\x1b\n" +
+	"\tpaused_us\x18\x04 \x01(\rR\bpausedUs\"\xb5\x03\n" +
 	"\tFeedReply\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x123\n" +
 	"\achanges\x18\x02 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x1d\n" +
@@ -4558,7 +4746,12 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\"\n" +
 	"\rscan_start_ts\x18\x05 \x01(\x06R\vscanStartTs\x12%\n" +
 	"\x0eblocking_shard\x18\x06 \x01(\rR\rblockingShard\x12\x19\n" +
-	"\bclock_ts\x18\a \x01(\x06R\aclockTs\"f\n" +
+	"\bclock_ts\x18\a \x01(\x06R\aclockTs\x12>\n" +
+	"\abarrier\x18\v \x01(\v2$.jubilee.message.v1.FeedBarrierReplyR\abarrier\x12=\n" +
+	"\vpast_owners\x18\f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
+	"pastOwners\x12 \n" +
+	"\fowner_age_ms\x18\r \x01(\x04R\n" +
+	"ownerAgeMs\"f\n" +
 	"\x0eKeyScanRequest\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x01 \x01(\tR\tkeyPrefix\x12\x1f\n" +
@@ -4568,7 +4761,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fKeyScanReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
 	"\x0euncertain_keys\x18\x02 \x03(\tR\runcertainKeys\x12(\n" +
-	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xd6\x06\n" +
+	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xf9\x06\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -4587,7 +4780,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\ffeed_catalog\x18\x15 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\x128\n" +
 	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\x12\x1d\n" +
 	"\n" +
-	"key_prefix\x18\x1e \x01(\tR\tkeyPrefix\"\xf3\x01\n" +
+	"key_prefix\x18\x1e \x01(\tR\tkeyPrefix\x12!\n" +
+	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\"\xf3\x01\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -4678,7 +4872,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
@@ -4718,22 +4912,25 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*WatchReply)(nil),          // 35: jubilee.message.v1.WatchReply
 	(*Invalidation)(nil),        // 36: jubilee.message.v1.Invalidation
 	(*FeedRequest)(nil),         // 37: jubilee.message.v1.FeedRequest
-	(*FeedReply)(nil),           // 38: jubilee.message.v1.FeedReply
-	(*KeyScanRequest)(nil),      // 39: jubilee.message.v1.KeyScanRequest
-	(*KeyScanReply)(nil),        // 40: jubilee.message.v1.KeyScanReply
-	(*SnapshotRequest)(nil),     // 41: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 42: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 43: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 44: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 45: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 46: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 47: jubilee.record.v1.Operation
-	(*record.FeedState)(nil),    // 48: jubilee.record.v1.FeedState
-	(*record.Change)(nil),       // 49: jubilee.record.v1.Change
-	(*record.DecidedId)(nil),    // 50: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 51: jubilee.record.v1.Item
-	(*record.FeedCatalog)(nil),  // 52: jubilee.record.v1.FeedCatalog
-	(*record.SnapshotPin)(nil),  // 53: jubilee.record.v1.SnapshotPin
+	(*FeedBarrierRequest)(nil),  // 38: jubilee.message.v1.FeedBarrierRequest
+	(*FeedBarrierReply)(nil),    // 39: jubilee.message.v1.FeedBarrierReply
+	(*FeedReply)(nil),           // 40: jubilee.message.v1.FeedReply
+	(*KeyScanRequest)(nil),      // 41: jubilee.message.v1.KeyScanRequest
+	(*KeyScanReply)(nil),        // 42: jubilee.message.v1.KeyScanReply
+	(*SnapshotRequest)(nil),     // 43: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 44: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 45: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 46: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 47: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 48: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 49: jubilee.record.v1.Operation
+	(*record.FeedState)(nil),    // 50: jubilee.record.v1.FeedState
+	(*record.Change)(nil),       // 51: jubilee.record.v1.Change
+	(*record.PastOwner)(nil),    // 52: jubilee.record.v1.PastOwner
+	(*record.DecidedId)(nil),    // 53: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 54: jubilee.record.v1.Item
+	(*record.FeedCatalog)(nil),  // 55: jubilee.record.v1.FeedCatalog
+	(*record.SnapshotPin)(nil),  // 56: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -4747,9 +4944,9 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
 	29, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
 	30, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	43, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	41, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	42, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	45, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	43, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	44, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	32, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
@@ -4760,58 +4957,61 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	35, // 21: jubilee.message.v1.Message.watch_reply:type_name -> jubilee.message.v1.WatchReply
 	36, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
 	37, // 23: jubilee.message.v1.Message.feed:type_name -> jubilee.message.v1.FeedRequest
-	38, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
-	39, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
-	40, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
+	40, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
+	41, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
+	42, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
 	2,  // 27: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
 	3,  // 28: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	44, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
 	8,  // 30: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
 	9,  // 31: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
 	11, // 32: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
 	11, // 33: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
 	1,  // 34: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
 	1,  // 35: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	45, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	47, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
 	17, // 37: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
 	16, // 38: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	46, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	47, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	44, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	48, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	49, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	46, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
 	19, // 42: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
 	21, // 43: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
 	25, // 44: jubilee.message.v1.PrepareRequest.begin:type_name -> jubilee.message.v1.BeginRequest
-	44, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
 	23, // 46: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	44, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	44, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	44, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
 	27, // 50: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
 	4,  // 51: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
 	16, // 52: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
 	29, // 53: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	44, // 54: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 54: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
 	16, // 55: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	44, // 56: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	46, // 56: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
 	34, // 57: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
 	8,  // 58: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
 	36, // 59: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
-	48, // 60: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
-	49, // 61: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
-	5,  // 62: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	50, // 63: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	51, // 64: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
-	52, // 65: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	51, // 66: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	50, // 67: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	53, // 68: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	52, // 69: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 70: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	38, // 60: jubilee.message.v1.FeedRequest.barrier:type_name -> jubilee.message.v1.FeedBarrierRequest
+	50, // 61: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
+	51, // 62: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
+	39, // 63: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
+	52, // 64: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
+	5,  // 65: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	53, // 66: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	54, // 67: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
+	55, // 68: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	54, // 69: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	53, // 70: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	56, // 71: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	55, // 72: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 73: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -4856,7 +5056,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1047,7 +1047,9 @@ type Shard struct {
 	ChunkScan  *ScanProgress `protobuf:"bytes,22,opt,name=chunk_scan,json=chunkScan,proto3" json:"chunk_scan,omitempty"`
 	StatusScan *ScanProgress `protobuf:"bytes,23,opt,name=status_scan,json=statusScan,proto3" json:"status_scan,omitempty"`
 	// Absent until a feed is created (F1).
-	FeedState     *FeedState `protobuf:"bytes,30,opt,name=feed_state,json=feedState,proto3" json:"feed_state,omitempty"`
+	FeedState *FeedState `protobuf:"bytes,30,opt,name=feed_state,json=feedState,proto3" json:"feed_state,omitempty"`
+	// The latest owners before this one, oldest first, if the shard has a feed (F13). An agent of release 0.5.0 drops them.
+	PastOwners    []*PastOwner `protobuf:"bytes,31,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1189,66 @@ func (x *Shard) GetFeedState() *FeedState {
 	return nil
 }
 
+func (x *Shard) GetPastOwners() []*PastOwner {
+	if x != nil {
+		return x.PastOwners
+	}
+	return nil
+}
+
+// PastOwner is an agent, and the ceiling that its successor has found.
+type PastOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         uint64                 `protobuf:"fixed64,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	CeilingTs     uint64                 `protobuf:"fixed64,2,opt,name=ceiling_ts,json=ceilingTs,proto3" json:"ceiling_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastOwner) Reset() {
+	*x = PastOwner{}
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastOwner) ProtoMessage() {}
+
+func (x *PastOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastOwner.ProtoReflect.Descriptor instead.
+func (*PastOwner) Descriptor() ([]byte, []int) {
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PastOwner) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *PastOwner) GetCeilingTs() uint64 {
+	if x != nil {
+		return x.CeilingTs
+	}
+	return 0
+}
+
 // Feed is the definition of a change feed.
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,7 +1266,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1278,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[12]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1291,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Feed) GetId() uint64 {
@@ -1285,7 +1347,7 @@ type FeedCatalog struct {
 
 func (x *FeedCatalog) Reset() {
 	*x = FeedCatalog{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1359,7 @@ func (x *FeedCatalog) String() string {
 func (*FeedCatalog) ProtoMessage() {}
 
 func (x *FeedCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[13]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1372,7 @@ func (x *FeedCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCatalog.ProtoReflect.Descriptor instead.
 func (*FeedCatalog) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedCatalog) GetVersion() uint64 {
@@ -1344,7 +1406,7 @@ type FeedLog struct {
 
 func (x *FeedLog) Reset() {
 	*x = FeedLog{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1418,7 @@ func (x *FeedLog) String() string {
 func (*FeedLog) ProtoMessage() {}
 
 func (x *FeedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[14]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1431,7 @@ func (x *FeedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedLog.ProtoReflect.Descriptor instead.
 func (*FeedLog) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FeedLog) GetFeedId() uint64 {
@@ -1424,7 +1486,7 @@ type FeedState struct {
 
 func (x *FeedState) Reset() {
 	*x = FeedState{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1498,7 @@ func (x *FeedState) String() string {
 func (*FeedState) ProtoMessage() {}
 
 func (x *FeedState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[15]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1511,7 @@ func (x *FeedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedState.ProtoReflect.Descriptor instead.
 func (*FeedState) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FeedState) GetCatalog() *FeedCatalog {
@@ -1498,7 +1560,7 @@ type KeyWrite struct {
 
 func (x *KeyWrite) Reset() {
 	*x = KeyWrite{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1572,7 @@ func (x *KeyWrite) String() string {
 func (*KeyWrite) ProtoMessage() {}
 
 func (x *KeyWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[16]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1585,7 @@ func (x *KeyWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyWrite.ProtoReflect.Descriptor instead.
 func (*KeyWrite) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyWrite) GetKey() string {
@@ -1553,7 +1615,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1627,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[17]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1640,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetAttempt() *AttemptRef {
@@ -1614,7 +1676,7 @@ type ChangeBlock struct {
 
 func (x *ChangeBlock) Reset() {
 	*x = ChangeBlock{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[18]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1688,7 @@ func (x *ChangeBlock) String() string {
 func (*ChangeBlock) ProtoMessage() {}
 
 func (x *ChangeBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[18]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1701,7 @@ func (x *ChangeBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBlock.ProtoReflect.Descriptor instead.
 func (*ChangeBlock) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeBlock) GetChanges() []*Change {
@@ -1669,7 +1731,7 @@ type ScanProgress struct {
 
 func (x *ScanProgress) Reset() {
 	*x = ScanProgress{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[19]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1743,7 @@ func (x *ScanProgress) String() string {
 func (*ScanProgress) ProtoMessage() {}
 
 func (x *ScanProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[19]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1756,7 @@ func (x *ScanProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanProgress.ProtoReflect.Descriptor instead.
 func (*ScanProgress) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanProgress) GetCursor() []byte {
@@ -1721,7 +1783,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[20]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1795,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[20]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1808,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Intent) GetKeys() []string {
@@ -1765,6 +1827,8 @@ type SnapshotPin struct {
 	BarrierTimeoutMs uint32 `protobuf:"varint,3,opt,name=barrier_timeout_ms,json=barrierTimeoutMs,proto3" json:"barrier_timeout_ms,omitempty"`
 	// Unless it is 0, the pin belongs to a consumer of that feed (F9).
 	FeedId uint64 `protobuf:"fixed64,4,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	// Its consumer has received the last page, so a new pin may replace it (F9).
+	IsEvictable bool `protobuf:"varint,5,opt,name=is_evictable,json=isEvictable,proto3" json:"is_evictable,omitempty"`
 	// The service time that must pass, in addition to expiry_ts, before the lease ends (S6). Releases before 0.5.1 store 0.
 	RemainingLeaseMs uint32 `protobuf:"varint,10,opt,name=remaining_lease_ms,json=remainingLeaseMs,proto3" json:"remaining_lease_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1773,7 +1837,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[21]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1849,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[21]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1862,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotPin) GetSnapshotTs() uint64 {
@@ -1829,6 +1893,13 @@ func (x *SnapshotPin) GetFeedId() uint64 {
 	return 0
 }
 
+func (x *SnapshotPin) GetIsEvictable() bool {
+	if x != nil {
+		return x.IsEvictable
+	}
+	return false
+}
+
 func (x *SnapshotPin) GetRemainingLeaseMs() uint32 {
 	if x != nil {
 		return x.RemainingLeaseMs
@@ -1851,7 +1922,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[22]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1934,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[22]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1947,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Item) GetKey() string {
@@ -1921,7 +1992,7 @@ type DecidedId struct {
 
 func (x *DecidedId) Reset() {
 	*x = DecidedId{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[23]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2004,7 @@ func (x *DecidedId) String() string {
 func (*DecidedId) ProtoMessage() {}
 
 func (x *DecidedId) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[23]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2017,7 @@ func (x *DecidedId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedId.ProtoReflect.Descriptor instead.
 func (*DecidedId) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DecidedId) GetAttempt() *AttemptRef {
@@ -1984,7 +2055,7 @@ type ItemBlock struct {
 
 func (x *ItemBlock) Reset() {
 	*x = ItemBlock{}
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[24]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2067,7 @@ func (x *ItemBlock) String() string {
 func (*ItemBlock) ProtoMessage() {}
 
 func (x *ItemBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_record_v1_record_proto_msgTypes[24]
+	mi := &file_jubilee_record_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2080,7 @@ func (x *ItemBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemBlock.ProtoReflect.Descriptor instead.
 func (*ItemBlock) Descriptor() ([]byte, []int) {
-	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_record_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ItemBlock) GetItems() []*Item {
@@ -2136,7 +2207,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\xd3\x05\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\x92\x06\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -2158,8 +2229,14 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\vstatus_scan\x18\x17 \x01(\v2\x1f.jubilee.record.v1.ScanProgressR\n" +
 	"statusScan\x12;\n" +
 	"\n" +
-	"feed_state\x18\x1e \x01(\v2\x1c.jubilee.record.v1.FeedStateR\tfeedStateJ\x04\b\x0f\x10\x10R\n" +
-	"history_id\"\xaf\x01\n" +
+	"feed_state\x18\x1e \x01(\v2\x1c.jubilee.record.v1.FeedStateR\tfeedState\x12=\n" +
+	"\vpast_owners\x18\x1f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
+	"pastOwnersJ\x04\b\x0f\x10\x10R\n" +
+	"history_id\"@\n" +
+	"\tPastOwner\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1d\n" +
+	"\n" +
+	"ceiling_ts\x18\x02 \x01(\x06R\tceilingTs\"\xaf\x01\n" +
 	"\x04Feed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2203,13 +2280,14 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x15\n" +
 	"\x06due_ts\x18\x02 \x01(\x06R\x05dueTs\"\x1c\n" +
 	"\x06Intent\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"\xc0\x01\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"\xe3\x01\n" +
 	"\vSnapshotPin\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x01 \x01(\x06R\n" +
 	"snapshotTs\x12\x1b\n" +
 	"\texpiry_ts\x18\x02 \x01(\x06R\bexpiryTs\x12,\n" +
 	"\x12barrier_timeout_ms\x18\x03 \x01(\rR\x10barrierTimeoutMs\x12\x17\n" +
-	"\afeed_id\x18\x04 \x01(\x06R\x06feedId\x12,\n" +
+	"\afeed_id\x18\x04 \x01(\x06R\x06feedId\x12!\n" +
+	"\fis_evictable\x18\x05 \x01(\bR\visEvictable\x12,\n" +
 	"\x12remaining_lease_ms\x18\n" +
 	" \x01(\rR\x10remainingLeaseMs\"|\n" +
 	"\x04Item\x12\x10\n" +
@@ -2240,7 +2318,7 @@ func file_jubilee_record_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_record_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_jubilee_record_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_jubilee_record_v1_record_proto_goTypes = []any{
 	(Operation_Kind)(0),       // 0: jubilee.record.v1.Operation.Kind
 	(Condition_Kind)(0),       // 1: jubilee.record.v1.Condition.Kind
@@ -2257,19 +2335,20 @@ var file_jubilee_record_v1_record_proto_goTypes = []any{
 	(*UnresolvedVersion)(nil), // 12: jubilee.record.v1.UnresolvedVersion
 	(*ResolvedState)(nil),     // 13: jubilee.record.v1.ResolvedState
 	(*Shard)(nil),             // 14: jubilee.record.v1.Shard
-	(*Feed)(nil),              // 15: jubilee.record.v1.Feed
-	(*FeedCatalog)(nil),       // 16: jubilee.record.v1.FeedCatalog
-	(*FeedLog)(nil),           // 17: jubilee.record.v1.FeedLog
-	(*FeedState)(nil),         // 18: jubilee.record.v1.FeedState
-	(*KeyWrite)(nil),          // 19: jubilee.record.v1.KeyWrite
-	(*Change)(nil),            // 20: jubilee.record.v1.Change
-	(*ChangeBlock)(nil),       // 21: jubilee.record.v1.ChangeBlock
-	(*ScanProgress)(nil),      // 22: jubilee.record.v1.ScanProgress
-	(*Intent)(nil),            // 23: jubilee.record.v1.Intent
-	(*SnapshotPin)(nil),       // 24: jubilee.record.v1.SnapshotPin
-	(*Item)(nil),              // 25: jubilee.record.v1.Item
-	(*DecidedId)(nil),         // 26: jubilee.record.v1.DecidedId
-	(*ItemBlock)(nil),         // 27: jubilee.record.v1.ItemBlock
+	(*PastOwner)(nil),         // 15: jubilee.record.v1.PastOwner
+	(*Feed)(nil),              // 16: jubilee.record.v1.Feed
+	(*FeedCatalog)(nil),       // 17: jubilee.record.v1.FeedCatalog
+	(*FeedLog)(nil),           // 18: jubilee.record.v1.FeedLog
+	(*FeedState)(nil),         // 19: jubilee.record.v1.FeedState
+	(*KeyWrite)(nil),          // 20: jubilee.record.v1.KeyWrite
+	(*Change)(nil),            // 21: jubilee.record.v1.Change
+	(*ChangeBlock)(nil),       // 22: jubilee.record.v1.ChangeBlock
+	(*ScanProgress)(nil),      // 23: jubilee.record.v1.ScanProgress
+	(*Intent)(nil),            // 24: jubilee.record.v1.Intent
+	(*SnapshotPin)(nil),       // 25: jubilee.record.v1.SnapshotPin
+	(*Item)(nil),              // 26: jubilee.record.v1.Item
+	(*DecidedId)(nil),         // 27: jubilee.record.v1.DecidedId
+	(*ItemBlock)(nil),         // 28: jubilee.record.v1.ItemBlock
 }
 var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	0,  // 0: jubilee.record.v1.Operation.kind:type_name -> jubilee.record.v1.Operation.Kind
@@ -2284,27 +2363,28 @@ var file_jubilee_record_v1_record_proto_depIdxs = []int32{
 	3,  // 9: jubilee.record.v1.UnresolvedVersion.attempt:type_name -> jubilee.record.v1.AttemptRef
 	12, // 10: jubilee.record.v1.ResolvedState.unresolved_versions:type_name -> jubilee.record.v1.UnresolvedVersion
 	13, // 11: jubilee.record.v1.Shard.resolved_state:type_name -> jubilee.record.v1.ResolvedState
-	24, // 12: jubilee.record.v1.Shard.snapshot_pins:type_name -> jubilee.record.v1.SnapshotPin
-	22, // 13: jubilee.record.v1.Shard.data_scan:type_name -> jubilee.record.v1.ScanProgress
-	22, // 14: jubilee.record.v1.Shard.chunk_scan:type_name -> jubilee.record.v1.ScanProgress
-	22, // 15: jubilee.record.v1.Shard.status_scan:type_name -> jubilee.record.v1.ScanProgress
-	18, // 16: jubilee.record.v1.Shard.feed_state:type_name -> jubilee.record.v1.FeedState
-	15, // 17: jubilee.record.v1.FeedCatalog.feeds:type_name -> jubilee.record.v1.Feed
-	16, // 18: jubilee.record.v1.FeedState.catalog:type_name -> jubilee.record.v1.FeedCatalog
-	17, // 19: jubilee.record.v1.FeedState.logs:type_name -> jubilee.record.v1.FeedLog
-	4,  // 20: jubilee.record.v1.KeyWrite.operations:type_name -> jubilee.record.v1.Operation
-	3,  // 21: jubilee.record.v1.Change.attempt:type_name -> jubilee.record.v1.AttemptRef
-	19, // 22: jubilee.record.v1.Change.writes:type_name -> jubilee.record.v1.KeyWrite
-	20, // 23: jubilee.record.v1.ChangeBlock.changes:type_name -> jubilee.record.v1.Change
-	6,  // 24: jubilee.record.v1.Item.entries:type_name -> jubilee.record.v1.Entry
-	3,  // 25: jubilee.record.v1.DecidedId.attempt:type_name -> jubilee.record.v1.AttemptRef
-	25, // 26: jubilee.record.v1.ItemBlock.items:type_name -> jubilee.record.v1.Item
-	26, // 27: jubilee.record.v1.ItemBlock.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 12: jubilee.record.v1.Shard.snapshot_pins:type_name -> jubilee.record.v1.SnapshotPin
+	23, // 13: jubilee.record.v1.Shard.data_scan:type_name -> jubilee.record.v1.ScanProgress
+	23, // 14: jubilee.record.v1.Shard.chunk_scan:type_name -> jubilee.record.v1.ScanProgress
+	23, // 15: jubilee.record.v1.Shard.status_scan:type_name -> jubilee.record.v1.ScanProgress
+	19, // 16: jubilee.record.v1.Shard.feed_state:type_name -> jubilee.record.v1.FeedState
+	15, // 17: jubilee.record.v1.Shard.past_owners:type_name -> jubilee.record.v1.PastOwner
+	16, // 18: jubilee.record.v1.FeedCatalog.feeds:type_name -> jubilee.record.v1.Feed
+	17, // 19: jubilee.record.v1.FeedState.catalog:type_name -> jubilee.record.v1.FeedCatalog
+	18, // 20: jubilee.record.v1.FeedState.logs:type_name -> jubilee.record.v1.FeedLog
+	4,  // 21: jubilee.record.v1.KeyWrite.operations:type_name -> jubilee.record.v1.Operation
+	3,  // 22: jubilee.record.v1.Change.attempt:type_name -> jubilee.record.v1.AttemptRef
+	20, // 23: jubilee.record.v1.Change.writes:type_name -> jubilee.record.v1.KeyWrite
+	21, // 24: jubilee.record.v1.ChangeBlock.changes:type_name -> jubilee.record.v1.Change
+	6,  // 25: jubilee.record.v1.Item.entries:type_name -> jubilee.record.v1.Entry
+	3,  // 26: jubilee.record.v1.DecidedId.attempt:type_name -> jubilee.record.v1.AttemptRef
+	26, // 27: jubilee.record.v1.ItemBlock.items:type_name -> jubilee.record.v1.Item
+	27, // 28: jubilee.record.v1.ItemBlock.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_record_v1_record_proto_init() }
@@ -2318,7 +2398,7 @@ func file_jubilee_record_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_record_v1_record_proto_rawDesc), len(file_jubilee_record_v1_record_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
