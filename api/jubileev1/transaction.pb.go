@@ -412,7 +412,8 @@ func (x *ReadResponse) GetRoundCount() int32 {
 	return 0
 }
 
-// WatchResponse has exactly one of its fields.
+// WatchResponse has exactly one of its fields, except for a heartbeat, which has none. Only a call with the
+// header `Jubilee-Heartbeats: 1` gets those.
 type WatchResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot *ReadResponse          `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -695,7 +696,7 @@ func (x *ScanChangesRequest) GetPartitionCount() int32 {
 	return 0
 }
 
-// ScanChangesResponse has exactly one of its fields.
+// ScanChangesResponse has exactly one of its fields, or none in a heartbeat, as for WatchResponse.
 type ScanChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch *ChangeBatch           `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`

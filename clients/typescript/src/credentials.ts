@@ -19,6 +19,10 @@ export class CredentialSource {
     this.#current = this.#loadCredentials();
   }
 
+  get isApiTokenReloadable(): boolean {
+    return typeof this.apiToken === "function";
+  }
+
   /** Returns the same object until a value changes. */
   getCredentials(): Credentials {
     if (performance.now() - this.#loadTime < reloadIntervalMs) return this.#current;

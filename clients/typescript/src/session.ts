@@ -2,6 +2,7 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { checkProperties, type ErrorCode, JubileeError, NotCommittedError, OutcomeUnknownError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { convertItems, type Item } from "./item.js";
+import { ItemWatch } from "./itemwatch.js";
 import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
 import { TokenSet } from "./token.js";
@@ -115,7 +116,7 @@ export class Session {
 
   /**
    * Yields the result of `read`, and a new one whenever the selected data changes. It may skip or repeat a state, but reaches the latest,
-   * also across failures of coordinators. Once a condition is false, it throws `failed_precondition`.
+   * also across failures of coordinators. Like `read`, it never returns to a state older than the session's. Once a condition is false, it throws `failed_precondition`.
    */
   async *watchItems<const Keys extends readonly KeyRead[]>(
     request: Omit<ReadRequest<Keys>, "reserveForTransactionId">, options: WatchOptions = {},
@@ -124,10 +125,8 @@ export class Session {
     checkProperties("watch options", options, ["signal", "onInterruption"]);
     const keys = request.keys.map(convertKeyRead);
     const encoded = encodeRequest(api.ReadRequestSchema, { conditions: [...(request.conditions ?? [])], keys });
-    const snapshots = this.#watches.iterateLatest<api.Item[]>(options.signal, (onSnapshot, signal) =>
-      this.#tokens.runRequest(this.#pool.newContext({ signal }), (sessionToken, { onToken }) =>
-        this.#watches.runWatch({ ...fromBinary(api.ReadRequestSchema, encoded), sessionToken }, { ...options, signal, onToken, onSnapshot })));
-    for await (const items of snapshots) yield convertItems(items, keys) as { -readonly [Index in keyof Keys]: Item };
+    const watch = new ItemWatch(this.#watches, fromBinary(api.ReadRequestSchema, encoded), options, this.#tokens, (signal) => this.#pool.newContext({ signal }));
+    for await (const items of watch.iterateSnapshots()) yield convertItems(items, keys) as { -readonly [Index in keyof Keys]: Item };
   }
 
   /**

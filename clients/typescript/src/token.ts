@@ -31,7 +31,7 @@ function parseTokens(tokens: string, reply?: TokenEntry["reply"]): TokenEntry[] 
 
 const joinTokens = (entries: readonly TokenEntry[], separator = ","): string => entries.map(({ text }) => text).join(separator);
 
-const isInvalidTokenError = (error: unknown): boolean => error instanceof JubileeError && error.code === "invalid_argument" && error.message.includes("invalid session token");
+export const isInvalidTokenError = (error: unknown): boolean => error instanceof JubileeError && error.code === "invalid_argument" && error.message.includes("invalid session token");
 
 /** The tokens of a session. Only a coordinator can verify a token's evidence of a rollback, so each stays until a call that sent it gets a token. */
 export class TokenSet {
@@ -45,6 +45,11 @@ export class TokenSet {
   /** Unlike a comma, its separator needs no escaping in a cookie or URL. */
   exportToken(): string {
     return joinTokens(this.#entries.slice(0, maxExportedCount), ".");
+  }
+
+  /** Reports whether the snapshot of a read that has returned `replyToken` has everything that the session has read or written. */
+  isCoveredBy(replyToken: string): boolean {
+    return parseTokens(replyToken).some(({ timestamp }) => timestamp >= (this.#entries[0]?.timestamp ?? 0n));
   }
 
   /** Adds the comma-separated `tokens`. */

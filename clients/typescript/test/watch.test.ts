@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, deleteField, type Item, type JubileeError, putValue, requireFieldExists, setField } from "../src/index.js";
 import { FaultProxy, startCluster, startCoordinator } from "./cluster.js";
+import { startStreamProxy } from "./streamproxy.js";
 
 const cluster = await startCluster("--shards=4");
 after(() => cluster.stop());
@@ -84,4 +86,81 @@ test("a watch ends with its cause", { timeout: 120_000 }, async (t) => {
   await assert.rejects(aborted.next(), { code: "canceled", message: "watch: the signal is aborted" });
   client.close();
   await assert.rejects(closed.next(), { code: "canceled", message: "watch: the client is closed" });
+});
+
+for (const state of ["in flight", "received"]) {
+  test(`a watch has its session's own write, although an earlier snapshot is ${state}`, { timeout: 120_000 }, async (t) => {
+    const proxy = await startStreamProxy(t, cluster.urls[0]);
+    const [session, other, key] = [newClient(t, [proxy.url]).newSession(), newClient(t).newSession(), `own-write/${state}`];
+    await other.commit({ writes: [setField(key, "carl", "guest")] });
+    const watch = session.watchItems({ keys: [key] });
+    await watch.next();
+    const [firstToken, held] = [session.getToken(), proxy.holdStreams()];
+    await other.commit({ writes: [setField(key, "ana", "admin")] });
+    await held.waitForData();
+    if (state === "received") held.releaseFirstResponse();
+    while (state === "received" && session.getToken() === firstToken) await sleep(5);
+    await session.commit({ writes: [deleteField(key, "carl")] });
+    const next = watch.next();
+    if (state === "in flight") held.releaseFirstResponse();
+    assert.deepEqual([...(await next).value![0].fields.keys()], ["ana"]);
+  });
+}
+
+test("a slow loop gets a state that is not older than its request", { timeout: 120_000 }, async (t) => {
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  const [session, other] = [newClient(t, [proxy.url]).newSession(), newClient(t).newSession()];
+  const watch = session.watchItems({ keys: ["recent"] });
+  await watch.next();
+  const firstToken = session.getToken();
+  await other.commit({ writes: [putValue("recent", "skipped")] });
+  while (session.getToken() === firstToken) await sleep(5);
+  proxy.holdStreams();
+  const { version } = await other.commit({ writes: [putValue("recent", "latest")] });
+  assert.equal((await watch.next()).value?.[0].version, version);
+  assert.equal(proxy.getSessionCount(), 1);
+});
+
+test("a watch and a feed scan notice a silent coordinator behind a proxy that answers pings", { timeout: 120_000 }, async (t) => {
+  execFileSync(cluster.binaryPath, ["feed", "create", "silent", "--prefix=silent", "--config", `${cluster.directory}/data/cluster.yaml`]);
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  const client = newClient(t, [proxy.url]);
+  const messages: string[] = [];
+  const options = { onInterruption: ({ message }: JubileeError) => messages.push(message) };
+  const [watch, scan] = [client.newSession().watchItems({ keys: ["silent"] }, options), client.scanChanges({ feed: "silent", follow: true }, options)];
+  await Promise.all([watch.next(), scan.next()]);
+  proxy.holdStreams();
+  // These two stay healthy. The first is idle, and the loop of the second is slow.
+  const healthyOptions = { onInterruption: (error: JubileeError) => assert.fail(error) };
+  const idle = client.newSession().watchItems({ keys: ["idle"] }, healthyOptions);
+  const slow = client.scanChanges({ feed: "silent", follow: true }, healthyOptions);
+  await Promise.all([idle.next(), slow.next(), sleep(3000)]);
+  const { version } = await newClient(t).newSession().commit({ writes: [putValue("silent", "new")] });
+  const waitForTransaction = async (batches: typeof scan): Promise<void> => {
+    while ((await batches.next()).value?.transactions[0]?.version !== version);
+  };
+  await Promise.all([waitForVersion(watch, version), waitForTransaction(scan)]);
+  assert.deepEqual(messages.map((message) => /no response or heartbeat/.test(message)), [true, true]);
+  await sleep(2000);
+  await waitForTransaction(slow);
+  await waitForVersion(idle, (await client.newSession().commit({ writes: [putValue("idle", "new")] })).version);
+});
+
+test("a watch reports a switch to another cluster and continues, while its session is refused", { timeout: 120_000 }, async (t) => {
+  const restored = await startCluster("--shards=2");
+  t.after(() => restored.stop());
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  let apiToken = cluster.apiToken;
+  const client = new Client({ urls: [proxy.url], apiToken: () => apiToken, timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const [session, codes] = [client.newSession(), new Set<string>()];
+  const watch = session.watchItems({ keys: ["switch"] }, { onInterruption: ({ code }) => codes.add(code) });
+  await waitForVersion(watch, (await session.commit({ writes: [putValue("switch", "lost")] })).version);
+  proxy.switchTarget(restored.urls[0]);
+  while (!codes.has("unauthenticated")) await sleep(10);
+  apiToken = restored.apiToken;
+  assert.equal((await watch.next()).value?.[0].exists, false);
+  assert.ok(codes.has("invalid_argument"));
+  await waitForVersion(watch, (await client.newSession().commit({ writes: [putValue("switch", "new")] })).version);
+  await assert.rejects(session.commit({ writes: [putValue("switch", "confidential")] }), { code: "invalid_argument" });
 });

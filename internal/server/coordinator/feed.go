@@ -19,14 +19,16 @@ type changeStream struct {
 	service       *service
 	body          *admittedBody
 	requestHeader http.Header
+	replyHeader   http.Header
 	write         func(*jubileev1.ScanChangesResponse) error
+	heartbeats    heartbeatSender
 }
 
 // newChangeHandler serves plain JSON as lines, as for Watch.
 func (s *service) newChangeHandler() http.HandlerFunc {
 	enveloped := connect.NewServerStreamHandler(jubileev1connect.TransactionServiceScanChangesProcedure,
 		func(ctx context.Context, call *connect.Request[encodedRequest], stream *connect.ServerStream[jubileev1.ScanChangesResponse]) error {
-			changes := &changeStream{s, getAdmittedBody(ctx), call.Header(), stream.Send}
+			changes := &changeStream{service: s, body: getAdmittedBody(ctx), requestHeader: call.Header(), replyHeader: stream.ResponseHeader(), write: stream.Send}
 			err := changes.sendChanges(ctx, call.Msg)
 			if err != nil {
 				_ = changes.sendResponse(newLastResponse(err)) // The caller may be gone.
@@ -42,7 +44,7 @@ func (s *service) newChangeHandler() http.HandlerFunc {
 		encoded, _, err := lines.receiveRequest(request)
 		if err == nil {
 			writeLine := func(response *jubileev1.ScanChangesResponse) error { return lines.writeLine(response) }
-			changes := &changeStream{s, getAdmittedBody(request.Context()), request.Header, writeLine}
+			changes := &changeStream{service: s, body: getAdmittedBody(request.Context()), requestHeader: request.Header, replyHeader: writer.Header(), write: writeLine}
 			err = changes.sendChanges(request.Context(), encoded)
 		}
 		if err != nil && lines.hasLine {
@@ -72,6 +74,8 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 	s.metrics.feedScans.Inc()
 	defer s.metrics.feedScans.Dec()
 	c.body.releaseCapacity()
+	c.heartbeats.startHeartbeats(c.requestHeader, c.replyHeader, func() error { return c.writeResponse(&jubileev1.ScanChangesResponse{}) })
+	defer c.heartbeats.stopHeartbeats()
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -100,10 +104,15 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 			return convertError(err)
 		}
 	}
+	c.heartbeats.stopHeartbeats()
 	return c.sendResponse(&jubileev1.ScanChangesResponse{IsComplete: true})
 }
 
 func (c *changeStream) sendResponse(response *jubileev1.ScanChangesResponse) error {
+	return c.heartbeats.sendResponse(func() error { return c.writeResponse(response) })
+}
+
+func (c *changeStream) writeResponse(response *jubileev1.ScanChangesResponse) error {
 	_ = c.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // HTTP/2 has that timeout for each write.
 	return c.write(response)
 }

@@ -28,6 +28,7 @@ var errShuttingDown = errors.New("coordinator is shutting down")
 type watchStream struct {
 	service       *service
 	encoder       watchEncoder
+	heartbeats    heartbeatSender
 	reservation   reservation
 	authorization string
 	session       *jubilee.Session
@@ -62,6 +63,7 @@ func (s *service) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	}
 	var waitForReply func()
 	w.finishReply, waitForReply = httpserver.ExtendReply(writer)
+	w.heartbeats.startHeartbeats(request.Header, writer.Header(), func() error { return w.encoder.writeResponse(&jubileev1.WatchResponse{}) })
 	w.wakeCount.Store(1)
 	context.AfterFunc(w.call, w.wakeUp)
 	w.stopShutdownWakeUp = context.AfterFunc(s.watchLifetime, w.wakeUp)
@@ -132,7 +134,7 @@ func (w *watchStream) sendDueResults() error {
 		case w.credentialLifetime.Err() != nil:
 			return fmt.Errorf("%w: the credential is revoked", jubilee.ErrPermissionDenied)
 		case errors.Is(err, jubilee.ErrWatchInterrupted):
-			err = w.encoder.writeResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
+			err = w.sendResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
 		case result != nil:
 			err = w.sendSnapshot(result)
 		case err == nil:
@@ -157,11 +159,16 @@ func (w *watchStream) sendSnapshot(result *jubilee.ReadResult) error {
 	}
 	defer w.reservation.releaseCapacity()
 	w.service.metrics.watchSnapshots.Inc()
-	return w.encoder.writeResponse(&jubileev1.WatchResponse{Snapshot: snapshot})
+	return w.sendResponse(&jubileev1.WatchResponse{Snapshot: snapshot})
+}
+
+func (w *watchStream) sendResponse(response *jubileev1.WatchResponse) error {
+	return w.heartbeats.sendResponse(func() error { return w.encoder.writeResponse(response) })
 }
 
 func (w *watchStream) endWatch(cause error) {
 	w.watch.Close()
+	w.heartbeats.stopHeartbeats()
 	w.stopShutdownWakeUp()
 	w.stopRevocationWakeUp()
 	w.cancelDeadline()

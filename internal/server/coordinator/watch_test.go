@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +20,7 @@ import (
 
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 	"jubilee.example/jubilee/internal/verify/apiclient"
 )
 
@@ -195,4 +198,24 @@ func TestIdleWatchEndsAtTheDeadlineInItsHeader(t *testing.T) {
 	content, err := io.ReadAll(response.Body)
 	require.NoError(s, err)
 	require.Contains(s, string(content), "deadline exceeded")
+}
+
+func TestHeartbeatsFillOnlyTheGapsOfACallThatAsksForThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked, unasked heartbeatSender
+		var askedCount, unaskedCount atomic.Int32
+		askedHeader, unaskedHeader := http.Header{}, http.Header{}
+		asked.startHeartbeats(http.Header{apiwire.HeartbeatsHeader: {"1"}}, askedHeader, func() error { askedCount.Add(1); return nil })
+		unasked.startHeartbeats(http.Header{}, unaskedHeader, func() error { unaskedCount.Add(1); return nil })
+		time.Sleep(11 * time.Second)
+		require.EqualValues(t, 2, askedCount.Load())
+		require.NoError(t, asked.sendResponse(func() error { return nil }))
+		time.Sleep(3 * time.Second)
+		asked.stopHeartbeats()
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 2, askedCount.Load())
+		require.Equal(t, "1", askedHeader.Get(apiwire.HeartbeatsHeader))
+		require.Zero(t, unaskedCount.Load())
+		require.Empty(t, unaskedHeader)
+	})
 }

@@ -4,3 +4,6 @@ package apiwire
 
 // SessionTokenHeader carries the session token of a reply. In a request it is merged with the body's token.
 const SessionTokenHeader = "Jubilee-Session-Token"
+
+// HeartbeatsHeader, in a call of Watch or ScanChanges, asks for periodic empty responses. The reply repeats it.
+const HeartbeatsHeader = "Jubilee-Heartbeats"

@@ -166,7 +166,8 @@ export const ReadResponseSchema: GenMessage<ReadResponse> = /*@__PURE__*/
   messageDesc(file_jubilee_v1_transaction, 3);
 
 /**
- * WatchResponse has exactly one of its fields.
+ * WatchResponse has exactly one of its fields, except for a heartbeat, which has none. Only a call with the
+ * header `Jubilee-Heartbeats: 1` gets those.
  *
  * @generated from message jubilee.v1.WatchResponse
  */
@@ -348,7 +349,7 @@ export const ScanChangesRequest_StartSchema: GenEnum<ScanChangesRequest_Start> =
   enumDesc(file_jubilee_v1_transaction, 7, 0);
 
 /**
- * ScanChangesResponse has exactly one of its fields.
+ * ScanChangesResponse has exactly one of its fields, or none in a heartbeat, as for WatchResponse.
  *
  * @generated from message jubilee.v1.ScanChangesResponse
  */

@@ -1,0 +1,68 @@
+import { once } from "node:events";
+import * as http2 from "node:http2";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export interface HeldStreams {
+  /** Resolves once a response that is no heartbeat is being held. */
+  waitForData(): Promise<void>;
+  releaseFirstResponse(): void;
+}
+
+export interface StreamProxy {
+  readonly url: string;
+  getSessionCount(): number;
+  /** Holds back the responses of the open calls of `Watch` and `ScanChanges`. Other and later calls work. */
+  holdStreams(): HeldStreams;
+  /** Ends all calls, and sends later ones to `targetUrl`. */
+  switchTarget(targetUrl: string): void;
+}
+
+interface ProxiedStream {
+  readonly stream: http2.ServerHttp2Stream;
+  heldChunks?: Buffer[] | undefined;
+}
+
+const heartbeatBytes = 5;
+
+/** Starts an HTTP/2 proxy, which answers PINGs itself. */
+export async function startStreamProxy(t: TestContext, targetUrl: string): Promise<StreamProxy> {
+  const connectUpstream = (url: string) => http2.connect(url).on("error", () => undefined);
+  let upstream = connectUpstream(targetUrl);
+  const [sessions, streams] = [[] as http2.ServerHttp2Session[], [] as ProxiedStream[]];
+  const server = http2.createServer().listen(0, "127.0.0.1").on("session", (session) => sessions.push(session));
+  server.on("stream", (stream: http2.ServerHttp2Stream, headers) => {
+    if (upstream.closed || upstream.destroyed) upstream = connectUpstream(targetUrl);
+    const [request, proxied]: [http2.ClientHttp2Stream, ProxiedStream] = [upstream.request(headers).on("error", () => undefined), { stream }];
+    if (/Watch|ScanChanges/.test(headers[":path"] ?? "")) streams.push(proxied);
+    stream.on("error", () => undefined).on("close", () => request.close(http2.constants.NGHTTP2_CANCEL)).pipe(request);
+    request.on("response", (replyHeaders) => stream.destroyed || stream.respond(replyHeaders)).on("close", () => stream.end());
+    request.on("data", (chunk: Buffer) => proxied.heldChunks?.push(chunk) ?? stream.write(chunk));
+  });
+  const closeConnections = (): void => [...sessions, upstream].forEach((session) => session.destroy());
+  t.after(() => void (closeConnections(), server.close()));
+  await once(server, "listening");
+  return {
+    url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
+    getSessionCount: () => sessions.length,
+    holdStreams: () => holdStreams([...streams]),
+    switchTarget: (url) => {
+      closeConnections();
+      targetUrl = url;
+    },
+  };
+}
+
+function holdStreams(streams: readonly ProxiedStream[]): HeldStreams {
+  for (const proxied of streams) proxied.heldChunks = [];
+  const listResponses = ({ heldChunks = [] }: ProxiedStream): Buffer[] => heldChunks.filter((chunk) => chunk.length > heartbeatBytes);
+  return {
+    waitForData: async () => {
+      while (streams.every((proxied) => listResponses(proxied).length === 0)) await sleep(5);
+    },
+    releaseFirstResponse: () => {
+      for (const proxied of streams) proxied.stream.write(listResponses(proxied)[0]!);
+    },
+  };
+}
