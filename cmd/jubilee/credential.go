@@ -137,11 +137,12 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, env *environment) err
 	var isFound bool
 	var silentNodes []topology.NodeID
 	err := c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) (err error) {
-		if isFound, err = client.RevokeCredential(ctx, c.Name); !isFound || err != nil {
+		if isFound, err = client.RevokeCredential(ctx, c.Name); err != nil {
 			return err
 		}
-		if silentNodes, err = client.WaitForTable(ctx); err != nil {
-			return fmt.Errorf("the revocation is stored, but not yet in effect on every node: %w", err)
+		// An absent name may be that of an earlier command that has failed here.
+		if silentNodes, err = client.WaitForRevocations(ctx); err != nil {
+			return fmt.Errorf("the table has no credential %.64q now, but that is not in effect on every shard; repeat the command: %w", c.Name, err)
 		}
 		return nil
 	})
@@ -149,11 +150,11 @@ func (c *credentialRevokeCommand) Run(ctx context.Context, env *environment) err
 		return err
 	}
 	if !isFound {
-		return &exitError{error: fmt.Errorf("credential %.64q does not exist", c.Name), exitCode: exitFailure, errorCode: "not_found"}
+		return &exitError{error: fmt.Errorf("credential %.64q does not exist, and no shard serves a revoked one", c.Name), exitCode: exitFailure, errorCode: "not_found"}
 	}
 	text := "revoked credential " + c.Name
 	if len(silentNodes) > 0 {
-		text += fmt.Sprintf("; nodes %v do not answer, and learn it from the others", silentNodes)
+		text += fmt.Sprintf("; nodes %v do not answer, and learn it before they serve again", silentNodes)
 	}
 	return env.printResult(map[string]any{"name": c.Name, "unconfirmed_nodes": silentNodes}, text)
 }

@@ -102,6 +102,8 @@ type Config struct {
 	GetQueueing func() time.Duration
 	// CountSegments, if set, returns the sent and the lost TCP segments of the connection to peer. It must not block.
 	CountSegments func(peer NodeID) (sentCount, lostCount uint32)
+	// RevocationVersion, if set, is sent in each frame, and raised to that of a received frame before that has any effect.
+	RevocationVersion *RisingVersion
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
 

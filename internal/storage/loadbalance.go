@@ -55,6 +55,7 @@ func (s *peerSession) reportLoad(frame *storagepb.Frame) {
 		frame.SyncTimeUs = uint32(s.incarnation.syncTimer.getServiceTime(b.delay).Microseconds())
 	}
 	frame.HasReadBacklog, frame.HasSlowReads = b.readHealth.hasBacklog, b.readHealth.hasSlowReads
+	frame.RevocationVersion = s.incarnation.config.RevocationVersion.GetVersion()
 	header := s.link.NewHeader(b.getTimestamp())
 	frame.SendTimeUs, frame.EchoTimeUs = header.SendTimeUs, header.EchoTimeUs
 	frame.IsLinkUnstable = header.IsUnstable && s.incarnation.config.VersionGate.PermitsFeature(unstableLinkFeature)

@@ -320,6 +320,7 @@ func (n *Node) admitRequest(shard int, r *request, validationErr error) *replica
 // block, and it does not retain message.
 func (n *Node) Receive(from NodeID, message []byte) {
 	frame := n.decodeReceivedFrame(from, message)
+	n.config.RevocationVersion.RaiseVersion(frame.GetRevocationVersion())
 	if current := n.current.Load(); frame != nil && current != nil && from != 0 && from != n.config.NodeID && n.config.Network != nil && !n.isDiskHung() {
 		current.enqueueFrame(from, frame, len(message))
 	}

@@ -92,6 +92,9 @@ func AddCredential(table *topologypb.Table, credential *topologypb.Credential) e
 
 // RemoveCredential removes the credential with id from table, if that has it.
 func RemoveCredential(table *topologypb.Table, id uint64) {
+	if HasCredential(table, id) {
+		table.RevocationVersion = table.Version + 1
+	}
 	table.Credentials = slices.DeleteFunc(table.Credentials, func(credential *topologypb.Credential) bool { return credential.Id == id })
 }
 

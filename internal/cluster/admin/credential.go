@@ -53,19 +53,25 @@ func (c *Client) RevokeCredential(ctx context.Context, name string) (isFound boo
 
 // WaitForTable returns once every node that answers has the client's table or a later one. It lists the other nodes.
 func (c *Client) WaitForTable(ctx context.Context) (silentNodes []topology.NodeID, err error) {
+	return c.waitForReports(ctx, func(*topology.Placement, []NodeReport) error { return nil })
+}
+
+// waitForReports is WaitForTable, and also waits until check accepts the reports of the nodes.
+func (c *Client) waitForReports(ctx context.Context, check func(*topology.Placement, []NodeReport) error) (silentNodes []topology.NodeID, err error) {
 	current := c.GetPlacement()
 	err = repeatUntilSuccess(ctx, func() error {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		silentNodes = []topology.NodeID{}
-		for _, report := range c.querySomeNodes(attemptContext, current.GetNodes(), nil, func(*adminpb.NodeStatus) {}) {
+		reports := c.querySomeNodes(attemptContext, current.GetNodes(), nil, func(*adminpb.NodeStatus) {})
+		for _, report := range reports {
 			if report.Error != "" {
 				silentNodes = append(silentNodes, report.ID)
 			} else if version := report.Status.PlacementVersion; version < current.GetVersion() {
 				return fmt.Errorf("node %d has version %d of the placement table, expected %d", report.ID, version, current.GetVersion())
 			}
 		}
-		return nil
+		return check(current, reports)
 	})
 	return silentNodes, err
 }

@@ -272,6 +272,7 @@ func (f *Follower) recordError(err error) {
 }
 
 func (f *Follower) runPoller(ctx context.Context) {
+	var polledNode topology.NodeID
 	for {
 		if f.GetPlacement().GetVersion() != 0 {
 			select {
@@ -285,7 +286,8 @@ func (f *Follower) runPoller(ctx context.Context) {
 		if neighbors := f.config.GetNeighbors(); len(neighbors) > 0 {
 			f.config.Transport.Send(neighbors[rand.N(len(neighbors))], transport.ChannelPlacement, f.NewRequest(), 0)
 		} else if len(nodes) > 0 {
-			f.config.Transport.Send(cmp.Or(f.config.DrawNode(), nodes[rand.N(len(nodes))].ID), transport.ChannelPlacement, f.newPoll(), 0)
+			polledNode = cmp.Or(f.config.DrawNode(), drawOtherNode(nodes, polledNode))
+			f.config.Transport.Send(polledNode, transport.ChannelPlacement, f.newPoll(), 0)
 		}
 		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
 			f.unansweredPollCount.Store(0)
@@ -295,6 +297,15 @@ func (f *Follower) runPoller(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// drawOtherNode returns previous only if nodes has no other, so that one dead node delays a new table by at most one poll.
+func drawOtherNode(nodes []topology.Node, previous topology.NodeID) topology.NodeID {
+	index := rand.N(len(nodes))
+	if nodes[index].ID == previous {
+		index = (index + 1) % len(nodes)
+	}
+	return nodes[index].ID
 }
 
 // newPoll returns NewRequest, or after maxOlderPolls a request for any table.

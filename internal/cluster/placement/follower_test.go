@@ -90,3 +90,12 @@ func TestSilentSeedsDoNotDelayLaterSeedsByTheirTimeout(t *testing.T) {
 	defer cancel()
 	require.NoError(t, newTestFollower(t, cluster, &config, 0).Fetch(ctx))
 }
+
+func TestConsecutivePollsAskDifferentNodes(t *testing.T) {
+	nodes, previous := []topology.Node{{ID: 1}, {ID: 2}, {ID: 3}}, topology.NodeID(0)
+	for range 100 {
+		next := drawOtherNode(nodes, previous)
+		require.NotEqual(t, previous, next)
+		previous = next
+	}
+}

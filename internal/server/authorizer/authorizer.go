@@ -16,8 +16,8 @@ const revokedName = "(revoked)"
 
 // Config configures an Authorizer. Every field is required.
 type Config struct {
-	// HasComparedTable reports whether the node has compared its table with others since its start, and
-	// HasLatestTable whether it also knows of no newer one.
+	// HasComparedTable reports whether the node has compared its table with others since its start, and knows of no later
+	// revocation. HasLatestTable reports whether it also knows of no newer table.
 	HasComparedTable, HasLatestTable func() bool
 	Logger                           *slog.Logger
 }

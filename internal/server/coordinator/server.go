@@ -117,6 +117,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.service.watchLifetime = watchContext
 	watchers.Go(func() { s.options.APITokens.Watch(watchContext, s.options.Logger, nil) })
 	watchers.Go(func() { s.watchCluster(watchContext) })
+	watchers.Go(func() { s.admission.serviceTokens.watchRevocations(watchContext) })
 	if certificate := s.options.Certificate; certificate != nil {
 		server.TLSConfig = certificate.NewCoordinatorConfig()
 		watchers.Go(func() { certificate.Watch(watchContext, s.options.Logger, nil) })
@@ -127,10 +128,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) watchCluster(ctx context.Context) {
 	handle := (*writerhost.Handle)(s.service.client)
-	s.service.isolation.watchContact(ctx, func() bool {
-		s.admission.serviceTokens.pollRevocations()
-		return handle.GetHost().PollContact()
-	}, s.options.Logger)
+	s.service.isolation.watchContact(ctx, func() bool { return handle.GetHost().PollContact() }, s.options.Logger)
 }
 
 func (s *Server) getMaxConnectionAge() time.Duration {

@@ -15,6 +15,8 @@ import (
 const (
 	// An unknown service token may be newer than the table. Its call waits up to tableTimeout for a newer one.
 	tableTimeout, tablePollInterval = time.Second, 10 * time.Millisecond
+	// revocationPollInterval lets several requests for the table fail within the 2 s in which a revocation ends a watch.
+	revocationPollInterval = 200 * time.Millisecond
 	// maxTableWaiters keeps invalid tokens from taking the capacity of other calls.
 	maxTableWaiters = 256
 )
@@ -65,6 +67,12 @@ func (t *serviceTokens) waitForCredential(token string) (id uint64) {
 		id = t.findCredential(token)
 	}
 	return id
+}
+
+func (t *serviceTokens) watchRevocations(ctx context.Context) {
+	for wait.ForDuration(ctx, revocationPollInterval) == nil {
+		t.pollRevocations()
+	}
 }
 
 // pollRevocations ends the lifetimes of revoked credentials, and requests a newer table if another could be revoked.

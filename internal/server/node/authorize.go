@@ -30,7 +30,7 @@ func authorizeRequests(a *authorizer.Authorizer, connection *transport.Connectio
 func (n *Node) newAuthorizer(current *topology.Placement) *authorizer.Authorizer {
 	isFixed := n.config.External.Store != nil
 	return authorizer.New(authorizer.Config{
-		HasComparedTable: func() bool { return isFixed || n.membership.isCurrent.Load() },
+		HasComparedTable: func() bool { return isFixed || n.membership.isCurrent.Load() && n.membership.hasKnownRevocations() },
 		HasLatestTable:   func() bool { return isFixed || n.membership.hasCurrentTable() },
 		Logger:           n.config.Logger,
 	}, current.GetTable().GetCredentials())

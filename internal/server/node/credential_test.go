@@ -221,3 +221,32 @@ func TestCoordinatorActsWithTheRightsOfItsCaller(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, `(?s)"snapshot".*"permission_denied"`, string(lines))
 }
+
+// Only the frames of the store can spread this version, since no table has it yet.
+func TestNodeThatLacksAKnownRevocationServesNoService(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	c := startTestCluster(t, false)
+	search := c.addService("search", "card/")
+	c.addService("auditor", "")
+	request, nextVersion := newRead("card/1"), c.admin.GetPlacement().GetVersion()+100
+	request.CredentialId = search.id
+	requireDecision := func(isExpected bool) {
+		for id, node := range c.nodes {
+			require.Eventually(t, func() bool {
+				isPermitted, _ := node.authorizer.AuthorizeRequest(request)
+				return isPermitted == isExpected
+			}, transporttest.Timeout, 10*time.Millisecond, "node %d", id)
+		}
+	}
+	_, err := c.admin.RevokeCredential(c.ctx, "auditor")
+	require.NoError(t, err)
+	_, err = c.admin.WaitForRevocations(c.ctx)
+	require.NoError(t, err)
+	require.Greater(t, c.nodes[1].membership.revocationVersion.GetVersion(), uint64(topology.InitialVersion))
+	requireDecision(true)
+
+	c.nodes[1].membership.revocationVersion.RaiseVersion(nextVersion)
+	c.commitValue("card/1", "secret")
+	requireDecision(false)
+}

@@ -33,6 +33,10 @@ type membership struct {
 	contactTable contactTable
 	// unsaved holds the newest table that is not in the data directory.
 	unsaved chan *topology.Placement
+	// savedVersion is that of the table in the data directory, or 0.
+	savedVersion atomic.Uint64
+	// revocationVersion is the highest of the node's tables and of the store's peers (A4).
+	revocationVersion storage.RisingVersion
 	// cacheLoss has an element if the data directory has been emptied since the last table was saved.
 	cacheLoss chan struct{}
 
@@ -49,6 +53,7 @@ func (n *Node) initializeMembership(current *topology.Placement) {
 	m.unsaved, m.comparedNodes = make(chan *topology.Placement, 1), map[topology.NodeID]bool{}
 	m.cacheLoss, m.contactTable.contacts = make(chan struct{}, 1), map[topology.NodeID]contact{}
 	m.unsaved <- current
+	m.revocationVersion.RaiseVersion(current.GetTable().GetRevocationVersion())
 	m.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: n.config.Cluster, Initial: current, Transport: n.transport,
 		CheckTable: n.checkListed, OnChange: n.applyPlacement, GetNeighbors: n.gossiper.GetNeighbors, Logger: n.config.Logger,
@@ -80,6 +85,16 @@ func (m *membership) handleLeaderChange(shard int, isReadyLeader bool) {
 
 func (m *membership) hasCurrentTable() bool {
 	return m.isCurrent.Load() && m.follower.GetPlacement().GetVersion() >= m.follower.GetLatestVersion()
+}
+
+// hasKnownRevocations requests a newer table if it returns false.
+func (m *membership) hasKnownRevocations() bool {
+	//mutation:A4.knownRevocation false
+	if m.follower.GetPlacement().GetVersion() < m.revocationVersion.GetVersion() {
+		m.follower.RequestRefresh()
+		return false
+	}
+	return true
 }
 
 // GetPlacement implements admin.Member.
@@ -119,6 +134,7 @@ func (n *Node) announceFallbackAddress(moved *topologypb.Change_SetAddress) {
 func (n *Node) applyPlacement(next *topology.Placement) {
 	//mutation:A4.newTable skip
 	n.authorizer.SetCredentials(next.GetTable().Credentials)
+	n.membership.revocationVersion.RaiseVersion(next.GetTable().RevocationVersion)
 	n.relays.SetPlacement(next)
 	n.routes.SetPlacement(next)
 	members := listMembers(next, n.config.NodeID)
@@ -189,6 +205,7 @@ func (n *Node) savePlacements(ctx context.Context) {
 		case current = <-n.membership.unsaved:
 		case <-n.membership.cacheLoss:
 			current = n.GetPlacement()
+			n.membership.savedVersion.Store(0)
 		case <-retry:
 		case <-ctx.Done():
 			return
@@ -197,6 +214,8 @@ func (n *Node) savePlacements(ctx context.Context) {
 		if err := n.savePlacement(current); err != nil {
 			n.config.Logger.Warn("cannot cache the placement table", "error", err)
 			retry = time.After(cacheRetryInterval)
+		} else {
+			n.membership.savedVersion.Store(current.GetVersion())
 		}
 	}
 }
@@ -321,7 +340,7 @@ func (n *Node) buildReport(current *topology.Placement) *topologypb.Report {
 }
 
 func (n *Node) addMembershipStatus(status *adminpb.NodeStatus) {
-	status.PlacementVersion = n.GetPlacement().GetVersion()
+	status.PlacementVersion, status.SavedPlacementVersion = n.GetPlacement().GetVersion(), new(n.membership.savedVersion.Load())
 	if controller := n.membership.controller.GetStatus(); controller != nil {
 		status.Controller = &adminpb.ControllerStatus{PendingWork: controller.PendingWork}
 		if controller.Version != status.PlacementVersion && controller.PendingWork == "" {

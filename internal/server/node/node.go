@@ -270,6 +270,7 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		IsReadyForHandover:    n.agents.IsReadyForHandover,
 		TakeRequestCount:      n.agents.TakeMessageCount,
 		GetQueueing:           n.agents.GetQueueing,
+		RevocationVersion:     &n.membership.revocationVersion,
 		CountSegments:         n.countRaftSegments,
 		MinBalancedRate:       float64(minBalancedRatePerCore * cores.GetCount()),
 		Logger:                n.config.Logger,

@@ -485,8 +485,10 @@ type Frame struct {
 	// The sender asks the recipient to probe its disk, and reports the result of its own probes, from cluster version 5. See slowreads.go.
 	HasReadBacklog bool `protobuf:"varint,28,opt,name=has_read_backlog,json=hasReadBacklog,proto3" json:"has_read_backlog,omitempty"`
 	HasSlowReads   bool `protobuf:"varint,29,opt,name=has_slow_reads,json=hasSlowReads,proto3" json:"has_slow_reads,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest revocation_version of a placement table that the sender has heard of.
+	RevocationVersion uint64 `protobuf:"varint,40,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -706,6 +708,13 @@ func (x *Frame) GetHasSlowReads() bool {
 		return x.HasSlowReads
 	}
 	return false
+}
+
+func (x *Frame) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
 }
 
 // Fragment is one part of an encoded Frame that holds a large entry or snapshot chunk. See fragment.go.
@@ -1862,7 +1871,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
 	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
 	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\x12.\n" +
-	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\xe6\t\n" +
+	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\x95\n" +
+	"\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
 	"\trecipient\x18\x02 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\trecipient\x12D\n" +
@@ -1895,7 +1905,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"syncTimeUs\x12(\n" +
 	"\x10is_link_unstable\x18\x1b \x01(\bR\x0eisLinkUnstable\x12(\n" +
 	"\x10has_read_backlog\x18\x1c \x01(\bR\x0ehasReadBacklog\x12$\n" +
-	"\x0ehas_slow_reads\x18\x1d \x01(\bR\fhasSlowReads\"x\n" +
+	"\x0ehas_slow_reads\x18\x1d \x01(\bR\fhasSlowReads\x12-\n" +
+	"\x12revocation_version\x18( \x01(\x04R\x11revocationVersion\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +

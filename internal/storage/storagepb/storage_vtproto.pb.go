@@ -470,6 +470,13 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasSlowReads {
 		i--
 		if m.HasSlowReads {
@@ -1972,6 +1979,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.HasSlowReads {
 		n += 3
+	}
+	if m.RevocationVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4193,6 +4203,25 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSlowReads = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationVersion", wireType)
+			}
+			m.RevocationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

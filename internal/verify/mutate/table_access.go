@@ -35,5 +35,9 @@ var accessMutations = []mutation{
 	{name: "A4.newCredential", detector: "TestOutdatedTableDecidesNoRequestOfAService", testPackage: authorizerPackage},
 	{name: "A4.newTable", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A4.idleWatch", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
+	{name: "A4.knownRevocation", detector: "TestNodeThatLacksAKnownRevocationServesNoService", testPackage: nodePackage},
+	{name: "A6.saved", detector: "TestRevocationIsConfirmedOnlyIfNoShardCanServeWithoutIt", testPackage: adminPackage},
+	{name: "A6.leader", detector: "TestRevocationIsConfirmedOnlyIfNoShardCanServeWithoutIt", testPackage: adminPackage},
+	{name: "A6.quorum", detector: "TestRevocationIsConfirmedOnlyIfNoShardCanServeWithoutIt", testPackage: adminPackage},
 	{name: "A5.nonce", detector: "TestFeedIsReadableOnlyUnderItsOwnPrefix", testPackage: nodePackage},
 }

@@ -930,6 +930,8 @@ type NodeStatus struct {
 	// In shard order.
 	Replicas         []*ReplicaStatus `protobuf:"bytes,17,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	PlacementVersion uint64           `protobuf:"varint,30,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	// That of the table in the data directory. Not set before release 0.5.1.
+	SavedPlacementVersion *uint64 `protobuf:"varint,150,opt,name=saved_placement_version,json=savedPlacementVersion,proto3,oneof" json:"saved_placement_version,omitempty"`
 	// Set if the node runs the placement controller.
 	Controller   *ControllerStatus  `protobuf:"bytes,31,opt,name=controller,proto3" json:"controller,omitempty"`
 	Certificates *CertificateStatus `protobuf:"bytes,40,opt,name=certificates,proto3" json:"certificates,omitempty"`
@@ -1192,6 +1194,13 @@ func (x *NodeStatus) GetReplicas() []*ReplicaStatus {
 func (x *NodeStatus) GetPlacementVersion() uint64 {
 	if x != nil {
 		return x.PlacementVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSavedPlacementVersion() uint64 {
+	if x != nil && x.SavedPlacementVersion != nil {
+		return *x.SavedPlacementVersion
 	}
 	return 0
 }
@@ -2519,7 +2528,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xed\r\n" +
+	"durationMs\"\xc7\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2561,7 +2570,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\vwrite_count\x18\x10 \x01(\x04R\n" +
 	"writeCount\x12;\n" +
 	"\breplicas\x18\x11 \x03(\v2\x1f.jubilee.admin.v1.ReplicaStatusR\breplicas\x12+\n" +
-	"\x11placement_version\x18\x1e \x01(\x04R\x10placementVersion\x12B\n" +
+	"\x11placement_version\x18\x1e \x01(\x04R\x10placementVersion\x12<\n" +
+	"\x17saved_placement_version\x18\x96\x01 \x01(\x04H\x00R\x15savedPlacementVersion\x88\x01\x01\x12B\n" +
 	"\n" +
 	"controller\x18\x1f \x01(\v2\".jubilee.admin.v1.ControllerStatusR\n" +
 	"controller\x12G\n" +
@@ -2569,7 +2579,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\x12:\n" +
 	"\aversion\x18\x82\x01 \x01(\v2\x1f.jubilee.admin.v1.VersionStatusR\aversion\x12C\n" +
 	"\vcredentials\x18\xa0\x01 \x03(\v2 .jubilee.admin.v1.CredentialLoadR\vcredentials\x12A\n" +
-	"\rread_hot_keys\x18\xa1\x01 \x03(\v2\x1c.jubilee.admin.v1.ReadHotKeyR\vreadHotKeys\"Q\n" +
+	"\rread_hot_keys\x18\xa1\x01 \x03(\v2\x1c.jubilee.admin.v1.ReadHotKeyR\vreadHotKeysB\x1a\n" +
+	"\x18_saved_placement_version\"Q\n" +
 	"\fDataEvidence\x12\x16\n" +
 	"\x06traces\x18\x01 \x03(\tR\x06traces\x12)\n" +
 	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"a\n" +
@@ -2792,6 +2803,7 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_ForceConfiguration)(nil),
 		(*Request_RaiseVersionState)(nil),
 	}
+	file_jubilee_admin_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	file_jubilee_admin_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

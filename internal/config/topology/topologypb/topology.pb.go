@@ -92,9 +92,11 @@ type Table struct {
 	// Not set while every zone leads.
 	LeaderPolicy *LeaderPolicy `protobuf:"bytes,10,opt,name=leader_policy,json=leaderPolicy,proto3" json:"leader_policy,omitempty"`
 	// In ascending order of name.
-	Credentials   []*Credential `protobuf:"bytes,30,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Credentials []*Credential `protobuf:"bytes,30,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// The version that has removed the latest credential, or 0.
+	RevocationVersion uint64 `protobuf:"varint,31,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -174,6 +176,13 @@ func (x *Table) GetCredentials() []*Credential {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *Table) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
 }
 
 // Credential restricts a service to some keys. It never changes.
@@ -1386,7 +1395,7 @@ var File_jubilee_topology_v1_topology_proto protoreflect.FileDescriptor
 
 const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\"jubilee/topology/v1/topology.proto\x12\x13jubilee.topology.v1\"\xee\x02\n" +
+	"\"jubilee/topology/v1/topology.proto\x12\x13jubilee.topology.v1\"\x9d\x03\n" +
 	"\x05Table\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12/\n" +
@@ -1395,7 +1404,8 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x1d.jubilee.topology.v1.SettingsR\bsettings\x12F\n" +
 	"\rleader_policy\x18\n" +
 	" \x01(\v2!.jubilee.topology.v1.LeaderPolicyR\fleaderPolicy\x12A\n" +
-	"\vcredentials\x18\x1e \x03(\v2\x1f.jubilee.topology.v1.CredentialR\vcredentials\"\x9f\x01\n" +
+	"\vcredentials\x18\x1e \x03(\v2\x1f.jubilee.topology.v1.CredentialR\vcredentials\x12-\n" +
+	"\x12revocation_version\x18\x1f \x01(\x04R\x11revocationVersion\"\x9f\x01\n" +
 	"\n" +
 	"Credential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
