@@ -69,6 +69,8 @@ func TestReadAfterAWriteReturnsNoUnconfirmedCommit(t *testing.T) {
 	primary.ExecuteSQL("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
 	waitUntilTrue("sync_state = 'sync' FROM pg_stat_replication")
 	primary.ExecuteSQL("CHECKPOINT") // The checkpointer enables the waits.
+	_, err = s.Execute(t.Context(), []adapter.Operation{{Operation: kv.Operation{Kind: kv.Get, Key: "written"}}}, nil)
+	require.NoError(t, err, "the first batch after a reload makes further commits")
 	standby.Crash()
 
 	completion, lockCompletion := make(chan error, 1), make(chan error, 1)
