@@ -26,6 +26,8 @@ type collector struct {
 	feeds      *feedlog.Log
 	maintainer keyMaintainer
 
+	serviceClock *serviceClock
+
 	statuses  statusCollector
 	preImages preImageCollector
 	records   recordCollector
@@ -51,6 +53,7 @@ func (c *collector) startCollector() {
 func (c *collector) collectGarbage() {
 	// The agents of one host run at the same times, so that the writes of idle shards share a sync.
 	c.scheduleAfter(c.config.CollectInterval-c.now%c.config.CollectInterval, c.collectGarbage)
+	step := c.serviceClock.advanceClock()
 	if c.isIdle() && int(c.now/c.config.CollectInterval)%(c.config.MaxSkippedCollections+1) != 0 {
 		return
 	}
@@ -62,9 +65,10 @@ func (c *collector) collectGarbage() {
 	//mutation:G12.forward skip
 	c.forwarder.forwardOutcomes()
 	c.horizon.proposeHorizon()
-	c.pins.expirePins()
-	c.feeds.SetLowOnSpace(c.store.refusalDuration >= maxPinnedRefusalDuration)
-	c.preImages.reclaimSpace()
+	c.pins.expirePins(step)
+	isRefusing, isFull := c.store.assessSpace(c.serviceClock.getElapsed())
+	c.feeds.SetLowOnSpace(isFull)
+	c.preImages.reclaimSpace(isRefusing, isFull)
 	c.intentLog.unlistDeletedKeys()
 	for k := range c.cache.activeKeys.iterateValues() {
 		if k.hasTombstone() && !k.hasWork() && c.canDeleteTombstone(k) {

@@ -23,6 +23,8 @@ type Config struct {
 	VersionGate *clusterversion.Gate
 	// ReportRefusal is told when the store refuses a data record permanently. It must not block.
 	ReportRefusal func(error)
+	// IsStoreFull reports whether the store says that it takes no new data of the shard (kv.SpaceReporter). It must not block.
+	IsStoreFull func() bool
 
 	// GetOwnEstimateMs returns the node's own estimate of wall time in Unix milliseconds. It bounds IDs while there is no cluster time.
 	GetOwnEstimateMs func() int64
@@ -119,6 +121,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ShardCount:               shardCount,
 		Owner:                    owner,
 		ReportRefusal:            func(error) {},
+		IsStoreFull:              func() bool { return false },
 		GetOwnEstimateMs:         func() int64 { return 0 },
 		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },
 		IDRetention:              idRetention,

@@ -35,6 +35,8 @@ func (e feedEnvironment) ScheduleAfter(delay time.Duration, callback func()) {
 	e.agent.scheduleAfter(delay, callback)
 }
 
+func (e feedEnvironment) GetServiceTime() time.Duration { return e.agent.serviceClock.getElapsed() }
+
 func (e feedEnvironment) selectQueue(isBulk bool) *operationList {
 	if isBulk {
 		return &e.agent.queuedLargeWrites
@@ -203,7 +205,7 @@ func checkFeedSnapshot(body *message.SnapshotRequest, shard *record.Shard, log *
 	if body.GetFeedId() == 0 {
 		return nil
 	}
-	pin, pinCount := findPin(shard, body.SnapshotTs), len(shard.SnapshotPins)
+	pin := findPin(shard, body.SnapshotTs)
 	switch {
 	case pin != nil && pin.FeedId != body.FeedId:
 		return &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "the snapshot does not belong to the feed"}
@@ -212,12 +214,10 @@ func checkFeedSnapshot(body *message.SnapshotRequest, shard *record.Shard, log *
 	//mutation:A3.snapshotPrefix false 2 of 2
 	case log.FindFeed(body.FeedId) != nil && !strings.HasPrefix(log.FindFeed(body.FeedId).KeyPrefix, body.KeyPrefix):
 		return &message.Failure{Reason: message.Failure_INVALID, Detail: "the feed has keys outside the request's prefix"}
+	case pin == nil && body.Action == message.SnapshotRequest_SCAN && !log.HasChangesAfter(body.FeedId, body.SnapshotTs):
+		return &message.Failure{Reason: message.Failure_FEED_TRIMMED, Detail: "changes after the snapshot are deleted"}
 	case pin == nil && body.Action == message.SnapshotRequest_SCAN:
 		return &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"}
-	case pin == nil && body.Action == message.SnapshotRequest_PIN && pinCount >= maxSnapshotPins-1:
-		detail := fmt.Sprintf("%d snapshots are pinned, and a further one is reserved for backups; that of a stopped consumer expires within %s",
-			pinCount, feed.SnapshotLease)
-		return &message.Failure{Reason: message.Failure_INVALID, Detail: detail}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -10,17 +11,26 @@ import (
 const (
 	// minRefusalDuration is how long a write must fail to count as refused.
 	minRefusalDuration = 500 * time.Millisecond
-	// maxPinnedRefusalDuration lets the store free space by itself first. etcd needs up to 20 s for that.
+	// maxPinnedRefusalDuration lets the store free space by itself first.
 	maxPinnedRefusalDuration = 30 * time.Second
+	// maxRefusalGap is the time that etcd may need for a compaction. A store whose reports of a refusal are no further apart
+	// lacks space all the time.
+	maxRefusalGap = 20 * time.Second
+	// stalledWriteRetries is the time, in units of RetryInterval, after which a failing write is stalled.
+	stalledWriteRetries = 5
 )
 
-// lowSpaceState lets the agent free space in a store that takes only deletions and the shard record (S6).
+// lowSpaceState lets the agent free space in a store that takes only deletions and the shard record (S6), and bounds the
+// writes that wait for that (O8).
 type lowSpaceState struct {
 	// retriedDeletions and retriedShardWrite are kept from the batches of other writes.
 	retriedDeletions, retriedShardWrite operationList
 	shardStoredAt                       time.Duration
 	// refusalDuration is the longest among the writes that have failed in the current CollectInterval.
 	refusalDuration time.Duration
+	// firstReportTime and lastReportTime are the service times of the latest series of Config.IsStoreFull, or 0.
+	firstReportTime, lastReportTime time.Duration
+	stalledWriteCount               int
 }
 
 // retryWrite queues a CAS from queue that has failed.
@@ -34,29 +44,51 @@ func (q *storeQueue) retryWrite(queue *operationList, write kv.Operation, done c
 		queue = &q.retriedDeletions
 	case write.Key != record.ShardKey:
 		q.refusalDuration = max(q.refusalDuration, duration)
+		if !done.isStalled && q.now-done.firstSubmittedAt >= stalledWriteRetries*q.config.RetryInterval {
+			done.isStalled = true
+			q.stalledWriteCount++
+		}
 	case duration >= minRefusalDuration:
 		queue = &q.retriedShardWrite
 	}
 	queue.addOperation(write, done)
 }
 
-// takeRefusalDuration returns refusalDuration, and starts the next interval.
-func (s *lowSpaceState) takeRefusalDuration() time.Duration {
-	duration := s.refusalDuration
-	s.refusalDuration = 0
-	return duration
+// waitForStalledWrites implements O8. It reports whether t may cause new writes. If not, t is woken when it may.
+func (q *storeQueue) waitForStalledWrites(t *task) bool {
+	//mutation:O8.stalledWrites true
+	if q.stalledWriteCount == 0 {
+		return true
+	}
+	q.wakeTaskAt(t, q.now+q.config.RetryInterval)
+	return false
 }
 
-// reclaimSpace runs in each CollectInterval. After a long refusal it releases the pins that have pre-images.
-func (c *preImageCollector) reclaimSpace() {
-	duration := c.store.takeRefusalDuration()
-	c.isLowOnSpace = duration >= minRefusalDuration
+// assessSpace runs in each CollectInterval. isRefusing reports that a write was refused in it, and isFull that the store
+// has lacked space for maxPinnedRefusalDuration. A store that reports this need not have refused a write of this shard.
+func (q *storeQueue) assessSpace(serviceTime time.Duration) (isRefusing, isFull bool) {
+	//mutation:S6.refusalGap replace maxRefusalGap => q.config.CollectInterval
+	if serviceTime-q.lastReportTime > maxRefusalGap {
+		q.firstReportTime, q.lastReportTime = 0, 0
+	}
+	isReported := q.config.IsStoreFull()
+	if isReported {
+		q.firstReportTime, q.lastReportTime = cmp.Or(q.firstReportTime, serviceTime), serviceTime
+	}
+	duration := q.refusalDuration
+	q.refusalDuration = 0
+	return isReported || duration >= minRefusalDuration, max(duration, q.lastReportTime-q.firstReportTime) >= maxPinnedRefusalDuration
+}
+
+// reclaimSpace takes the results of assessSpace. In a full store it releases the pins that have pre-images.
+func (c *preImageCollector) reclaimSpace(isRefusing, isFull bool) {
+	c.isLowOnSpace = isRefusing
 	if c.isLowOnSpace && c.preImageScan != nil {
 		c.wakeTask(&c.preImageScan.task)
 	} else if c.hasSkippedPreImage {
 		c.collectPreImages()
 	}
-	if duration < maxPinnedRefusalDuration {
+	if !isFull {
 		return
 	}
 	for _, pin := range c.shard.proposedShard.SnapshotPins {

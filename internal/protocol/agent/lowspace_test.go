@@ -79,3 +79,47 @@ func TestPinOutlastsAnOutageOfTheStore(t *testing.T) {
 	h.advanceTime(10 * time.Second)
 	require.True(t, hasPin(h.agent.storedShard, snapshotTs))
 }
+
+func TestFeedAndPinYieldToAStoreThatIsFullBetweenItsCompactions(t *testing.T) {
+	for period, expectedCount := range map[time.Duration]int{10 * time.Second: 0, 40 * time.Second: 1} {
+		h := newFeedHarness(func(definition *record.Feed) { definition.RetentionMs = 3_600_000 })
+		h.requirePin(t, 0, time.Hour)
+		t1.requireCommit(t, h, setField("a"))
+		h.advanceTime(2 * time.Minute)
+		h.agent.config.IsStoreFull = func() bool { return h.now%period < 4*time.Second }
+		h.advanceTime(25 * time.Second)
+		require.Equal(t, 1, h.countSegments())
+		h.advanceTime(30 * time.Second)
+		require.Equal(t, expectedCount, h.countSegments(), "period %s", period)
+		require.Len(t, h.agent.storedShard.SnapshotPins, expectedCount, "period %s", period)
+	}
+}
+
+func TestRefusedWritesDoNotAccumulate(t *testing.T) {
+	h := newFeedHarness(nil)
+	refusedKeys := map[string]bool{}
+	h.failBatches(func(write kv.Operation) bool { return write.Kind == kv.CompareAndSwap && write.Key != record.ShardKey })
+	failingStore := h.agent.environment
+	h.agent.environment = faultyStore{h, func(batch kv.Batch, done func([]kv.Result, error)) bool {
+		for _, operation := range batch.Operations {
+			refusedKeys[operation.Key] = true
+		}
+		failingStore.Submit(batch, done)
+		return true
+	}}
+	for sender := transaction(1); sender <= 200; sender++ {
+		sender.sendPrepare(setField(fmt.Sprint(sender))).run(h)
+		begin := &message.BeginRequest{Attempt: record.Attempt{ID: sender.getAttempt(1).Decode().ID.MoveToShard(0, testShardCount), Number: 1}.Encode()}
+		sender.sendMessage(&message.Message{Body: &message.Message_Begin{Begin: begin}}).run(h)
+		h.advanceTime(100 * time.Millisecond)
+		sender.sendRetraction().run(h)
+	}
+	require.Empty(t, h.listReceivers("INVALID"))
+	require.Less(t, len(refusedKeys), 25, "the first half second has six prepare records and six status records")
+
+	h.events = nil
+	transaction(201).sendPrepare(setField("a")).run(h)
+	h.agent.environment = h
+	h.advanceTime(time.Second)
+	require.Equal(t, []transaction{201}, h.listReceivers("prepared"))
+}

@@ -2,16 +2,27 @@ package agent
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"jubilee.example/jubilee/internal/protocol/feed"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-// maxSnapshotPins bounds the pins of a shard. Each costs one pre-image per key that is written.
-const maxSnapshotPins = 4
+// These bound the pins of a shard. Each costs one pre-image per key that is written.
+const (
+	// maxSnapshotPins applies to backups and exports. A transient pin may exceed it by one.
+	maxSnapshotPins = 4
+	maxFeedPins     = 3
+)
 
 // pinSet is the only writer of the snapshot pins in the proposed shard record (S1, S6, V6).
 //
@@ -19,7 +30,13 @@ const maxSnapshotPins = 4
 // record and the CAS in flight share them.
 type pinSet struct {
 	*executionContext
-	shard *ownership
+	shard        *ownership
+	store        *storeQueue
+	feeds        *feedlog.Log
+	serviceClock *serviceClock
+	// sendProbe causes a message from another agent, if that is reachable.
+	sendProbe     func()
+	lastMessageAt time.Duration
 }
 
 func hasPin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
@@ -40,9 +57,42 @@ func (p *pinSet) copyPinsWithout(snapshotTs hlc.Timestamp) []*record.SnapshotPin
 	return slices.DeleteFunc(slices.Clone(p.shard.proposedShard.SnapshotPins), func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs })
 }
 
+// checkPinLimit returns why the shard takes no further pin of the kind of body, or nil (F9).
+func (p *pinSet) checkPinLimit(body *message.SnapshotRequest) *message.Failure {
+	pinCount := 0
+	for _, pin := range p.shard.proposedShard.SnapshotPins {
+		//mutation:F9.separateLimits true
+		if (pin.FeedId == 0) == (body.FeedId == 0) {
+			pinCount++
+		}
+	}
+	var detail string
+	switch {
+	case body.FeedId != 0 && pinCount >= maxFeedPins:
+		detail = fmt.Sprintf("%d snapshots of feeds are pinned, which is the limit; that of a stopped consumer expires within %s", pinCount, feed.SnapshotLease)
+	case pinCount > maxSnapshotPins || pinCount == maxSnapshotPins && !body.IsTransient:
+		detail = fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied, its lease expires or `jubilee release-snapshot` releases it", maxSnapshotPins)
+	default:
+		return nil
+	}
+	return &message.Failure{Reason: message.Failure_INVALID, Detail: detail}
+}
+
 func (p *pinSet) proposePin(body *message.SnapshotRequest, barrierTimeoutMs uint32) {
-	expiryTs := p.clock.Read() + hlc.ConvertDuration(time.Duration(body.LeaseMs)*time.Millisecond)
-	p.replacePin(&record.SnapshotPin{SnapshotTs: body.SnapshotTs, ExpiryTs: expiryTs, BarrierTimeoutMs: barrierTimeoutMs, FeedId: body.FeedId})
+	lease := time.Duration(body.LeaseMs) * time.Millisecond
+	p.replacePin(&record.SnapshotPin{
+		SnapshotTs: body.SnapshotTs, ExpiryTs: p.clock.Read() + hlc.ConvertDuration(lease), BarrierTimeoutMs: barrierTimeoutMs, FeedId: body.FeedId,
+		// The next collection subtracts its whole interval.
+		RemainingLeaseMs: uint32(min((lease + p.serviceClock.getTimeSinceTick()).Milliseconds(), math.MaxUint32)),
+	})
+}
+
+// updatePin applies update to a copy of pin, which must be proposed.
+func (p *pinSet) updatePin(pin *record.SnapshotPin, update func(*record.SnapshotPin)) {
+	updated := proto.CloneOf(pin)
+	update(updated)
+	p.replacePin(updated)
+	p.shard.isShardDirty = true
 }
 
 func (p *pinSet) replacePin(pin *record.SnapshotPin) {
@@ -58,22 +108,70 @@ func (p *pinSet) releasePin(snapshotTs hlc.Timestamp) {
 	}
 }
 
-func (p *pinSet) expirePins() {
-	for _, pin := range p.shard.proposedShard.SnapshotPins {
-		p.shard.isShardDirty = true // Stores renewals also while resolvedTs stands still.
-		//mutation:S6.expiry false
-		if pin.ExpiryTs < p.clock.Read() {
+// expirePins implements S6. step is the service time since the previous collection.
+func (p *pinSet) expirePins(step time.Duration) {
+	pins := p.shard.proposedShard.SnapshotPins
+	if len(pins) > 0 && p.now-p.lastMessageAt >= p.config.CollectInterval/2 {
+		p.sendProbe()
+	}
+	// No renewal can succeed while the shard is cut off, or its store is unavailable.
+	//mutation:S6.outage false
+	if p.now-min(p.lastMessageAt, p.store.shardStoredAt) >= 2*p.config.CollectInterval {
+		step = 0
+	}
+	for _, pin := range pins {
+		remainingMs := uint32(max(int64(pin.RemainingLeaseMs)-step.Milliseconds(), 0))
+		//mutation:S6.expiry false 1 of 3
+		//mutation:S6.serviceTime true 2 of 3
+		if pin.ExpiryTs < p.clock.Read() && remainingMs == 0 || p.isBehindFeed(pin) {
 			p.countPath(pathPinExpired)
 			p.releasePin(pin.SnapshotTs)
+		} else {
+			p.updatePin(pin, func(updated *record.SnapshotPin) { updated.RemainingLeaseMs = remainingMs })
 		}
 	}
 }
 
+// sendReachabilityProbe asks the next shard about no attempt. The reply has no other effect.
+func (a *Agent) sendReachabilityProbe() {
+	a.lastQueryID++
+	a.environment.SendRequest(&message.Message{
+		Shard: uint32((a.config.Shard + 1) % a.config.ShardCount), RequestId: a.lastQueryID, Clock: a.clock.Read(),
+		Body: &message.Message_Status{Status: &message.StatusRequest{}},
+	}, true)
+}
+
+// isBehindFeed reports whether pin belongs to a consumer that can no longer continue from it (F9).
+func (p *pinSet) isBehindFeed(pin *record.SnapshotPin) bool {
+	//mutation:F9.trimmedPin false
+	return pin.FeedId != 0 && !p.feeds.HasChangesAfter(pin.FeedId, pin.SnapshotTs)
+}
+
+// getKeyPrefix returns the prefix of the keys whose state pin keeps (F9).
+func (p *pinSet) getKeyPrefix(pin *record.SnapshotPin) string {
+	//mutation:F9.pinPrefix replace pin.FeedId => pin.FeedId&0
+	return p.feeds.FindFeed(pin.FeedId).GetKeyPrefix()
+}
+
+func (p *pinSet) coversKey(pin *record.SnapshotPin, key string) bool {
+	return strings.HasPrefix(key, p.getKeyPrefix(pin))
+}
+
+// needsPreImage reports whether folding the committed versions of k would replace its only copy of a state that pin keeps.
+func (p *pinSet) needsPreImage(k *keyState, pin *record.SnapshotPin) bool {
+	return len(k.committed) > 0 && k.committed[len(k.committed)-1].CommitTs > pin.SnapshotTs && k.base.GetTs() <= pin.SnapshotTs &&
+		k.preservedTs < pin.SnapshotTs && p.coversKey(pin, k.key)
+}
+
 // isTombstonePinned implements S4.
 func (p *pinSet) isTombstonePinned(k *keyState) bool {
-	pins := p.shard.storedShard.SnapshotPins
-	//mutation:S4.tombstone false
-	return len(pins) > 0 && k.base.GetTs() > pins[0].SnapshotTs
+	for _, pin := range p.shard.storedShard.SnapshotPins {
+		//mutation:S4.tombstone false
+		if k.base.GetTs() > pin.SnapshotTs && p.coversKey(pin, k.key) {
+			return true
+		}
+	}
+	return false
 }
 
 // findBarrier returns a pin that forbids commitTs (V6), or nil. A released pin counts until its release
@@ -93,8 +191,7 @@ func (p *pinSet) findBarrier(commitTs hlc.Timestamp) *record.SnapshotPin {
 
 func (p *pinSet) endBarrier(snapshotTs hlc.Timestamp) {
 	if pin := findPin(p.shard.proposedShard, snapshotTs); pin.GetBarrierTimeoutMs() != 0 {
-		p.replacePin(&record.SnapshotPin{SnapshotTs: snapshotTs, ExpiryTs: pin.ExpiryTs})
-		p.shard.isShardDirty = true
+		p.updatePin(pin, func(updated *record.SnapshotPin) { updated.BarrierTimeoutMs = 0 })
 		p.wakeTasks(&p.shard.shardWaiters)
 	}
 }

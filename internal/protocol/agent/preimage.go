@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,7 +46,7 @@ type preImageCollector struct {
 func (a *Agent) waitForPreImage(k *keyState) bool {
 	for _, pin := range a.proposedShard.SnapshotPins {
 		snapshotTs := pin.SnapshotTs
-		if !k.lacksPreImage(pin) {
+		if !a.pins.needsPreImage(k, pin) {
 			continue
 		}
 		if k.isPreserving {
@@ -146,13 +147,17 @@ func (c *preImageCollector) collectPreImages() {
 
 func (c *preImageCollector) visitPreImage(s *scan, entry kv.Entry) bool {
 	snapshotTs, key, err := record.ParsePreImageKey(entry.Key)
+	pin := cmp.Or(findPin(c.shard.storedShard, snapshotTs), findPin(c.shard.proposedShard, snapshotTs))
 	switch {
 	case err != nil:
 		c.stopWithError(fmt.Errorf("scan shard %d: %w", c.config.Shard, err))
-	//mutation:S6.keepPinned false 1,2 of 3
-	//mutation:S6.aboveCeiling false 3 of 3
-	case hasPin(c.shard.storedShard, snapshotTs) || hasPin(c.shard.proposedShard, snapshotTs) || snapshotTs > c.shard.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
+	//mutation:S6.aboveCeiling false
+	case snapshotTs > c.shard.storedShard.CeilingTs: // Only a later owner pins above the ceiling.
 		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs+1, ""))
+	//mutation:S6.keepPinned false
+	//mutation:F9.foreignPreImages true 2 of 2
+	case pin != nil && c.pins.coversKey(pin, key): // Release 0.5.0 has also stored the keys outside the feed of a pin.
+		s.request.Start = max(s.request.Start, record.GetPreImageKey(snapshotTs, c.pins.getKeyPrefix(pin)+"\xff"))
 	// The key's tombstone may have left the cache (S4). A store that is low on space refuses the intent record that would list it.
 	case c.intentLog.waitUntilListed(s, key) || c.isLowOnSpace && s.pins[key].isLoaded && !s.pins[key].hasTombstone():
 		c.countPath(pathPreImageDeleted)
@@ -177,9 +182,4 @@ func (c *preImageCollector) collectReleasedPins(previousPins []*record.SnapshotP
 		}
 	}
 	c.collectPreImages()
-}
-
-// lacksPreImage reports whether folding the committed versions of k would replace its only copy of the state in the snapshot of pin.
-func (k *keyState) lacksPreImage(pin *record.SnapshotPin) bool {
-	return len(k.committed) > 0 && k.committed[len(k.committed)-1].CommitTs > pin.SnapshotTs && k.base.GetTs() <= pin.SnapshotTs && k.preservedTs < pin.SnapshotTs
 }

@@ -81,7 +81,7 @@ func (r *prepareRequest) makeProgress() {
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
 		return
 	}
-	if r.pins == nil && !r.pinKeys() {
+	if r.pins == nil && (!r.waitForStore() || !r.pinKeys()) {
 		return
 	}
 	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {
@@ -116,6 +116,12 @@ func (r *prepareRequest) makeProgress() {
 	if r.phase == prepareConfirming {
 		r.confirmReply()
 	}
+}
+
+// waitForStore implements O8. A Prepare with only conditions stores nothing.
+func (r *prepareRequest) waitForStore() bool {
+	hasWrite := func(key *message.KeyPrepare) bool { return len(key.Operations) > 0 }
+	return r.body.Begin == nil && !slices.ContainsFunc(r.body.Keys, hasWrite) || r.agent.waitForStalledWrites(&r.task)
 }
 
 func (r *prepareRequest) pinKeys() bool {

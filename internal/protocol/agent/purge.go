@@ -54,6 +54,10 @@ func (p *purger) startPurge(purgeTs hlc.Timestamp) {
 	p.purgeTs = purgeTs
 	p.steps = []func(){
 		p.waitForPins,
+		//mutation:F8.purge replace p.collector.feeds.PurgeChanges(purgeTs) => p.collector.feeds.IsRecovered()
+		func() { p.waitUntil(func() bool { return p.collector.feeds.PurgeChanges(purgeTs) }) },
+		//mutation:F8.feedPins replace p.waitForPins() => p.startNextStep()
+		func() { p.waitForPins() },
 		func() { p.scanRange(record.DataKeyPrefix, record.DataKeyEnd, p.collector.records.visitDataRecord) },
 		p.waitForKeys,
 		func() {
@@ -66,8 +70,6 @@ func (p *purger) startPurge(purgeTs hlc.Timestamp) {
 			p.waitForIntentScan()
 		},
 		func() { p.waitUntil(p.collector.isScanned) },
-		//mutation:F8.purge replace p.collector.feeds.PurgeChanges(purgeTs) => p.collector.feeds.IsRecovered()
-		func() { p.waitUntil(func() bool { return p.collector.feeds.PurgeChanges(purgeTs) }) },
 		p.rewriteShardRecord,
 		func() { p.isPurging, p.purgedTs = false, purgeTs },
 	}
@@ -93,8 +95,12 @@ func (p *purger) scanRange(start, end string, visit func(*scan, kv.Entry) bool) 
 	p.scanner.startScan(start, end, p.config.ScanPageInterval, visit, p.startNextStep)
 }
 
+// waitForPins skips the pin of a consumer unless the feed has deleted a later change. Once the feeds are purged, any other
+// such pin keeps only states that were still current at purgeTs (F8).
 func (p *purger) waitForPins() {
-	isEarlier := func(pin *record.SnapshotPin) bool { return pin.SnapshotTs <= p.purgeTs }
+	isEarlier := func(pin *record.SnapshotPin) bool {
+		return pin.SnapshotTs <= p.purgeTs && (pin.FeedId == 0 || p.collector.pins.isBehindFeed(pin))
+	}
 	p.waitUntil(func() bool {
 		return !slices.ContainsFunc(p.shard.storedShard.SnapshotPins, isEarlier) && !slices.ContainsFunc(p.shard.proposedShard.SnapshotPins, isEarlier)
 	})

@@ -146,16 +146,19 @@ func (r *pinRequest) proposeChange() bool {
 	case body.Action == message.SnapshotRequest_END_BARRIER:
 		a.pins.endBarrier(body.SnapshotTs)
 	case hasPin(a.proposedShard, body.SnapshotTs):
+		if !r.requirePinOfFeed(a.proposedShard, body) {
+			return false
+		}
 		a.pins.proposePin(body, findPin(a.proposedShard, body.SnapshotTs).BarrierTimeoutMs) // The next write of the shard record stores the lease.
 	case body.Action == message.SnapshotRequest_RENEW:
 	//mutation:S1.clock false
 	case a.clock.Read() >= body.SnapshotTs: // S1
 		a.countPath(pathPinRefused)
-	case len(a.proposedShard.SnapshotPins) >= maxSnapshotPins:
-		detail := fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied, its lease expires or `jubilee release-snapshot` releases it", maxSnapshotPins)
-		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: detail})
-		return false
 	default:
+		if failure := a.pins.checkPinLimit(body); failure != nil {
+			r.finishWithFailure(failure)
+			return false
+		}
 		a.pins.proposePin(body, body.BarrierTimeoutMs)
 		a.isShardDirty = true
 	}
@@ -166,6 +169,15 @@ func (r *pinRequest) proposeChange() bool {
 func (r *request) requirePin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
 	if !hasPin(shard, snapshotTs) {
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"})
+	}
+	return !r.isEnded
+}
+
+// requirePinOfFeed is requirePin for a pin with the FeedId of body. The pin of a feed keeps only the keys of that feed (F9).
+func (r *request) requirePinOfFeed(shard *record.Shard, body *message.SnapshotRequest) bool {
+	//mutation:F9.pinOwner false 2 of 2
+	if r.requirePin(shard, body.SnapshotTs) && findPin(shard, body.SnapshotTs).FeedId != body.FeedId {
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "another reader has pinned its timestamp"})
 	}
 	return !r.isEnded
 }

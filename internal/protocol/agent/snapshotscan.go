@@ -42,7 +42,7 @@ func (r *snapshotScan) releaseResources() { r.unpinKeys() }
 func (r *snapshotScan) makeProgress() {
 	a, snapshotTs := r.agent, r.body.SnapshotTs
 	//mutation:S5.pinned false 1 of 2
-	if !r.requirePin(a.storedShard, snapshotTs) || r.isScanning {
+	if !r.requirePinOfFeed(a.storedShard, r.body) || r.isScanning {
 		return
 	}
 	if r.phase == snapshotListing {

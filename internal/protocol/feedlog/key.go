@@ -20,9 +20,12 @@ const maxSegmentSpan hlc.Timestamp = 1 << 33
 // segmentKey is the decoded store key of a segment. The segments of a feed are in the order of firstTs.
 type segmentKey struct {
 	feedID, firstTs, epoch, serialNumber, lastTs uint64
-	// offset is approximately the size of all earlier segments of the feed on this shard.
+	// offset is approximately the size of the segments of the feed on this shard, up to the end of this one's last transaction.
+	// Release 0.5.0 has written that of the earlier segments.
 	offset uint64
 }
+
+const segmentKeyBytes = len(SegmentKeyPrefix) + 6*8
 
 func (k segmentKey) formatStoreKey() string {
 	return formatKey(SegmentKeyPrefix, k.feedID, k.firstTs, k.epoch, k.serialNumber, k.lastTs, k.offset)
@@ -40,7 +43,7 @@ func formatKey(prefix string, numbers ...uint64) string {
 func (l *Log) parseSegmentKey(storeKey string) (key segmentKey, isValid bool) {
 	numbers := [...]*uint64{&key.feedID, &key.firstTs, &key.epoch, &key.serialNumber, &key.lastTs, &key.offset}
 	encoded := []byte(storeKey[len(SegmentKeyPrefix):])
-	if len(encoded) != 8*len(numbers) {
+	if len(storeKey) != segmentKeyBytes {
 		l.environment.StopAgent(fmt.Errorf("parse segment key %q: malformed", storeKey))
 		return key, false
 	}

@@ -20,7 +20,8 @@ type Config struct {
 	// TrimInterval is the pause between two passes of F7. IdleTrimInterval replaces it once all feeds are deleted.
 	TrimInterval, IdleTrimInterval time.Duration
 	// PurgeDelay is the time for which consumers can still read the changes that a purge deletes (F8).
-	PurgeDelay time.Duration
+	// BackupPurgeDelay is that of a shard with the feed BackupFeedName.
+	PurgeDelay, BackupPurgeDelay time.Duration
 	// LowSpaceRetention bounds every retention while the store refuses writes.
 	LowSpaceRetention time.Duration
 	// TargetRecordBytes bounds a prepare record or a segment, unless it has only one write.
@@ -33,7 +34,8 @@ type Config struct {
 func NewConfig() Config {
 	return Config{
 		SealDelay: 250 * time.Millisecond, TrimInterval: 5 * time.Second, IdleTrimInterval: 10 * time.Minute,
-		PurgeDelay: 10 * time.Second, LowSpaceRetention: time.Minute, TargetRecordBytes: 128 << 10, MaxScanLimit: 64,
+		PurgeDelay: 10 * time.Second, BackupPurgeDelay: BackupPurgeDelay, LowSpaceRetention: time.Minute,
+		TargetRecordBytes: 128 << 10, MaxScanLimit: 64,
 	}
 }
 
@@ -47,6 +49,8 @@ type Environment interface {
 	// TrackAttempt returns the Attempt of encoded, and later passes its outcome to Log.ResolveAttempt.
 	TrackAttempt(encoded *record.AttemptRef) *Attempt
 	ScheduleAfter(delay time.Duration, callback func())
+	// GetServiceTime returns the time for which the agent has run. No wrong clock makes it longer (F7).
+	GetServiceTime() time.Duration
 	// ReplaceRecord writes a record that no other agent writes. isBulk selects the queue of large records, which
 	// delays other writes by at most one batch.
 	ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version))
@@ -80,6 +84,7 @@ type Log struct {
 	prepareRecords
 	sealer
 	trimmer
+	purger
 }
 
 // New returns a Log that Start starts.
@@ -91,6 +96,7 @@ func New(config Config, environment Environment, clock *hlc.Clock) *Log {
 func (l *Log) Start() {
 	shard := l.environment.GetStoredShard()
 	l.epoch, l.stored, l.proposed = shard.Epoch, shard.FeedState, shard.FeedState
+	l.resumeServiceTime()
 	l.isRecovered = l.stored == nil
 	if !l.isRecovered {
 		l.recoverEntries()
@@ -134,6 +140,7 @@ func (l *Log) ProposeCatalog(catalog *record.FeedCatalog) {
 }
 
 func (l *Log) proposeState(state *record.FeedState, isUrgent bool) {
+	state.ServiceTimeMs, state.ServiceTimeEpoch = uint64(l.getServiceTime().Milliseconds()), l.serviceTimeEpoch
 	l.proposed = state
 	l.environment.ProposeState(state, isUrgent)
 }
@@ -172,6 +179,12 @@ func findFeed(state *record.FeedState, feedID uint64) (*record.Feed, *record.Fee
 func (l *Log) FindFeed(feedID uint64) *record.Feed {
 	feed, _ := findFeed(l.stored, feedID)
 	return feed
+}
+
+// HasChangesAfter reports whether a consumer can still read feedID from timestamp on.
+func (l *Log) HasChangesAfter(feedID uint64, timestamp hlc.Timestamp) bool {
+	_, log := findFeed(l.stored, feedID)
+	return log != nil && !log.IsIncomplete && log.TrimmedTs <= timestamp
 }
 
 func (l *Log) findOldestUnfinished() *entry {

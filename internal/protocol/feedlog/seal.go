@@ -76,13 +76,47 @@ func (l *Log) finishSeal(sealed []*entry) {
 	l.scheduleSeal()
 }
 
+// segment is an unwritten segment. sources has the prepare record of each change.
+type segment struct {
+	block   record.ChangeBlock
+	sources []*prepareRecord
+	// endOffset is the feed's EndOffset after it.
+	endOffset uint64
+}
+
 // writeSegments calls done once for each segment that it adds to segmentCount.
 func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
-	changes, block, sizeBytes := make([]record.Change, len(sealed)), &record.ChangeBlock{}, 0
-	var sources []*prepareRecord
+	segments, serviceTimeMs := l.buildSegments(feed.KeyPrefix, sealed), uint64(l.getServiceTime().Milliseconds())
+	_, log := findFeed(l.proposed, feed.Id)
+	endOffset := log.GetEndOffset()
+	for _, s := range segments {
+		s.block.ServiceTimeMs = serviceTimeMs
+		endOffset += uint64(segmentKeyBytes + 1 + s.block.SizeVT())
+		s.endOffset = endOffset
+	}
+	for index, s := range segments {
+		last := index // No part of a transaction counts as later than another (F7).
+		//mutation:F7.ownSize false 1 of 2
+		for last+1 < len(segments) && segments[last+1].block.Changes[0].Timestamp == getLastTs(&s.block) {
+			last++
+		}
+		l.recordCount++
+		key := segmentKey{feed.Id, s.block.Changes[0].Timestamp, l.epoch, l.recordCount, getLastTs(&s.block), segments[last].endOffset}
+		l.writeSegment(key, s, done)
+	}
+	if len(segments) > 0 {
+		l.proposeLog(feed.Id, false, func(log *record.FeedLog) { log.EndOffset = endOffset })
+	}
+}
+
+// buildSegments divides the writes of sealed under keyPrefix.
+func (l *Log) buildSegments(keyPrefix string, sealed []*entry) (segments []*segment) {
+	changes := make([]record.Change, len(sealed))
+	var current *segment
+	sizeBytes := 0
 	for index, e := range sealed {
 		change := &changes[index]
-		change.Timestamp, change.Writes = e.commitTs, selectWrites(e.change.Writes, feed.KeyPrefix)
+		change.Timestamp, change.Writes = e.commitTs, selectWrites(e.change.Writes, keyPrefix)
 		if len(change.Writes) == 0 {
 			continue
 		}
@@ -90,15 +124,14 @@ func (l *Log) writeSegments(feed *record.Feed, sealed []*entry, done func()) {
 		//mutation:A5.nonce replace record.Attempt{ID: e.change.Attempt.Decode().ID}.Encode() => e.change.Attempt
 		change.Attempt = record.Attempt{ID: e.change.Attempt.Decode().ID}.Encode()
 		//mutation:F4.span false 2 of 3
-		if sizeBytes > 0 && (e.commitTs-block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes+e.sizeBytes > l.config.TargetRecordBytes) {
-			l.writeSegment(feed.Id, block, sources, done)
-			block.Changes, sources, sizeBytes = block.Changes[:0], sources[:0], 0
+		if current == nil || e.commitTs-current.block.Changes[0].Timestamp > maxSegmentSpan || sizeBytes+e.sizeBytes > l.config.TargetRecordBytes {
+			current, sizeBytes = &segment{}, 0
+			segments = append(segments, current)
 		}
-		block.Changes, sources, sizeBytes = append(block.Changes, change), append(sources, e.container), sizeBytes+e.sizeBytes
+		current.block.Changes, current.sources = append(current.block.Changes, change), append(current.sources, e.container)
+		sizeBytes += e.sizeBytes
 	}
-	if sizeBytes > 0 {
-		l.writeSegment(feed.Id, block, sources, done)
-	}
+	return segments
 }
 
 func selectWrites(writes []*record.KeyWrite, keyPrefix string) []*record.KeyWrite {
@@ -109,16 +142,11 @@ func selectWrites(writes []*record.KeyWrite, keyPrefix string) []*record.KeyWrit
 	return slices.DeleteFunc(slices.Clone(writes), isOutside)
 }
 
-func (l *Log) writeSegment(feedID uint64, block *record.ChangeBlock, sources []*prepareRecord, done func()) {
-	_, log := findFeed(l.proposed, feedID)
-	l.recordCount++
-	storeKey := segmentKey{feedID, block.Changes[0].Timestamp, l.epoch, l.recordCount, getLastTs(block), log.GetEndOffset()}.formatStoreKey()
-	sizeBytes := block.SizeVT()
-	l.proposeLog(feedID, false, func(log *record.FeedLog) { log.EndOffset += uint64(len(storeKey) + 1 + sizeBytes) })
-	sourceKeys := l.listSourceKeys(sources, sizeBytes)
+func (l *Log) writeSegment(key segmentKey, s *segment, done func()) {
+	sourceKeys := l.listSourceKeys(s.sources, s.block.SizeVT())
 	l.segmentCount++
 	//mutation:F4.durable before l.environment.ScheduleAfter(0, done); done = func() {}
-	l.environment.CreateRecord(storeKey, block, sourceKeys, l.isBulk, done) // The key is unique, so after a mismatch a duplicate has applied.
+	l.environment.CreateRecord(key.formatStoreKey(), &s.block, sourceKeys, l.isBulk, done) // The key is unique, so after a mismatch a duplicate has applied.
 }
 
 // listSourceKeys returns the distinct keys of the prepare records from which the latest segment is copied. It returns

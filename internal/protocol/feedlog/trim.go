@@ -1,6 +1,7 @@
 package feedlog
 
 import (
+	"cmp"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -16,24 +17,23 @@ type trimmer struct {
 	// isTrimRequested makes the next pass follow the current one at once.
 	isTrimRequested bool
 	isLowOnSpace    bool
-	// purgeTs is that of the latest purge. No record has a change at or below purgedTs (F8).
-	purgeTs, purgedTs hlc.Timestamp
-	// passPurgeTs is the purgeTs that the current pass completes, or 0.
-	passPurgeTs hlc.Timestamp
+	// The service time of the shard is serviceTimeOffset plus that of the agent. It counts from the start of serviceTimeEpoch.
+	serviceTimeOffset time.Duration
+	serviceTimeEpoch  uint64
 }
 
 // SetLowOnSpace selects LowSpaceRetention.
 func (l *Log) SetLowOnSpace(isLow bool) { l.isLowOnSpace = isLow }
 
-// PurgeChanges implements F8, and reports whether no record has a change at or below purgeTs any more.
-func (l *Log) PurgeChanges(purgeTs hlc.Timestamp) bool {
-	if purgeTs > l.purgeTs && l.stored != nil {
-		l.purgeTs = purgeTs
-		if l.isRecovered {
-			l.scheduleTrim(0)
-		}
-	}
-	return l.stored == nil || l.purgedTs >= purgeTs
+// resumeServiceTime continues the stored service time. If an agent of release 0.5.0 has dropped that, it starts again at 0.
+func (l *Log) resumeServiceTime() {
+	//mutation:F7.resumeServiceTime replace l.stored.GetServiceTimeMs() => 0
+	l.serviceTimeOffset = time.Duration(l.stored.GetServiceTimeMs())*time.Millisecond - l.environment.GetServiceTime()
+	l.serviceTimeEpoch = cmp.Or(l.stored.GetServiceTimeEpoch(), l.epoch)
+}
+
+func (l *Log) getServiceTime() time.Duration {
+	return max(l.serviceTimeOffset+l.environment.GetServiceTime(), 0)
 }
 
 func (l *Log) scheduleTrim(delay time.Duration) {
@@ -54,25 +54,11 @@ func (l *Log) startTrim() {
 	l.isTrimming, l.isTrimRequested, l.passPurgeTs = true, false, 0
 	l.trimCount++
 	l.proposeLoggedTs()
+	l.addClockSample()
 	if l.canPurge() {
 		l.passPurgeTs = l.purgeTs
 	}
 	l.collectPrepareRecords(func() { l.trimSegments(SegmentKeyPrefix, 1) })
-}
-
-// canPurge reports whether no change at or below purgeTs is in a prepare record, or can still be added to a segment.
-func (l *Log) canPurge() bool {
-	hasConsumerTime := !l.IsLogging() || hlc.SubtractTimestamps(l.clock.Read(), l.purgeTs) >= l.config.PurgeDelay
-	if l.purgeTs <= l.purgedTs || l.stored.LoggedTs < l.purgeTs || !hasConsumerTime {
-		return false
-	}
-	for _, candidate := range l.recordsByKey { // The order has no effect.
-		//mutation:F8.prepareRecords false
-		if candidate.firstTs <= l.purgeTs {
-			return false
-		}
-	}
-	return true
 }
 
 func (l *Log) finishTrim() {
@@ -96,7 +82,7 @@ func (l *Log) trimSegments(start string, limit int) {
 			if !isValid {
 				return
 			}
-			if !l.isSegmentExpired(key) {
+			if !l.isSegmentExpired(key, stored) {
 				l.deleteSegments(page.Entries[:index], func() {
 					l.trimSegments(formatKey(SegmentKeyPrefix, key.feedID, hlc.Infinity), 1)
 				})
@@ -105,7 +91,7 @@ func (l *Log) trimSegments(start string, limit int) {
 			l.proposeLog(key.feedID, true, func(log *record.FeedLog) {
 				//mutation:F7.trimmedTs replace key.lastTs => key.firstTs
 				log.TrimmedTs = max(log.TrimmedTs, key.lastTs)
-				log.StartOffset = max(log.StartOffset, key.offset+uint64(len(stored.Key)+len(stored.Value)))
+				log.StartOffset = max(log.StartOffset, key.offset)
 			})
 		}
 		l.deleteSegments(page.Entries, func() {
@@ -118,7 +104,7 @@ func (l *Log) trimSegments(start string, limit int) {
 	})
 }
 
-func (l *Log) isSegmentExpired(key segmentKey) bool {
+func (l *Log) isSegmentExpired(key segmentKey, stored kv.Entry) bool {
 	feed, log := findFeed(l.stored, key.feedID)
 	//mutation:F7.laterSegment false
 	if key.epoch > l.epoch { // Its feed may be unknown to this deposed agent.
@@ -134,7 +120,25 @@ func (l *Log) isSegmentExpired(key segmentKey) bool {
 		retention = min(retention, l.config.LowSpaceRetention)
 	}
 	laterBytes := max(log.EndOffset, key.offset) - key.offset
-	return hlc.SubtractTimestamps(l.clock.Read(), key.lastTs) > retention || laterBytes > feed.MaxShardBytes
+	if laterBytes >= feed.MaxShardBytes {
+		return true
+	}
+	// The logical clock is never behind the service time, and needs no decoding.
+	//mutation:F7.serviceTime true 2 of 2
+	return hlc.SubtractTimestamps(l.clock.Read(), key.lastTs) > retention && l.getSegmentAge(key, stored) > retention
+}
+
+// getSegmentAge returns the service time since stored was written, or less.
+func (l *Log) getSegmentAge(key segmentKey, stored kv.Entry) time.Duration {
+	//mutation:F7.serviceTimeEpoch false
+	if key.epoch < l.serviceTimeEpoch {
+		return l.getServiceTime()
+	}
+	block := l.decodeBlock(stored)
+	if block == nil {
+		return 0
+	}
+	return l.getServiceTime() - time.Duration(block.ServiceTimeMs)*time.Millisecond
 }
 
 // deleteSegments first waits until the shard record has every proposed trimmedTs.

@@ -28,6 +28,7 @@ import (
 	"jubilee.example/jubilee/internal/server/authorizer"
 	"jubilee.example/jubilee/internal/server/gossip"
 	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/kv"
 )
 
 // ErrInvalidConfig marks the errors of Start that the configuration or the credentials cause.
@@ -221,6 +222,9 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
 			agentConfig.VersionGate = n.transport.GetVersionGate()
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
+			if reporter, isReporter := config.External.Store.(kv.SpaceReporter); isReporter {
+				agentConfig.IsStoreFull = func() bool { return reporter.GetWriteRefusal(agentConfig.Shard) != nil }
+			}
 			return agent.New(agentConfig, environment)
 		},
 		HoldTimeout:   holdTimeout,
