@@ -70,11 +70,6 @@ func (a *archive) startChain(name string, position ...int) blockChain {
 	return blockChain{checksum: sha256.Sum256(seed), isCompressed: true}
 }
 
-// createEmptyObject succeeds if name exists.
-func (a *archive) createEmptyObject(ctx context.Context, name string) error {
-	return ignoreExisting(a.store.CreateObject(ctx, name, func(io.Writer) error { return nil }))
-}
-
 // parseNumberedName returns the number of a name that has only that and suffix.
 func parseNumberedName(name, suffix string) (number int, isValid bool) {
 	_, err := fmt.Sscanf(name, numberFormat, &number)

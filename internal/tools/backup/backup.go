@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,61 +54,109 @@ func (c *Cluster) WriteBackup(ctx context.Context, location string, shards Shard
 		return WriteResult{}, err
 	}
 	w := &backupWriter{c.newSnapshotReader("backup", options), store, make([]bool, c.shardCount)}
-	selected, hasShardFile := shards.listShards(), func(shard int) bool { return w.getFiles().hasShardFile(ctx, shard) }
+	w.isCopied = func(shard int) bool { return w.getFiles().hasShardFile(ctx, shard) }
+	selected := shards.listShards()
 	switch {
 	case options.Resume:
-		w.isCopied = hasShardFile
 		err = w.resumeBackup(ctx, selected)
-	case len(selected) < c.shardCount: // Other processes may use the snapshot, so it cannot be replaced.
-		w.isCopied = hasShardFile
+	case len(selected) < c.shardCount: // Other processes will use the snapshot, so it cannot be replaced.
 		err = w.startBackup(ctx, selected)
 	default:
-		err = w.repeatAfterLoss(func() error {
-			err := w.startBackup(ctx, selected)
-			if errors.Is(err, ErrSnapshotLost) {
-				w.removeFiles(ctx)
-			}
-			return err
-		})
+		err = w.repeatAfterLoss(func() error { return w.writeAllShards(ctx) }, func() bool { return w.discardBackup(ctx) })
 	}
 	result := WriteResult{Result: w.meter.finishRun(), Snapshot: w.snapshot}
 	if err != nil {
 		return result, classifyOutputError(err)
 	}
 	missingShards, err := w.getFiles().listMissingShards(ctx, listShards(0, c.shardCount))
-	if result.MissingShardCount = len(missingShards); err == nil && len(missingShards) == 0 {
+	result.MissingShardCount = len(missingShards)
+	switch index := slices.IndexFunc(missingShards, func(shard int) bool { return shards.First <= shard && shard <= shards.Last }); {
+	case err != nil:
+	case index >= 0:
+		return result, fmt.Errorf("%s was stored, but its directory no longer lists it", store.GetLocation(w.getFiles().getName(missingShards[index])))
+	case len(missingShards) > 0:
+		err = w.checkManifest(ctx)
+	default:
 		err = w.completeBackup(ctx)
 	}
 	return result, markInterrupted(err)
 }
 
-func (w *backupWriter) getFiles() shardFiles { return shardFiles{store: w.store, snapshot: w.snapshot} }
+func (w *backupWriter) getFiles() shardFiles {
+	return shardFiles{store: guardedStore{w.store, w.checkManifest}, snapshot: w.snapshot}
+}
 
-// completeBackup verifies the shard files of other runs, which may have been copied between hosts, and publishes the manifest.
+// checkManifest requires that the location holds the backup of w.snapshot, complete or not. The complete manifest is
+// created before the incomplete one is deleted, so it is read second.
+func (w *backupWriter) checkManifest(ctx context.Context) error {
+	err := w.checkManifestObject(ctx, incompleteManifestName)
+	if errors.Is(err, objectstore.ErrReplaced) {
+		return w.checkManifestObject(ctx, manifestName)
+	}
+	return err
+}
+
+func (w *backupWriter) checkManifestObject(ctx context.Context, name string) error {
+	var stored Snapshot
+	err := readJSONObject(ctx, w.store, name, &stored)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !stored.isEqual(w.snapshot) {
+		return fmt.Errorf("%w the backup in %s", objectstore.ErrReplaced, w.store.GetLocation(""))
+	}
+	return err
+}
+
+// completeBackup publishes the manifest. It first verifies the ends of this run's files, and all of those of other runs,
+// which may have been copied between hosts.
 func (w *backupWriter) completeBackup(ctx context.Context) error {
-	otherShards := slices.DeleteFunc(listShards(0, w.shardCount), func(shard int) bool { return w.isWritten[shard] })
-	err := visitShards(ctx, otherShards, w.options.Concurrency, func(ctx context.Context, shard int) error {
-		return w.getFiles().visitBlocks(ctx, shard, func(*record.ItemBlock, int64) error { return nil })
+	files := w.getFiles()
+	err := visitShards(ctx, listShards(0, w.shardCount), w.options.Concurrency, func(ctx context.Context, shard int) error {
+		if w.isWritten[shard] {
+			return files.checkShardEnds(ctx, shard)
+		}
+		return files.visitBlocks(ctx, shard, func(*record.ItemBlock, int64) error { return nil })
 	})
 	if err != nil {
-		return fmt.Errorf("verify the shard files of other runs: %w", err)
+		return cmp.Or(w.checkManifest(ctx), fmt.Errorf("verify the shard files: %w", err))
 	}
-	for deadline := time.Now().Add(w.options.Timeout); ; {
-		err = ignoreExisting(createJSONObject(ctx, w.store, manifestName, w.snapshot))
-		if !errors.Is(err, objectstore.ErrLocked) || time.Now().After(deadline) || wait.ForDuration(ctx, retryDelay) != nil {
-			break
-		}
+	err = w.repeatWhileLocked(ctx, func() error { return ignoreExisting(createJSONObject(ctx, files.store, manifestName, w.snapshot)) })
+	if err == nil {
+		err = w.checkManifestObject(ctx, manifestName)
 	}
 	if err != nil {
 		return err
 	}
-	return w.store.DeleteObjects(ctx, incompleteManifestName)
+	return errors.Join(w.store.DeleteObjects(ctx, incompleteManifestName), w.store.DeleteObjects(ctx, resumptionMarkerName))
+}
+
+func (w *backupWriter) repeatWhileLocked(ctx context.Context, create func() error) error {
+	for deadline := time.Now().Add(w.options.Timeout); ; {
+		err := create()
+		if !errors.Is(err, objectstore.ErrLocked) || time.Now().After(deadline) || wait.ForDuration(ctx, retryDelay) != nil {
+			return err
+		}
+	}
+}
+
+func (w *backupWriter) writeAllShards(ctx context.Context) error {
+	clear(w.isWritten)
+	err := w.startBackup(ctx, listShards(0, w.shardCount))
+	if !errors.Is(err, ErrInterrupted) && !errors.Is(err, objectstore.ErrReplaced) || ctx.Err() != nil {
+		return err
+	}
+	if manifestErr := w.checkManifest(ctx); errors.Is(manifestErr, objectstore.ErrReplaced) { // No run can resume this one.
+		w.releaseSnapshot(ctx)
+		return manifestErr
+	}
+	return err
 }
 
 // startBackup creates the manifest first, which only one process can do.
 func (w *backupWriter) startBackup(ctx context.Context, shards []int) error {
 	if err := w.checkEmptyDirectory(ctx); err != nil {
 		return err
+	}
+	if err := objectstore.CheckListing(ctx, w.store); err != nil {
+		return markInvalidInput(err)
 	}
 	isPinned := false
 	err := w.store.CreateObject(ctx, incompleteManifestName, func(output io.Writer) error {
@@ -165,6 +214,13 @@ func (w *backupWriter) resumeBackup(ctx context.Context, shards []int) error {
 	if err := w.adoptSnapshot(snapshot, w.store.GetLocation(incompleteManifestName)); err != nil {
 		return err
 	}
+	err := w.repeatWhileLocked(ctx, func() error { return createEmptyObject(ctx, w.getFiles().store, resumptionMarkerName) })
+	if err == nil {
+		err = w.checkManifest(ctx) // See discardBackup.
+	}
+	if err != nil {
+		return err
+	}
 	missingShards, err := w.getFiles().listMissingShards(ctx, shards)
 	if err == nil {
 		err = w.copyShards(ctx, missingShards, w.writeShardFile)
@@ -177,10 +233,28 @@ func (w *backupWriter) writeShardFile(ctx context.Context, shard int) (err error
 	return err
 }
 
-// removeFiles deletes what this run has written. The next start reports a file that remains.
-func (w *backupWriter) removeFiles(ctx context.Context) {
-	_ = visitShards(ctx, listShards(0, w.shardCount), w.options.Concurrency, func(ctx context.Context, shard int) error {
-		return w.store.DeleteObjects(ctx, w.getFiles().getName(shard))
-	})
-	_ = w.store.DeleteObjects(ctx, incompleteManifestName)
+// discardBackup deletes what this run has written, and releases its snapshot, unless another process has resumed the
+// backup, and so may complete it. That process creates its marker before it reads the manifest, and this one deletes
+// the manifest before it looks for the marker, so at most one of them continues.
+func (w *backupWriter) discardBackup(ctx context.Context) (isDiscarded bool) {
+	isAbsent := func(name string) bool {
+		_, err := w.store.GetSize(ctx, name)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	isExclusive := func() bool { return isAbsent(resumptionMarkerName) && isAbsent(manifestName) }
+	if !isExclusive() || w.checkManifestObject(ctx, incompleteManifestName) != nil ||
+		w.store.DeleteObjects(ctx, incompleteManifestName) != nil || !isExclusive() {
+		return false
+	}
+	w.releaseSnapshot(ctx)
+	files := w.getFiles()
+	return visitShards(ctx, listShards(0, w.shardCount), w.options.Concurrency, func(ctx context.Context, shard int) error {
+		if isAbsent(files.getName(shard)) {
+			return nil
+		}
+		if err := files.checkShardEnds(ctx, shard); err != nil { // The location may have a later backup by now.
+			return err
+		}
+		return w.store.DeleteObjects(ctx, files.getName(shard))
+	}) == nil
 }

@@ -114,6 +114,9 @@ func (b *ContinuousBackup) waitForManifest(ctx context.Context, store objectstor
 
 // createManifest is the only step that creates a feed. So the backup never continues with a cluster that was created again (B3).
 func (b *ContinuousBackup) createManifest(ctx context.Context, store objectstore.Store) error {
+	if err := objectstore.CheckListing(ctx, store); err != nil {
+		return markInvalidInput(err)
+	}
 	return ignoreExisting(store.CreateObject(ctx, continuousManifestName, func(output io.Writer) error {
 		if err := b.options.CreateFeed(ctx); err != nil && !errors.Is(err, feed.ErrExists) {
 			return err
@@ -223,7 +226,7 @@ func (b *ContinuousBackup) storeLogOrGap(ctx context.Context, shards ShardRange,
 		}
 		b.options.Logger.Warn("the next restore point needs a new base", "interval", current.number, "error", err)
 	}
-	return b.createEmptyObject(ctx, directory+logName{shards, true}.formatName())
+	return createEmptyObject(ctx, b.store, directory+logName{shards, true}.formatName())
 }
 
 // copyBases copies the own shards of the latest base, until that has an outcome.

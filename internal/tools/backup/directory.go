@@ -15,6 +15,8 @@ import (
 const (
 	manifestName           = "backup.json"
 	incompleteManifestName = "incomplete.json"
+	// resumptionMarkerName is an empty object beside an incomplete manifest that a second process has adopted.
+	resumptionMarkerName = "incomplete.resumed"
 )
 
 // Directory is one state that a backup has: that of a full backup, or a restore point of a continuous one.

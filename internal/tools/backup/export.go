@@ -77,7 +77,7 @@ func (c *Cluster) ExportToFile(ctx context.Context, path string, options Snapsho
 	case mayExist(path + checkpointSuffix):
 		err = fmt.Errorf("%w: %s belongs to an incomplete export; continue it with --resume, or delete it", ErrInvalidInput, path+checkpointSuffix)
 	default:
-		err = e.repeatAfterLoss(func() error { return e.writeFile(ctx, path, 0, e.startSnapshot) })
+		err = e.repeatAfterLoss(func() error { return e.writeFile(ctx, path, 0, e.startSnapshot) }, nil)
 	}
 	return e.meter.finishRun(), err
 }
@@ -142,11 +142,16 @@ func (e *exporter) writeFile(ctx context.Context, path string, offset int64, pre
 	defer e.file.Release()
 	e.output = e.file
 	if err := prepare(ctx); err != nil {
-		return errors.Join(err, os.Remove(e.file.Name()))
+		return errors.Join(err, e.file.Remove())
 	}
-	switch err := e.copyRemainingShards(ctx); {
+	err = e.copyRemainingShards(ctx)
+	if nameErr := e.file.CheckName(); errors.Is(nameErr, objectstore.ErrReplaced) { // No run can resume this one.
+		e.releaseSnapshot(ctx)
+		return errors.Join(nameErr, e.removeCheckpoint())
+	}
+	switch {
 	case errors.Is(err, ErrSnapshotLost):
-		return errors.Join(err, os.Remove(path+checkpointSuffix), os.Remove(e.file.Name()))
+		return errors.Join(err, e.removeCheckpoint(), e.file.Remove())
 	case err != nil:
 		return markInterrupted(err)
 	case mayExist(path):
@@ -155,7 +160,20 @@ func (e *exporter) writeFile(ctx context.Context, path string, offset int64, pre
 	if err := e.file.Publish(); err != nil {
 		return err
 	}
-	return os.Remove(path + checkpointSuffix)
+	return e.removeCheckpoint()
+}
+
+// removeCheckpoint leaves the checkpoint of another export alone.
+func (e *exporter) removeCheckpoint() error {
+	var stored checkpoint
+	path := e.file.FinalPath + checkpointSuffix
+	switch err := readJSONFile(path, &stored); {
+	case errors.Is(err, fs.ErrNotExist) || err == nil && !stored.Snapshot.isEqual(e.snapshot):
+		return nil
+	case err != nil:
+		return err
+	}
+	return os.Remove(path)
 }
 
 func (e *exporter) copyRemainingShards(ctx context.Context) error {
@@ -222,6 +240,9 @@ func (e *exporter) saveCheckpoint() error {
 		return nil
 	}
 	if err := e.file.Sync(); err != nil {
+		return err
+	}
+	if err := e.file.CheckName(); err != nil {
 		return err
 	}
 	e.checkpointTime, e.savedShardCount = time.Now(), len(e.position.StartAfter)

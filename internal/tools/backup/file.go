@@ -69,6 +69,11 @@ func createJSONObject(ctx context.Context, store objectstore.Store, name string,
 	return store.CreateObject(ctx, name, func(output io.Writer) error { return json.NewEncoder(output).Encode(value) })
 }
 
+// createEmptyObject succeeds if name exists.
+func createEmptyObject(ctx context.Context, store objectstore.Store, name string) error {
+	return ignoreExisting(store.CreateObject(ctx, name, func(io.Writer) error { return nil }))
+}
+
 func readJSONObject(ctx context.Context, store objectstore.Store, name string, value any) error {
 	content, err := readObjectRange(ctx, store, name, 0, maxJSONBytes)
 	if err != nil {
@@ -115,4 +120,23 @@ func createUnlinkedFile() (*os.File, error) {
 func mayExist(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// guardedStore creates an object only while checkOwner succeeds, which detects a location that no longer holds the
+// backup of this process.
+type guardedStore struct {
+	objectstore.Store
+	checkOwner func(context.Context) error
+}
+
+func (s guardedStore) CreateObject(ctx context.Context, name string, write func(io.Writer) error) error {
+	if err := s.checkOwner(ctx); err != nil {
+		return err
+	}
+	return s.Store.CreateObject(ctx, name, func(output io.Writer) error {
+		if err := write(output); err != nil {
+			return err
+		}
+		return s.checkOwner(ctx)
+	})
 }

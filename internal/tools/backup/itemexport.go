@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -108,7 +107,7 @@ func (e ItemExport) WriteFile(ctx context.Context, path string) (Result, error) 
 		err = newExistsError(path)
 	}
 	if err != nil {
-		return result, errors.Join(err, os.Remove(file.Name()))
+		return result, errors.Join(err, file.Remove())
 	}
 	return result, file.Publish()
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 const (
@@ -29,10 +30,10 @@ var ErrInvalidInput = errors.New("invalid input")
 // ErrInterrupted matches an error after which Options.Resume can continue the run.
 var ErrInterrupted = errors.New("incomplete")
 
-// markInterrupted makes a non-nil err match ErrInterrupted.
+// markInterrupted makes a non-nil err match ErrInterrupted, unless the output is gone.
 func markInterrupted(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, objectstore.ErrReplaced) {
+		return err
 	}
 	return fmt.Errorf("%w: %w", ErrInterrupted, err)
 }

@@ -167,7 +167,7 @@ func (p *publisher) publishPoint(ctx context.Context, number int) error {
 	if err != nil {
 		return err
 	}
-	if err := p.createEmptyObject(ctx, pointsDirectory+point{number, p.base.number, m.AdvanceTime}.getName()); err != nil {
+	if err := createEmptyObject(ctx, p.store, pointsDirectory+point{number, p.base.number, m.AdvanceTime}.getName()); err != nil {
 		return err
 	}
 	p.latestPointTimeMs.Store(m.Time.UnixMilli())
@@ -251,7 +251,7 @@ func (p *publisher) createBarrier(ctx context.Context, m *mark, isBase bool) (er
 		return err
 	}
 	if err = p.createMark(ctx, m, idBlocks); err == nil && isBase {
-		p.nextBase, err = m, p.createEmptyObject(ctx, getBaseName(m.number, baseStartSuffix))
+		p.nextBase, err = m, createEmptyObject(ctx, p.store, getBaseName(m.number, baseStartSuffix))
 	}
 	if err != nil && isBase {
 		reader.releaseSnapshot(ctx)

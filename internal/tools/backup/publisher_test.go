@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
-	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -83,7 +82,7 @@ func (s *backupSteps) addGap() {
 	s.commitWrites(jubilee.AddCounter("gaps", "n", 1))
 	s.addMark()
 	name := getIntervalDirectory(s.publisher.markCount) + logName{s.follower.shards, true}.formatName()
-	require.NoError(s.t, s.leader.createEmptyObject(s.t.Context(), name))
+	require.NoError(s.t, createEmptyObject(s.t.Context(), s.leader.store, name))
 	s.copyLastInterval(s.leader)
 }
 
@@ -109,12 +108,6 @@ func (s *backupSteps) requirePoints(expected ...string) {
 		require.NoError(s.t, err)
 	}
 	require.Equal(s.t, expected, actual)
-}
-
-func (s *backupSteps) requireNoPin() {
-	highest, err := s.callAllShards(s.t.Context(), testTimeout, 0, &message.SnapshotRequest{})
-	require.NoError(s.t, err)
-	require.Empty(s.t, highest.Pins)
 }
 
 func TestPointWaitsForEveryShard(t *testing.T) {

@@ -89,7 +89,7 @@ func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 				return nil
 			})
 		})
-	})
+	}, nil)
 	if err != nil { // The items come first, so that nobody deletes the feeds of a cluster in use.
 		return err
 	}

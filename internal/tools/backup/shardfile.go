@@ -81,7 +81,7 @@ func (f shardFiles) writeShardFile(ctx context.Context, reader *snapshotReader, 
 		}
 		return chain.writeBlock(output, nil)
 	})
-	if errors.Is(err, ErrSnapshotLost) && f.hasShardFile(ctx, shard) { // That process has released the shard.
+	if (errors.Is(err, ErrSnapshotLost) || errors.Is(err, objectstore.ErrReplaced)) && f.hasShardFile(ctx, shard) { // That process came first.
 		return false, nil
 	}
 	return err == nil, ignoreExisting(err)

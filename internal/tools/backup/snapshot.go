@@ -46,6 +46,10 @@ type Snapshot struct {
 	Time      time.Time     `json:"time"`
 }
 
+func (s Snapshot) isEqual(other Snapshot) bool {
+	return s.getFirstChecksum(0) == other.getFirstChecksum(0)
+}
+
 // snapshotReader reads the snapshots of one run.
 type snapshotReader struct {
 	*Cluster
@@ -201,12 +205,12 @@ func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(
 	}
 }
 
-// repeatAfterLoss calls run until it does not lose its snapshot, at most maxSnapshotCount times. A
-// run that loses its snapshot removes its output.
-func (r *snapshotReader) repeatAfterLoss(run func() error) error {
+// repeatAfterLoss calls run until it does not lose its snapshot, at most maxSnapshotCount times. After a loss,
+// discardOutput must succeed, unless it is nil because run leaves no output.
+func (r *snapshotReader) repeatAfterLoss(run func() error, discardOutput func() bool) error {
 	for count := 1; ; count++ {
 		err := run()
-		if !errors.Is(err, ErrSnapshotLost) || count == maxSnapshotCount {
+		if !errors.Is(err, ErrSnapshotLost) || discardOutput != nil && !discardOutput() || count == maxSnapshotCount {
 			return err
 		}
 		r.options.Logger.Warn("starting again with a new snapshot", "error", err)

@@ -36,7 +36,7 @@ func (s directoryStore) CreateObject(_ context.Context, name string, write func(
 		err = checkAbsent(path) // The lock excludes only the writers that use this package.
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, file.Remove())
 	}
 	return file.Publish()
 }

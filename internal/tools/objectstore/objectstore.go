@@ -5,10 +5,13 @@ package objectstore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +23,8 @@ var (
 	ErrRequestFailed = errors.New("request failed")
 	// ErrLocked means that another process is writing the file.
 	ErrLocked = errors.New("another process is writing")
+	// ErrReplaced means that an unfinished output is no longer the one that this process has started.
+	ErrReplaced = errors.New("another process has deleted or replaced")
 )
 
 // Store is safe for concurrent use. An absent object causes an error that matches fs.ErrNotExist.
@@ -51,8 +56,8 @@ func Open(ctx context.Context, location string) (Store, error) {
 	if !IsURL(location) {
 		return directoryStore(location), nil
 	}
-	scheme, path, _ := strings.Cut(location, "://")
-	bucket, prefix, _ := strings.Cut(path, "/")
+	scheme, rest, _ := strings.Cut(location, "://")
+	bucket, prefix, _ := strings.Cut(rest, "/")
 	if !strings.EqualFold(scheme, "s3") || !bucketPattern.MatchString(bucket) {
 		return nil, fmt.Errorf("the URL with the scheme %q does not have the form s3://BUCKET/PREFIX, without credentials or a port", scheme)
 	}
@@ -67,4 +72,23 @@ func OpenParent(ctx context.Context, url string) (store Store, name string, err 
 	}
 	store, err = Open(ctx, url[:separator])
 	return store, name, err
+}
+
+// CheckListing fails if store does not list the objects that it stores. Some S3 servers normalize the key of an object as
+// a path, but not the prefix of a listing. So for a prefix that this would change, it creates and deletes a test object.
+func CheckListing(ctx context.Context, store Store) error {
+	bucket, isBucket := store.(*bucketStore)
+	if !isBucket || path.Clean("/"+bucket.prefix+"name") == "/"+bucket.prefix+"name" && !strings.Contains(bucket.prefix, `\`) {
+		return nil
+	}
+	name := rand.Text() + PartialSuffix
+	if err := store.CreateObject(ctx, name, func(io.Writer) error { return nil }); err != nil {
+		return err
+	}
+	names, err := store.ListDirectory(ctx, "")
+	if err == nil && !slices.Contains(names, name) {
+		err = fmt.Errorf("the server does not list the objects that it stores under %s; "+
+			`use a prefix without "//", "/./", "/../" and backslashes`, store.GetLocation(""))
+	}
+	return errors.Join(err, store.DeleteObjects(ctx, name))
 }

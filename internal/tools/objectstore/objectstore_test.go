@@ -135,6 +135,13 @@ func TestBucketStore(t *testing.T) {
 	checkStoreContract(t, openStore(t, server.URL+"/healthy/"))
 	checkConcurrentCreation(t, openStore(t, server.URL), 1) // SeaweedFS delays each loser by seconds.
 
+	t.Run("a prefix that the server normalizes is refused", func(t *testing.T) {
+		require.NoError(t, CheckListing(t.Context(), openStore(t, server.URL+"/prod/monday/")))
+		require.ErrorContains(t, CheckListing(t.Context(), openStore(t, server.URL+"/prod//monday")), "does not list the objects")
+		names, err := openStore(t, server.URL+"/prod/monday").ListDirectory(t.Context(), "")
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
 	t.Run("one fault in each kind of request", func(t *testing.T) {
 		for fault := storeserver.S3Throttling; fault <= storeserver.S3BrokenResponse; fault++ {
 			store, content := openStore(t, fmt.Sprint(server.URL, "/fault", fault)), generateContent(partBytes+100)
