@@ -53,6 +53,13 @@ type Config struct {
 	// it, two voters that both restart wait for a demoted third replica. RuntimeFS is its file system, by default vfs.Default.
 	RuntimeDirectory string
 	RuntimeFS        vfs.FS
+	// InstallationID distinguishes copies of one cluster that share RuntimeDirectory. The sync records of another DataDirectory
+	// count only if it is equal.
+	InstallationID string
+	// RecordDirectory is an existing directory on a disk, apart from DataDirectory. It is written only with Placement.AssumesNoDiskRollback.
+	// Without it, that setting does not cover a reboot. RecordFS is its file system, by default vfs.Default.
+	RecordDirectory string
+	RecordFS        vfs.FS
 	// Replicas lists the initial nodes of each shard, indexed by shard, with the preferred leader first.
 	// It is the same on all nodes for the life of the cluster. A node that joins later is not in it.
 	Replicas [][]NodeID
@@ -162,6 +169,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.RuntimeFS == nil {
 		c.RuntimeFS = vfs.Default
+	}
+	if c.RecordFS == nil {
+		c.RecordFS = vfs.Default
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

@@ -46,10 +46,24 @@ func TestSyncRecordsOfAnotherDataDirectoryAreDataEvidence(t *testing.T) {
 		c := startClusterWithOldValue(t)
 		c.restartOnEmptyDisks(t, func(config *Config) {
 			forbidEmptyStart(config)
-			config.DataDirectory = "/mistyped"
+			config.DataDirectory, config.InstallationID = "/mistyped", "another"
 		})
 		for range 2 {
 			require.Equal(t, []string{"sync records of another data directory"}, c.getNode(nodeA).GetDataEvidence().Traces)
+			c.restartNode(c.ids...)
+		}
+	})
+}
+
+func TestSyncRecordsOfAMistypedPathAreDataEvidence(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t)
+		c.restartOnEmptyDisks(t, func(config *Config) {
+			forbidEmptyStart(config)
+			config.DataDirectory = "/mistyped"
+		})
+		for range 2 {
+			require.Equal(t, []string{"sync records", "a stored position of lost entries"}, c.getNode(nodeA).GetDataEvidence().Traces)
 			c.restartNode(c.ids...)
 		}
 	})

@@ -25,8 +25,8 @@ type failover struct {
 func (f *failover) tickFollower(r *replica) {
 	leader := r.findPeer(r.leader)
 	r.quiescence.observeLeaderFrames(leader)
-	//mutation:electionGrace.follower true 2 of 2
-	if leader == nil || !leader.isWithinGrace() {
+	//mutation:electionGrace.follower true 2 of 3
+	if (leader == nil || !leader.isWithinGrace()) && !r.candidacy.awaitVotes(r) {
 		r.raft.Tick()
 	}
 	if leader != nil && r.incarnation.tickCount == leader.receiveTick+leader.session.grace.tickCount+electionTicks {

@@ -21,6 +21,8 @@ const (
 	lossyStableTicks = 5 * stableTicks
 	// stallPenaltyTicks extends that time after its disk has stalled.
 	stallPenaltyTicks = 20 * electionTicks
+	// minSyncTimeRatio exceeds the ratio between equal disks, of which one first finishes other syncs.
+	minSyncTimeRatio = 6
 )
 
 // handoverDriver decides when one replica gives up the leadership, or asks for it.
@@ -38,12 +40,16 @@ type handoverDriver struct {
 
 // findSuccessor returns the follower that is best suited to take over, or zero. That is the preferred
 // leader, if it is fit, and an avoided one only if no other is.
-func (d *handoverDriver) findSuccessor() (successor NodeID) {
+func (d *handoverDriver) findSuccessor() NodeID {
+	return d.findSuccessorAmong(func(*replicaPeer) bool { return true })
+}
+
+func (d *handoverDriver) findSuccessorAmong(isEligible func(*replicaPeer) bool) (successor NodeID) {
 	r := d.replica
 	var bestMatch uint64
 	for _, peer := range r.peers {
 		switch id, match := peer.session.peer, r.getSuccessorMatch(peer); {
-		case match == 0 || !slices.Contains(r.configuration.Voters, id):
+		case match == 0 || !slices.Contains(r.configuration.Voters, id) || !isEligible(peer):
 		//mutation:slowReads.stalledSuccessor false
 		case peer.session.peerHasSlowReads && r.incarnation.node.hasStalledRead(): // It would stall too, and hand back.
 		case id == r.preference.preferred:
@@ -127,21 +133,57 @@ func (d *handoverDriver) isSendingSnapshot() bool {
 	return slices.ContainsFunc(d.replica.peers, func(peer *replicaPeer) bool { return peer.transfer != nil })
 }
 
-// isDiskStalled reports whether a read, a log write or an apply has taken half of the request timeout, not
-// counting the time that large entries may take.
-func (d *handoverDriver) isDiskStalled() bool {
+// isStalledSince reports whether an operation has taken half of the request timeout, not counting the time that large entries may take.
+func (inc *incarnation) isStalledSince(startTick uint64) bool {
+	startTick = max(startTick, min(inc.largeWriteEndTick, inc.tickCount))
+	return inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
+}
+
+// isReadStalled includes the reads of an apply.
+func (d *handoverDriver) isReadStalled() bool {
 	r := d.replica
 	inc := r.incarnation
 	if r.dispatchedIndex == r.log.applied.Index {
 		d.applyProgressTick = inc.tickCount
 	}
-	startTick := d.applyProgressTick
-	if len(r.unsynced) > 0 {
-		startTick = min(startTick, r.unsynced[0].startTick)
+	return inc.node.hasStalledRead() || inc.isStalledSince(d.applyProgressTick)
+}
+
+func (d *handoverDriver) isLogStalled() bool {
+	r := d.replica
+	return len(r.unsynced) > 0 && r.incarnation.isStalledSince(r.unsynced[0].startTick)
+}
+
+// findUnsyncedAppend returns the oldest unsynced write with entries, or nil.
+func (r *replica) findUnsyncedAppend() *unsyncedWrite {
+	if index := slices.IndexFunc(r.unsynced, func(write unsyncedWrite) bool { return write.firstIndex <= write.last.Index }); index >= 0 {
+		return &r.unsynced[index]
 	}
-	startTick = max(startTick, min(inc.largeWriteEndTick, inc.tickCount))
-	return inc.node.hasStalledRead() ||
-		inc.tickCount-startTick > max(electionTicks, uint64(inc.config.RequestTimeout/2/inc.config.TickInterval))
+	return nil
+}
+
+// recordFasterPeers runs on each tick of a leader.
+func (d *handoverDriver) recordFasterPeers() {
+	r := d.replica
+	write, tick := r.findUnsyncedAppend(), r.incarnation.tickCount
+	if write == nil || tick <= write.startTick+heartbeatTicks {
+		return
+	}
+	for _, peer := range r.peers {
+		if peer.aheadIndex != write.firstIndex && r.getSuccessorMatch(peer) >= write.firstIndex {
+			peer.aheadIndex, peer.aheadTick = write.firstIndex, tick
+		}
+	}
+}
+
+// hasFasterLog reports whether peer has synced the leader's oldest unsynced entry in a fraction of its age. Otherwise it
+// would stall too, after an election that takes further syncs.
+func (d *handoverDriver) hasFasterLog(peer *replicaPeer) bool {
+	r := d.replica
+	write := r.findUnsyncedAppend()
+	//mutation:election.slowSuccessor true 1 of 3
+	return write == nil || (peer.aheadIndex == write.firstIndex &&
+		r.incarnation.tickCount-write.startTick >= minSyncTimeRatio*(peer.aheadTick-write.startTick))
 }
 
 // balanceLeadership moves leadership away from a stalled disk and toward the preferred replica. That
@@ -153,11 +195,11 @@ func (d *handoverDriver) balanceLeadership() {
 	if d.isLagging || r.isVoter && (r.leader != 0 && !r.recovery.IsCaughtUp || r.log.last.Index > r.log.applied.Index+maxSuccessorLag) {
 		r.incarnation.catchUpTick, d.isLagging = tick, false
 	}
-	switch {
-	case d.isDiskStalled():
+	switch isReadStalled := d.isReadStalled(); {
+	case isReadStalled || d.isLogStalled():
 		d.stableSinceTick = tick + stallPenaltyTicks
 		if d.isHandoverAllowed() {
-			d.startHandover(d.findSuccessor())
+			d.startHandover(d.findSuccessorAmong(func(peer *replicaPeer) bool { return isReadStalled || d.hasFasterLog(peer) }))
 		}
 	case r.leader == 0:
 		campaignIfPreferred(r)

@@ -85,7 +85,7 @@ func (s *simulation) copyDisks() {
 func (s *simulation) removeFaults() {
 	s.network = simulatedNetwork{}
 	for _, node := range s.nodes {
-		node.syncLatency = 2 * time.Millisecond
+		node.minSyncLatency, node.syncLatency = 0, 2*time.Millisecond
 		node.startProcess()
 	}
 	s.deliverPlacement(s.nodes)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"testing/synctest"
@@ -22,6 +23,8 @@ type simulatedNode struct {
 	id         NodeID
 	disk       *faultfs.Disk
 	images     []faultfs.Image
+	// dataDirectory replaces the default path, unless it is empty.
+	dataDirectory string
 	// memory is the file system of the runtime directory. It outlasts the process, and is nil after a reboot.
 	memory vfs.FS
 	// incarnation is nil while the node is down.
@@ -30,8 +33,9 @@ type simulatedNode struct {
 	applier   *applier
 	logWrites *mailbox[logWrite]
 	// resumeTime is the end of a pause.
-	resumeTime  time.Time
-	syncLatency time.Duration
+	resumeTime time.Time
+	// Each log write takes minSyncLatency and up to syncLatency more. Other disk operations take up to syncLatency.
+	minSyncLatency, syncLatency time.Duration
 	// isTaskScheduled has an element for each queue whose consumer is busy.
 	isTaskScheduled    map[any]bool
 	isPlacementCurrent bool
@@ -54,7 +58,7 @@ func (n *simulatedNode) startProcess() {
 	loop := eventloop.New(tuning.Values{})
 	loop.Close() // Its tasks never run.
 	config := Config{
-		ClusterID: "simulation", NodeID: n.id, DataDirectory: "/data", FS: n.disk.GetFS(), Replicas: [][]NodeID{s.initialVoters}, Network: n,
+		ClusterID: "simulation", NodeID: n.id, DataDirectory: cmp.Or(n.dataDirectory, "/data"), FS: n.disk.GetFS(), Replicas: [][]NodeID{s.initialVoters}, Network: n,
 		IsPlacementCurrent: func(int) bool { return n.isPlacementCurrent }, MayStartEmpty: func() bool { return s.register.observedCount == 0 && s.history.latest.HistoryId == 0 },
 		LogSegmentBytes: 4 << 10, LogRetentionBytes: s.logRetentionBytes, BlockCacheBytes: 64 << 10,
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
@@ -189,28 +193,28 @@ func (n *simulatedNode) scheduleDiskOperations() {
 			p.queuedWrites = nil
 		}
 	}
-	scheduleConsumer(n, n.logWrites, func(batch []logWrite) error {
+	scheduleConsumer(n, n.logWrites, n.minSyncLatency, func(batch []logWrite) error {
 		inc.logWriter.setBatch(batch)
 		return inc.logWriter.writeBatch()
 	})
-	scheduleConsumer(n, inc.flushes, runTasks)
+	scheduleConsumer(n, inc.flushes, 0, runTasks)
 	for len(inc.diskReads.loads) > 0 {
 		read := <-inc.diskReads.loads
 		n.scheduleStep(n.drawDiskLatency(), func() { require.NoError(n.simulation.t, inc.loadKeys([]diskRead{read}, nil)) })
 	}
 	if n.applier != nil {
-		scheduleConsumer(n, n.applier.tasks, runTasks)
+		scheduleConsumer(n, n.applier.tasks, 0, runTasks)
 	}
 }
 
 // scheduleConsumer replaces the goroutine that consumes queue.
-func scheduleConsumer[T any](n *simulatedNode, queue *mailbox[T], handle func([]T) error) {
+func scheduleConsumer[T any](n *simulatedNode, queue *mailbox[T], minLatency time.Duration, handle func([]T) error) {
 	if n.isTaskScheduled[queue] {
 		return
 	}
 	if items := queue.takeAll(); len(items) > 0 {
 		n.isTaskScheduled[queue] = true
-		n.scheduleStep(n.drawDiskLatency(), func() {
+		n.scheduleStep(minLatency+n.drawDiskLatency(), func() {
 			require.NoError(n.simulation.t, handle(items))
 			delete(n.isTaskScheduled, queue)
 		})

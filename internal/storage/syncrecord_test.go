@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"encoding/binary"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/smallfile"
@@ -251,5 +253,73 @@ func TestInterruptedUpgradeKeepsSyncRecords(t *testing.T) {
 			node.startProcess()
 		}
 		s.waitForWrite(5 * time.Second)
+	})
+}
+
+func (s *simulation) restartInDirectory(node *simulatedNode, dataDirectory string) {
+	node.dataDirectory = dataDirectory
+	s.restartNodes(node)
+}
+
+func TestTwoWrongDataDirectoriesDoNotHideALostWrite(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilConverged()
+		s.restartInDirectory(s.nodes[0], "/wrong")
+		s.waitUntilConverged()
+		s.crashNodes(s.nodes[2])
+		s.waitForWrite(progressTimeout)
+		s.crashNodes(s.nodes...)
+		s.restartInDirectory(s.nodes[0], "")
+		s.restartInDirectory(s.nodes[1], "/wrong")
+		s.restartNodes(s.nodes[2])
+		s.requireNoLeader()
+		s.restartInDirectory(s.nodes[1], "")
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
+func TestSyncRecordOfAnotherPathDoesNotProveADiskCurrent(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.demoteThirdNode()
+		s.crashNodes(s.nodes...)
+		require.NoError(s.t, s.nodes[0].disk.GetFS().Rename("/data", "/moved"))
+		s.nodes[0].dataDirectory = "/moved"
+		s.nodes[0].startProcess()
+		s.nodes[1].startProcess()
+		s.requireNoLeader()
+	})
+}
+
+func TestNodeSendsNoCommitAfterItsSyncRecordHasFailed(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilFirstNodeLeads()
+		s.register.isClientPaused = true
+		s.runForDuration(time.Second)
+		node := s.nodes[0]
+		inc, r := node.incarnation, node.getReplica()
+		s.blockLinks(s.nodes[1:], s.nodes)
+		node.runStep(func() {
+			require.NoError(s.t, r.raft.Propose(nil))
+			r.markDirty()
+		})
+		s.runForDuration(simulatedTick)
+		inc.syncRecords.closeFile()
+		inc.config.RuntimeFS = errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpRemove {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		for _, id := range []NodeID{2, 3} {
+			r.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, Term: &r.log.term, Index: &r.log.last.Index})
+		}
+		r.partition.processReplicas()
+		require.ErrorIs(s.t, context.Cause(inc.lifetime), errorfs.ErrInjected)
+		require.Less(s.t, node.getStatus().CommitIndex, r.log.last.Index)
+		for _, session := range inc.sessions {
+			require.Nil(s.t, session.frame)
+		}
+		s.crashNodes(node)
+		s.register.isClientPaused = false
 	})
 }

@@ -49,6 +49,8 @@ type Config struct {
 	DataDirectory string
 	// RuntimeDirectory is storage.Config.RuntimeDirectory. It is created if necessary. The default is in /dev/shm.
 	RuntimeDirectory string
+	// RecordDirectory is storage.Config.RecordDirectory.
+	RecordDirectory string
 	// EnableFaultHooks lets administrators inject network faults.
 	EnableFaultHooks bool
 	// CacheBytes is the total size of the caches of the store and the agents. GetCacheSizes has the default.
@@ -254,6 +256,8 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		NodeID:                storage.NodeID(n.config.NodeID),
 		DataDirectory:         n.config.DataDirectory,
 		RuntimeDirectory:      prepareRuntimeDirectory(n.config),
+		InstallationID:        getInstallationID(n.config),
+		RecordDirectory:       n.config.RecordDirectory,
 		Replicas:              replicas,
 		Placement:             new(convertPlacement(placement, n.config.NodeID)),
 		IsPlacementCurrent:    func(int) bool { return n.membership.hasCurrentTable() },

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -14,6 +15,12 @@ func prepareRuntimeDirectory(config Config) string {
 		config.Logger.Warn("the runtime directory is not usable; an old copy of the disk will not be detected, and a restart of two replicas will wait for the third", "path", path, "error", err)
 		return ""
 	}
+	return path
+}
+
+// getInstallationID separates a copy of a cluster's whole directory, which has its own credentials directory, from the original.
+func getInstallationID(config Config) string {
+	path, _ := filepath.Abs(config.Cluster.CredentialsDirectory) // It fails only without a working directory.
 	return path
 }
 

@@ -288,8 +288,10 @@ type Member struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Node           uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	JoinGeneration uint64                 `protobuf:"varint,2,opt,name=join_generation,json=joinGeneration,proto3" json:"join_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a trusted_position: the replica is intact only on the disk with this ID, or on any if it is 0. See diskclaim.go.
+	DiskId        uint64 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -336,6 +338,74 @@ func (x *Member) GetJoinGeneration() uint64 {
 	return 0
 }
 
+func (x *Member) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+// DiskClaim replaces Member.disk_id of a node, in `generation` and the next one.
+type DiskClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskClaim) Reset() {
+	*x = DiskClaim{}
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskClaim) ProtoMessage() {}
+
+func (x *DiskClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskClaim.ProtoReflect.Descriptor instead.
+func (*DiskClaim) Descriptor() ([]byte, []int) {
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DiskClaim) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *DiskClaim) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *DiskClaim) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // ReplicaMetadata is stored with the Raft log of a shard, once any field is set.
 type ReplicaMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -355,13 +425,17 @@ type ReplicaMetadata struct {
 	TruncatedSample *LogSample `protobuf:"bytes,7,opt,name=truncated_sample,json=truncatedSample,proto3" json:"truncated_sample,omitempty"`
 	// The replica was opened from copied files, and has neither caught up nor entered a later history since.
 	IsUnconfirmedCopy bool `protobuf:"varint,8,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ID that the replica had claimed when it last caught up, or 0.
+	DiskId uint64 `protobuf:"fixed64,9,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The latest claim of each other member.
+	DiskClaims    []*DiskClaim `protobuf:"bytes,10,rep,name=disk_claims,json=diskClaims,proto3" json:"disk_claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +447,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[4]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +460,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaMetadata) GetCommitted() *Configuration {
@@ -445,6 +519,20 @@ func (x *ReplicaMetadata) GetIsUnconfirmedCopy() bool {
 	return false
 }
 
+func (x *ReplicaMetadata) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetDiskClaims() []*DiskClaim {
+	if x != nil {
+		return x.DiskClaims
+	}
+	return nil
+}
+
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
 type Frame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +581,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +593,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[5]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +606,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Frame) GetSender() *Endpoint {
@@ -731,7 +819,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +831,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[6]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +844,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fragment) GetFrameNumber() uint64 {
@@ -800,7 +888,7 @@ type FragmentAck struct {
 
 func (x *FragmentAck) Reset() {
 	*x = FragmentAck{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +900,7 @@ func (x *FragmentAck) String() string {
 func (*FragmentAck) ProtoMessage() {}
 
 func (x *FragmentAck) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[7]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +913,7 @@ func (x *FragmentAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentAck.ProtoReflect.Descriptor instead.
 func (*FragmentAck) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FragmentAck) GetFrameNumber() uint64 {
@@ -866,7 +954,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +966,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[8]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +979,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Endpoint) GetIncarnation() uint64 {
@@ -948,7 +1036,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1048,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[9]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1061,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftMessage) GetShard() uint32 {
@@ -1079,7 +1167,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1179,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[10]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1192,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -1150,13 +1238,15 @@ type ConfigurationNotice struct {
 	LedTermSample *LogSample `protobuf:"bytes,9,opt,name=led_term_sample,json=ledTermSample,proto3" json:"led_term_sample,omitempty"`
 	// The sender's replica has a log in the history of `configuration`, or may start that history empty.
 	HasHistoryData bool `protobuf:"varint,10,opt,name=has_history_data,json=hasHistoryData,proto3" json:"has_history_data,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a request of a replica that the trusted_position does not cover: the new ID of its disk.
+	ClaimedDiskId uint64 `protobuf:"fixed64,11,opt,name=claimed_disk_id,json=claimedDiskId,proto3" json:"claimed_disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigurationNotice) Reset() {
 	*x = ConfigurationNotice{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1258,7 @@ func (x *ConfigurationNotice) String() string {
 func (*ConfigurationNotice) ProtoMessage() {}
 
 func (x *ConfigurationNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[11]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1271,7 @@ func (x *ConfigurationNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationNotice.ProtoReflect.Descriptor instead.
 func (*ConfigurationNotice) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConfigurationNotice) GetShard() uint32 {
@@ -1254,6 +1344,13 @@ func (x *ConfigurationNotice) GetHasHistoryData() bool {
 	return false
 }
 
+func (x *ConfigurationNotice) GetClaimedDiskId() uint64 {
+	if x != nil {
+		return x.ClaimedDiskId
+	}
+	return 0
+}
+
 // LogSample identifies the contents of the entry at `position`, and of some preceding ones of its term. See logsample.go.
 type LogSample struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1268,7 +1365,7 @@ type LogSample struct {
 
 func (x *LogSample) Reset() {
 	*x = LogSample{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1377,7 @@ func (x *LogSample) String() string {
 func (*LogSample) ProtoMessage() {}
 
 func (x *LogSample) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[12]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1390,7 @@ func (x *LogSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogSample.ProtoReflect.Descriptor instead.
 func (*LogSample) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogSample) GetPosition() *LogPosition {
@@ -1357,13 +1454,19 @@ type StateReport struct {
 	CommonSample *LogSample `protobuf:"bytes,19,opt,name=common_sample,json=commonSample,proto3" json:"common_sample,omitempty"`
 	// The sender runs on copied files without a sync record, and has not caught up since.
 	IsUnconfirmedCopy bool `protobuf:"varint,20,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No sync record has shown that the sender's log has everything that its machine has acknowledged.
+	IsDiskUnverified bool `protobuf:"varint,21,opt,name=is_disk_unverified,json=isDiskUnverified,proto3" json:"is_disk_unverified,omitempty"`
+	// With a trusted_position, from release 0.5.1: the requester's disk ID according to the sender's synced state, or 0 for any.
+	ExpectedDiskId *uint64 `protobuf:"fixed64,22,opt,name=expected_disk_id,json=expectedDiskId,proto3,oneof" json:"expected_disk_id,omitempty"`
+	// With a trusted_position: ReplicaMetadata.disk_id, if the sender has caught up.
+	DiskId        uint64 `protobuf:"fixed64,23,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateReport) Reset() {
 	*x = StateReport{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1478,7 @@ func (x *StateReport) String() string {
 func (*StateReport) ProtoMessage() {}
 
 func (x *StateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[13]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1491,7 @@ func (x *StateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReport.ProtoReflect.Descriptor instead.
 func (*StateReport) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StateReport) GetShard() uint32 {
@@ -1531,6 +1634,27 @@ func (x *StateReport) GetIsUnconfirmedCopy() bool {
 	return false
 }
 
+func (x *StateReport) GetIsDiskUnverified() bool {
+	if x != nil {
+		return x.IsDiskUnverified
+	}
+	return false
+}
+
+func (x *StateReport) GetExpectedDiskId() uint64 {
+	if x != nil && x.ExpectedDiskId != nil {
+		return *x.ExpectedDiskId
+	}
+	return 0
+}
+
+func (x *StateReport) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
 // SnapshotChunk is one part of a shard's state. A transfer has at least one chunk.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1559,7 +1683,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1695,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[14]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1708,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunk) GetShard() uint32 {
@@ -1691,7 +1815,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1827,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[15]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1840,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotRecord) GetKey() []byte {
@@ -1759,7 +1883,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[16]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1895,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[16]
+	mi := &file_jubilee_storage_v1_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1908,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_storage_v1_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotAck) GetShard() uint32 {
@@ -1858,10 +1982,17 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x10trusted_position\x18\n" +
 	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0ftrustedPosition\x12!\n" +
 	"\fis_unanimous\x18\v \x01(\bR\visUnanimous\x122\n" +
-	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\"E\n" +
+	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\"^\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
-	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\"\xdd\x03\n" +
+	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\x12\x17\n" +
+	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"X\n" +
+	"\tDiskClaim\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\"\xb6\x04\n" +
 	"\x0fReplicaMetadata\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
@@ -1871,7 +2002,11 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x0erollback_floor\x18\x05 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\rrollbackFloor\x12#\n" +
 	"\rauthored_term\x18\x06 \x01(\x04R\fauthoredTerm\x12H\n" +
 	"\x10truncated_sample\x18\a \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\x0ftruncatedSample\x12.\n" +
-	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\"\x95\n" +
+	"\x13is_unconfirmed_copy\x18\b \x01(\bR\x11isUnconfirmedCopy\x12\x17\n" +
+	"\adisk_id\x18\t \x01(\x06R\x06diskId\x12>\n" +
+	"\vdisk_claims\x18\n" +
+	" \x03(\v2\x1d.jubilee.storage.v1.DiskClaimR\n" +
+	"diskClaims\"\x95\n" +
 	"\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
@@ -1945,7 +2080,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd8\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x80\x04\n" +
 	"\x13ConfigurationNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\x12*\n" +
@@ -1958,11 +2093,12 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"lastSample\x12E\n" +
 	"\x0fled_term_sample\x18\t \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\rledTermSample\x12(\n" +
 	"\x10has_history_data\x18\n" +
-	" \x01(\bR\x0ehasHistoryData\"\x9d\x01\n" +
+	" \x01(\bR\x0ehasHistoryData\x12&\n" +
+	"\x0fclaimed_disk_id\x18\v \x01(\x06R\rclaimedDiskId\"\x9d\x01\n" +
 	"\tLogSample\x12;\n" +
 	"\bposition\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\bposition\x12\x1c\n" +
 	"\tchecksums\x18\x03 \x03(\aR\tchecksums\x12/\n" +
-	"\x13authoritative_index\x18\x04 \x01(\x04R\x12authoritativeIndexJ\x04\b\x02\x10\x03\"\xc5\a\n" +
+	"\x13authoritative_index\x18\x04 \x01(\x04R\x12authoritativeIndexJ\x04\b\x02\x10\x03\"\xd0\b\n" +
 	"\vStateReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
@@ -1989,7 +2125,11 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\vlast_sample\x18\x12 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\n" +
 	"lastSample\x12B\n" +
 	"\rcommon_sample\x18\x13 \x01(\v2\x1d.jubilee.storage.v1.LogSampleR\fcommonSample\x12.\n" +
-	"\x13is_unconfirmed_copy\x18\x14 \x01(\bR\x11isUnconfirmedCopy\"\x86\x04\n" +
+	"\x13is_unconfirmed_copy\x18\x14 \x01(\bR\x11isUnconfirmedCopy\x12,\n" +
+	"\x12is_disk_unverified\x18\x15 \x01(\bR\x10isDiskUnverified\x12-\n" +
+	"\x10expected_disk_id\x18\x16 \x01(\x06H\x00R\x0eexpectedDiskId\x88\x01\x01\x12\x17\n" +
+	"\adisk_id\x18\x17 \x01(\x06R\x06diskIdB\x13\n" +
+	"\x11_expected_disk_id\"\x86\x04\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12'\n" +
@@ -2034,25 +2174,26 @@ func file_jubilee_storage_v1_storage_proto_rawDescGZIP() []byte {
 	return file_jubilee_storage_v1_storage_proto_rawDescData
 }
 
-var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_jubilee_storage_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_jubilee_storage_v1_storage_proto_goTypes = []any{
 	(*LogPosition)(nil),         // 0: jubilee.storage.v1.LogPosition
 	(*ShardState)(nil),          // 1: jubilee.storage.v1.ShardState
 	(*Configuration)(nil),       // 2: jubilee.storage.v1.Configuration
 	(*Member)(nil),              // 3: jubilee.storage.v1.Member
-	(*ReplicaMetadata)(nil),     // 4: jubilee.storage.v1.ReplicaMetadata
-	(*Frame)(nil),               // 5: jubilee.storage.v1.Frame
-	(*Fragment)(nil),            // 6: jubilee.storage.v1.Fragment
-	(*FragmentAck)(nil),         // 7: jubilee.storage.v1.FragmentAck
-	(*Endpoint)(nil),            // 8: jubilee.storage.v1.Endpoint
-	(*RaftMessage)(nil),         // 9: jubilee.storage.v1.RaftMessage
-	(*RaftEntry)(nil),           // 10: jubilee.storage.v1.RaftEntry
-	(*ConfigurationNotice)(nil), // 11: jubilee.storage.v1.ConfigurationNotice
-	(*LogSample)(nil),           // 12: jubilee.storage.v1.LogSample
-	(*StateReport)(nil),         // 13: jubilee.storage.v1.StateReport
-	(*SnapshotChunk)(nil),       // 14: jubilee.storage.v1.SnapshotChunk
-	(*SnapshotRecord)(nil),      // 15: jubilee.storage.v1.SnapshotRecord
-	(*SnapshotAck)(nil),         // 16: jubilee.storage.v1.SnapshotAck
+	(*DiskClaim)(nil),           // 4: jubilee.storage.v1.DiskClaim
+	(*ReplicaMetadata)(nil),     // 5: jubilee.storage.v1.ReplicaMetadata
+	(*Frame)(nil),               // 6: jubilee.storage.v1.Frame
+	(*Fragment)(nil),            // 7: jubilee.storage.v1.Fragment
+	(*FragmentAck)(nil),         // 8: jubilee.storage.v1.FragmentAck
+	(*Endpoint)(nil),            // 9: jubilee.storage.v1.Endpoint
+	(*RaftMessage)(nil),         // 10: jubilee.storage.v1.RaftMessage
+	(*RaftEntry)(nil),           // 11: jubilee.storage.v1.RaftEntry
+	(*ConfigurationNotice)(nil), // 12: jubilee.storage.v1.ConfigurationNotice
+	(*LogSample)(nil),           // 13: jubilee.storage.v1.LogSample
+	(*StateReport)(nil),         // 14: jubilee.storage.v1.StateReport
+	(*SnapshotChunk)(nil),       // 15: jubilee.storage.v1.SnapshotChunk
+	(*SnapshotRecord)(nil),      // 16: jubilee.storage.v1.SnapshotRecord
+	(*SnapshotAck)(nil),         // 17: jubilee.storage.v1.SnapshotAck
 }
 var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: jubilee.storage.v1.ShardState.applied:type_name -> jubilee.storage.v1.LogPosition
@@ -2064,38 +2205,39 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	2,  // 6: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
 	0,  // 7: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
 	0,  // 8: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	12, // 9: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
-	8,  // 10: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	8,  // 11: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	9,  // 12: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	11, // 13: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	13, // 14: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	14, // 15: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	16, // 16: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	6,  // 17: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
-	7,  // 18: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
-	10, // 19: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	12, // 20: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
-	2,  // 21: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	12, // 22: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
-	12, // 23: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
-	0,  // 24: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 25: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 26: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 27: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 28: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 29: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 30: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
-	12, // 31: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
-	12, // 32: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
-	1,  // 33: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	15, // 34: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	12, // 35: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	13, // 9: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
+	4,  // 10: jubilee.storage.v1.ReplicaMetadata.disk_claims:type_name -> jubilee.storage.v1.DiskClaim
+	9,  // 11: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 12: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	10, // 13: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	12, // 14: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	14, // 15: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	15, // 16: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	17, // 17: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	7,  // 18: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	8,  // 19: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	11, // 20: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	13, // 21: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
+	2,  // 22: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	13, // 23: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
+	13, // 24: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
+	0,  // 25: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 26: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 27: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 28: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 29: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 30: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 31: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
+	13, // 32: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
+	13, // 33: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
+	1,  // 34: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	16, // 35: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	13, // 36: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }
@@ -2103,13 +2245,14 @@ func file_jubilee_storage_v1_storage_proto_init() {
 	if File_jubilee_storage_v1_storage_proto != nil {
 		return
 	}
+	file_jubilee_storage_v1_storage_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_storage_v1_storage_proto_rawDesc), len(file_jubilee_storage_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,7 @@ type mutation struct {
 func listMutations() []mutation {
 	return slices.Concat(
 		logMutations,
+		diskMutations,
 		upgradeMutations,
 		timestampMutations,
 		ownershipMutations,
