@@ -25,14 +25,27 @@ func (s *Session) getEnclosingTransaction(ctx context.Context) *writer.Transacti
 
 // beginCall admits a call without a closure. Unless it fails, endCall must follow.
 func (s *Session) beginCall(ctx context.Context, host *writerhost.Host) (writerhost.Call, error) {
-	call, err := host.BeginCall(ctx)
+	call, err := s.admitCall(ctx, host)
 	if s.state.HasClosureReads() {
 		call.Observations = &writer.CallObservations{Enclosing: s.getEnclosingTransaction(ctx)}
 	}
 	return call, err
 }
 
+// admitCall is Host.BeginCall for a session of the cluster of host. Unless it fails, endCall must follow.
+func (s *Session) admitCall(ctx context.Context, host *writerhost.Host) (writerhost.Call, error) {
+	if err := s.enterCluster(host); err != nil {
+		return writerhost.Call{}, err
+	}
+	call, err := host.BeginCall(ctx)
+	if err != nil {
+		s.leaveCluster()
+	}
+	return call, err
+}
+
 func (s *Session) endCall(ctx context.Context, call *writerhost.Call) {
+	s.leaveCluster()
 	if call.End(); call.Observations != nil {
 		s.publishObservations(ctx, call.GetRemainingTime(), call.Observations.Entries...)
 	}

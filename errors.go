@@ -37,8 +37,8 @@ var (
 	// ErrItemFull means that a write could take an item beyond its size or entry limit; see [ItemFullError].
 	// Such an error also matches ErrInvalidArgument.
 	ErrItemFull = writer.ErrItemFull
-	// ErrInvalidToken means that a session token is malformed, forged or from another cluster. Such
-	// an error also matches ErrInvalidArgument.
+	// ErrInvalidToken means that a session token is malformed, forged or from another cluster, or that the
+	// [Session] itself is from another cluster. Such an error also matches ErrInvalidArgument.
 	ErrInvalidToken = token.ErrInvalid
 	// ErrPermissionDenied means that the credential of Options.CredentialName does not permit a key of the call, or is
 	// revoked. The call had no effect.

@@ -14,26 +14,35 @@ import (
 
 // Session orders its calls causally: whoever sees one of its commits also sees everything that the
 // session had read or written before. It is safe for concurrent use.
+//
+// Its history belongs to one cluster. Once the client has switched to another, such as a restored one that
+// may lack the session's commits, every call fails with [ErrInvalidToken].
 type Session struct {
 	client   *Client
 	state    writer.Session
+	cluster  sessionCluster
 	barriers runbarrier.Set
 }
 
 // GetToken returns the session's history. A call that fails can extend it too. A token does not
 // carry unknown commits: pass [Session.GetUnknownCommits] on as AfterTransactionIDs, or settle them.
 func (s *Session) GetToken() Token {
-	return Token(s.client.getHost().FormatToken(&s.state))
+	return Token(s.formatToken(s.client.getHost()))
 }
 
 // MergeToken adds the history of token to the session. It returns [ErrInvalidToken], and changes
 // nothing, unless this cluster issued every part of token. It can wait for a run of [Session.RunReadOnly].
 func (s *Session) MergeToken(token Token) error {
-	timestamp, err := s.client.getHost().MergeToken(&s.state, string(token))
+	host := s.client.getHost()
+	if err := s.enterCluster(host); err != nil {
+		return err
+	}
+	defer s.leaveCluster()
+	timestamp, err := host.MergeToken(&s.state, string(token))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
 	}
-	s.publishObservations(context.Background(), s.client.getHost().GetDefaultTimeout(), writer.Observation{Timestamp: timestamp})
+	s.publishObservations(context.Background(), host.GetDefaultTimeout(), writer.Observation{Timestamp: timestamp})
 	return nil
 }
 

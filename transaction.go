@@ -135,7 +135,7 @@ func (s *Session) beginTransaction(ctx context.Context, options writer.Transacti
 	if err != nil {
 		return writerhost.Call{}, nil, err
 	}
-	call, err := host.BeginCall(ctx)
+	call, err := s.admitCall(ctx, host)
 	if err != nil && !options.IsReadOnly {
 		err = writer.NewRefusalError(&s.state, options.ID, err)
 	}

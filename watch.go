@@ -19,8 +19,9 @@ import (
 // The delay before a watch repeats a failed read doubles between these bounds.
 const minWatchBackoff, maxWatchBackoff = 20 * time.Millisecond, 2 * time.Second
 
-// ErrWatchInterrupted is the only error after which [Session.WatchItems] continues. The watch has been unable to read
-// for Options.DefaultTimeout, so its latest snapshot may be stale. The error also matches its cause.
+// ErrWatchInterrupted is the only error after which [Session.WatchItems] continues. The latest snapshot may be stale.
+// The error comes within 10 s of the start of an outage, and again after each Options.DefaultTimeout. It also matches its cause.
+// If that is [ErrInvalidToken], the client has switched to another cluster, whose snapshots follow, and which refuses the session.
 var ErrWatchInterrupted = errors.New("watch is interrupted")
 
 // WatchItems yields the result of [Session.Read], and then a new one whenever the selected data changes. It may skip
@@ -62,6 +63,7 @@ func (s *Session) WatchItems(ctx context.Context, request ReadRequest) iter.Seq2
 // Watch is [Session.WatchItems] without a goroutine that waits, for servers with many idle watches.
 // It is not safe for concurrent use.
 type Watch struct {
+	// session is replaced by one without a history when the client switches to another cluster.
 	session *Session
 	request ReadRequest
 	notify  func()
@@ -72,6 +74,7 @@ type Watch struct {
 	seed                maphash.Seed
 	digest              uint64
 	hasDigest, isClosed bool
+	hasHadSnapshot      bool
 }
 
 // OpenWatch returns a Watch that starts with its first [Watch.PollSnapshot], and must be closed. After a poll has
@@ -81,7 +84,7 @@ func (s *Session) OpenWatch(request ReadRequest, notify func()) *Watch {
 	return &Watch{session: s, request: request, notify: notify, seed: maphash.MakeSeed()}
 }
 
-// PollSnapshot returns what WatchItems would yield next, or nil and no error if the latest snapshot is current.
+// PollSnapshot returns what WatchItems would yield next, or nil and no error if nothing is due.
 // It waits for reads and unavailable shards, but not for a change.
 func (w *Watch) PollSnapshot(ctx context.Context) (*ReadResult, error) {
 	if w.isClosed {
@@ -97,7 +100,7 @@ func (w *Watch) PollSnapshot(ctx context.Context) (*ReadResult, error) {
 			return nil, nil
 		}
 		if digest := w.computeDigest(result.States); !w.hasDigest || digest != w.digest {
-			w.digest, w.hasDigest = digest, true
+			w.digest, w.hasDigest, w.hasHadSnapshot = digest, true, true
 			return &ReadResult{Items: convertResult(w.request.Keys, *result), RoundCount: result.RoundCount}, nil
 		}
 	}
@@ -111,55 +114,53 @@ func (w *Watch) Close() {
 
 // readWithRetries repeats a read that was refused, or whose Host was replaced. Other failures have taken their timeout.
 func (w *Watch) readWithRetries(ctx context.Context) (*writer.ReadResult, error) {
-	remainingTime := w.session.client.getHost().GetDefaultTimeout()
+	deadline := w.session.client.getHost().GetWatchDeadline(w.hasDigest)
 	for backoff := minWatchBackoff; ; backoff = min(2*backoff, maxWatchBackoff) {
 		host := w.session.client.getHost()
-		result, err := w.readIfInvalid(ctx, host)
+		result, err := w.readIfInvalid(ctx, host, &deadline)
 		switch {
 		case ctx.Err() != nil:
 			return result, ctx.Err()
 		case errors.Is(err, ErrClosed) && host != w.session.client.getHost():
 			continue
+		case errors.Is(err, ErrInvalidToken) && w.hasHadSnapshot:
+			w.session = w.session.client.NewSession()
+			return nil, fmt.Errorf("%w: %w", ErrWatchInterrupted, err)
+		case errors.Is(err, watch.ErrDelayed) && !w.hasDigest:
+			return nil, nil // The caller knows of an interruption.
+		case errors.Is(err, watch.ErrDelayed):
+			return nil, fmt.Errorf("%w: %w: %w", ErrWatchInterrupted, ErrOverloaded, err)
 		case errors.Is(err, watch.ErrTableFull):
 			return result, fmt.Errorf("%w: %w", ErrOverloaded, err)
 		case err == nil, errors.Is(err, ErrConditionFailed), errors.Is(err, ErrInvalidArgument), errors.Is(err, ErrPermissionDenied),
 			errors.Is(err, ErrClosed):
 			return result, err
 		}
-		delay := backoff/2 + rand.N(backoff/2)
-		if err := wait.ForDuration(ctx, delay); err != nil {
+		if err := wait.ForDuration(ctx, max(min(backoff/2+rand.N(backoff/2), time.Until(deadline)), minWatchBackoff/2)); err != nil {
 			return result, err
 		}
-		remainingTime -= delay
-		if remainingTime <= 0 || errors.Is(err, context.DeadlineExceeded) {
+		if time.Until(deadline) <= 0 || errors.Is(err, context.DeadlineExceeded) {
 			return result, fmt.Errorf("%w: %w", ErrWatchInterrupted, err)
 		}
 	}
 }
 
 // readIfInvalid returns nil if no read is due.
-func (w *Watch) readIfInvalid(ctx context.Context, host *writerhost.Host) (result *writer.ReadResult, err error) {
+func (w *Watch) readIfInvalid(ctx context.Context, host *writerhost.Host, deadline *time.Time) (result *writer.ReadResult, err error) {
 	if w.host != host {
-		if err := w.addRegistrations(ctx, host); err != nil {
+		if err := w.addRegistrations(ctx, host, *deadline); err != nil {
 			return result, err
 		}
 	}
-	err = w.registrations.RunDueRead(ctx, func() error {
-		read, err := w.readStates(ctx, host)
+	err = w.registrations.RunDueRead(ctx, deadline, func(ctx context.Context) error {
+		read, err := w.session.readStates(ctx, w.request, false)
 		result = &read
 		return err
 	})
 	return result, err
 }
 
-// readStates applies the default timeout, since the deadline of ctx is that of the whole watch.
-func (w *Watch) readStates(ctx context.Context, host *writerhost.Host) (writer.ReadResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, host.GetDefaultTimeout())
-	defer cancel()
-	return w.session.readStates(ctx, w.request, false)
-}
-
-func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host) error {
+func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host, deadline time.Time) error {
 	if id := w.request.ReserveFor; id != (TransactionID{}) {
 		return fmt.Errorf("%w: ReserveFor is %s, but must be zero in a watch", ErrInvalidArgument, id)
 	}
@@ -175,7 +176,9 @@ func (w *Watch) addRegistrations(ctx context.Context, host *writerhost.Host) err
 		return err
 	}
 	connect := func() error {
-		_, err := w.readStates(ctx, host)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		_, err := w.session.readStates(ctx, w.request, false)
 		return err
 	}
 	if err := host.WaitForFeature(ctx, watch.Feature, connect); err != nil {

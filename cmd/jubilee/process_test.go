@@ -110,9 +110,12 @@ func TestClientAndCoordinatorFollowRestoreIntoNewCluster(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Dir(target.Config), link))
 
 	require.Eventually(t, func() bool { return client.GetShardCount() == 3 }, processTimeout, 10*time.Millisecond)
-	_, err = session.Commit(t.Context(), jubilee.CommitRequest{
+	request := jubilee.CommitRequest{
 		Conditions: []jubilee.Condition{jubilee.RequireKeyExists("key")}, Writes: []jubilee.Write{jubilee.PutValue("key", []byte("new"))},
-	})
+	}
+	_, err = session.Commit(t.Context(), request)
+	require.ErrorIs(t, err, jubilee.ErrInvalidToken)
+	_, err = client.NewSession().Commit(t.Context(), request)
 	require.NoError(t, err)
 	waitUntilCoordinatorReads(t, url, target.APIToken, "key", "new")
 }

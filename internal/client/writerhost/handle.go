@@ -69,6 +69,9 @@ func (h *Handle) replaceHost(cluster Cluster) error {
 		return err
 	}
 	h.current.Store(next)
+	if cluster.Tokens.GetClusterID() != previous.cluster.Tokens.GetClusterID() {
+		previous.abandonCluster()
+	}
 	h.workers.Go(func() {
 		defer previous.Close()
 		for wait.ForDuration(h.ctx, drainPollInterval) == nil {

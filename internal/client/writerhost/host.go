@@ -82,6 +82,7 @@ type Host struct {
 	origin        time.Time
 	stripes       []*stripe
 	isClosed      atomic.Bool
+	isAbandoned   atomic.Bool // See abandonCluster.
 	inFlightCount atomic.Int64
 	nodes         nodeTable
 	gate          clientGate

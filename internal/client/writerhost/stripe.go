@@ -67,7 +67,7 @@ func (s *stripe) unlockWriter() {
 func (s *stripe) startOperation(operation writer.Operation, call writer.Call) {
 	s.mutex.Lock()
 	defer s.unlockWriter()
-	if s.host.isClosed.Load() {
+	if s.host.isClosed.Load() || s.host.isAbandoned.Load() && writer.IsStreamOperation(operation) {
 		call.CancelCause = ErrClosed
 	}
 	s.writer.Start(operation, call)

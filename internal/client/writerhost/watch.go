@@ -16,6 +16,10 @@ const (
 	maxWatchReads = 256
 	// watchReadPermitTimeout frees the permit of a read that probably waits for an unavailable shard.
 	watchReadPermitTimeout = 500 * time.Millisecond
+	// maxUnconfirmedTime is the time from the latest confirmation of a registration to the interruption of its watch (W7).
+	maxUnconfirmedTime = 9 * time.Second
+	// maxStaleReadTime is the time from an invalidation to the interruption. It leaves 5 s of 10 for the invalidation itself (W7).
+	maxStaleReadTime = 5 * time.Second
 )
 
 // Watch holds the registrations of one watch until Close. It is not safe for concurrent use.
@@ -60,21 +64,26 @@ func (w *Watch) updateRegistrations(update func(*writer.Writer, *watch.Registrat
 	}
 }
 
-// RunDueRead returns the result of read if the watch needs one (W5), and otherwise nil. It fails with a
-// writer.ShardError if a registration stays unconfirmed for the default timeout.
-func (w *Watch) RunDueRead(ctx context.Context, read func() error) error {
-	if mustRead, err := w.waitForConfirmation(ctx); !mustRead {
+// GetWatchDeadline returns the time at which a watch that starts to read now reports an interruption.
+// hasCurrentSnapshot means that its caller still regards the latest snapshot as current.
+func (h *Host) GetWatchDeadline(hasCurrentSnapshot bool) time.Time {
+	timeout := h.GetDefaultTimeout()
+	if hasCurrentSnapshot {
+		//mutation:W7.staleRead skip
+		timeout = min(timeout, maxStaleReadTime)
+	}
+	return time.Now().Add(timeout)
+}
+
+// RunDueRead returns the result of read if the watch needs one (W5), and otherwise nil or an error that matches watch.ErrDelayed.
+// It fails with context.DeadlineExceeded at deadline, which it makes earlier if a registration has lost its confirmation (W7).
+func (w *Watch) RunDueRead(ctx context.Context, deadline *time.Time, read func(context.Context) error) error {
+	if mustRead, err := w.waitForConfirmation(ctx, deadline); !mustRead {
 		return err
 	}
-	select {
-	case w.host.watchReadPermits <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	releasePermit := sync.OnceFunc(func() { <-w.host.watchReadPermits })
-	defer releasePermit()
-	defer time.AfterFunc(watchReadPermitTimeout, releasePermit).Stop()
-	err := read()
+	ctx, cancel := context.WithDeadline(ctx, *deadline)
+	defer cancel()
+	err := w.host.runWithPermit(ctx, read)
 	if err != nil {
 		//mutation:W5.failedRead skip
 		w.InvalidateResult()
@@ -82,25 +91,61 @@ func (w *Watch) RunDueRead(ctx context.Context, read func() error) error {
 	return err
 }
 
-func (w *Watch) waitForConfirmation(ctx context.Context) (mustRead bool, err error) {
-	var timeout <-chan time.Time
-	for hasTimedOut := false; !w.host.isClosed.Load(); {
+// watchReadPermit releases an element of Host.watchReadPermits, at most once. As a ParkObserver, it does so as soon as
+// its read waits for an unavailable shard.
+type watchReadPermit func()
+
+func (watchReadPermit) GetParkDelay() time.Duration { return time.Millisecond }
+
+func (p watchReadPermit) TryPark() bool {
+	//mutation:W5.parkedRead skip
+	p()
+	return true
+}
+
+func (h *Host) runWithPermit(ctx context.Context, read func(context.Context) error) error {
+	select {
+	case h.watchReadPermits <- struct{}{}:
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %d reads of other watches are in progress: %w", writer.ErrOverloaded, maxWatchReads, ctx.Err())
+	}
+	releasePermit := sync.OnceFunc(func() { <-h.watchReadPermits })
+	defer releasePermit()
+	defer time.AfterFunc(watchReadPermitTimeout, releasePermit).Stop()
+	return read(AttachParkObserver(ctx, watchReadPermit(releasePermit)))
+}
+
+func (w *Watch) waitForConfirmation(ctx context.Context, deadline *time.Time) (mustRead bool, err error) {
+	for !w.host.isClosed.Load() && !w.host.isAbandoned.Load() {
+		//mutation:W7.lostConfirmation false 1 of 2
+		if confirmedAt, isLost := w.TakeLostConfirmation(); isLost && confirmedAt+maxUnconfirmedTime < deadline.Sub(w.host.origin) {
+			*deadline = w.host.origin.Add(confirmedAt + maxUnconfirmedTime)
+		}
 		shard, isUnconfirmed := w.FindUnconfirmedShard()
 		switch mustRead, err = w.BeginRead(); {
-		case mustRead || err != nil || !isUnconfirmed:
+		case mustRead || err != nil:
 			return mustRead, err
-		case hasTimedOut:
+		case !isUnconfirmed:
+			return false, w.TakeDelay()
+		case time.Until(*deadline) <= 0:
 			return false, fmt.Errorf("%w: %w", &writer.ShardError{Shard: shard}, context.DeadlineExceeded)
-		case timeout == nil:
-			timeout = time.After(w.host.GetDefaultTimeout())
 		}
 		select {
 		case <-w.changes:
-		case <-timeout:
-			hasTimedOut = true
+		case <-time.After(time.Until(*deadline)):
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
 	}
 	return false, ErrClosed
+}
+
+// abandonCluster ends the watches and feed scans with ErrClosed, so that they move to the Host of another cluster at once.
+func (h *Host) abandonCluster() {
+	h.isAbandoned.Store(true)
+	for _, s := range h.stripes {
+		s.mutex.Lock()
+		s.writer.CancelStreams(ErrClosed)
+		s.unlockWriter()
+	}
 }

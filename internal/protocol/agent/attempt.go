@@ -59,6 +59,8 @@ type attemptState struct {
 	undecidedAtTs, requiredTs hlc.Timestamp
 	// commitsAboveTs is only a bound on the commitTs. The attempt may have been acknowledged before this clock reached it.
 	commitsAboveTs hlc.Timestamp
+	// invalidatedAboveTs is 1 plus the undecidedAtTs at which the watches were last invalidated without an outcome (W2), or 0.
+	invalidatedAboveTs hlc.Timestamp
 	// isOverdue reports that a waiter has asked for the outcome, before it may abort the attempt.
 	isOverdue, isAbortRequested bool
 	// queryQueue is set while the attempt is in that queue or in one of its queries, since queriedAt.
@@ -199,6 +201,7 @@ func (a *Agent) reviewAttempts() time.Duration {
 		if !attempt.hasReplied {
 			return
 		}
+		a.reviewWatchedAttempt(attempt)
 		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
 			a.countPath(pathOrphanAborted)
 			//mutation:G1.timeout skip

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -31,7 +32,7 @@ func (n *watchNotifier) SendInvalidation(to watch.ReturnAddress, invalidation *m
 	n.environment.SendReply(Address(to.Sender), sent)
 }
 
-// observeCommit implements W2 for a committed version that its key's state does not include yet.
+// observeCommit implements W2 for a version that may have committed, and that its key's state does not include yet.
 func (n *watchNotifier) observeCommit(v *version) {
 	if !n.IsWatched(v.key.key) {
 		return
@@ -42,6 +43,22 @@ func (n *watchNotifier) observeCommit(v *version) {
 		written = &wholeFootprint
 	}
 	n.invalidateKey(v.key, written)
+}
+
+// reviewWatchedAttempt asks for the outcome of an attempt that writes a watched key, since its Resolve may be lost. If its status
+// shard is unreachable, it may have committed, so the watches must read (W2). Those reads fail until that shard answers again.
+func (a *Agent) reviewWatchedAttempt(attempt *attemptState) {
+	if !slices.ContainsFunc(attempt.versions, func(v *version) bool { return a.watches.IsWatched(v.key.key) }) {
+		return
+	}
+	if a.isStatusUnreachable(attempt) && attempt.invalidatedAboveTs <= attempt.undecidedAtTs {
+		attempt.invalidatedAboveTs = attempt.undecidedAtTs + 1
+		for _, v := range attempt.versions {
+			//mutation:W2.unreachableStatus skip
+			a.watches.observeCommit(v)
+		}
+	}
+	a.requestRefresh(attempt, a.clock.Read())
 }
 
 func (n *watchNotifier) invalidateKey(k *keyState, written *item.Footprint) {

@@ -3411,7 +3411,9 @@ type WatchReply struct {
 	// The subscription's latest batch. Absent if the agent does not have the subscription (W4).
 	Invalidation *Invalidation `protobuf:"bytes,1,opt,name=invalidation,proto3" json:"invalidation,omitempty"`
 	// The registrations of the request were not added, because the shard is at its limit.
-	IsFull        bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	IsFull bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// Invalidated registrations that have long been waiting for their key's rate limit (W6).
+	DelayedIds    []uint64 `protobuf:"varint,3,rep,packed,name=delayed_ids,json=delayedIds,proto3" json:"delayed_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3458,6 +3460,13 @@ func (x *WatchReply) GetIsFull() bool {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *WatchReply) GetDelayedIds() []uint64 {
+	if x != nil {
+		return x.DelayedIds
+	}
+	return nil
 }
 
 // Invalidation is a batch of registrations whose selections may have changed (W3). The agent also sends it unasked, with
@@ -4707,11 +4716,13 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x15received_batch_number\x18\x06 \x01(\x04R\x13receivedBatchNumber\"^\n" +
 	"\x11WatchRegistration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x129\n" +
-	"\tselection\x18\x02 \x01(\v2\x1b.jubilee.message.v1.KeyReadR\tselection\"k\n" +
+	"\tselection\x18\x02 \x01(\v2\x1b.jubilee.message.v1.KeyReadR\tselection\"\x8c\x01\n" +
 	"\n" +
 	"WatchReply\x12D\n" +
 	"\finvalidation\x18\x01 \x01(\v2 .jubilee.message.v1.InvalidationR\finvalidation\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xa8\x01\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\x12\x1f\n" +
+	"\vdelayed_ids\x18\x03 \x03(\x04R\n" +
+	"delayedIds\"\xa8\x01\n" +
 	"\fInvalidation\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12)\n" +

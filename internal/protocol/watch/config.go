@@ -1,4 +1,4 @@
-// Package watch implements rules W1 to W6 of docs/internals/protocol/watches.md as deterministic state machines.
+// Package watch implements rules W1 to W7 of docs/internals/protocol/watches.md as deterministic state machines.
 // A Table is the side of one shard agent, a Subscription that of one client at one shard, and a Watcher
 // tells one watch when to repeat its read.
 package watch
@@ -29,6 +29,8 @@ type TableConfig struct {
 	// InvalidationInterval is the mean time between two invalidations of a small key, after a burst of
 	// BurstDuration/InvalidationInterval (W6).
 	InvalidationInterval, BurstDuration time.Duration
+	// DelayReportInterval is the time after which a subscriber learns, or learns again, that an invalidation is delayed (W6).
+	DelayReportInterval time.Duration
 	// MaxBytes bounds the estimated memory of the registrations.
 	MaxBytes int
 }
@@ -37,7 +39,7 @@ type TableConfig struct {
 func NewTableConfig() TableConfig {
 	return TableConfig{
 		Lease: 30 * time.Second, RetryInterval: 50 * time.Millisecond,
-		InvalidationInterval: time.Millisecond, BurstDuration: 2 * time.Second, MaxBytes: 64 << 20,
+		InvalidationInterval: time.Millisecond, BurstDuration: 2 * time.Second, DelayReportInterval: 3 * time.Second, MaxBytes: 64 << 20,
 	}
 }
 
@@ -49,10 +51,10 @@ type SubscriptionConfig struct {
 	RequestTimeout time.Duration
 }
 
-// NewSubscriptionConfig returns the default configuration.
+// NewSubscriptionConfig returns the default configuration. W7 needs MaxRenewalInterval plus RequestTimeout below 10 s.
 func NewSubscriptionConfig() SubscriptionConfig {
 	return SubscriptionConfig{
-		MinRenewalInterval: time.Second, MaxRenewalInterval: 10 * time.Second, RenewalSpacing: 2 * time.Millisecond,
+		MinRenewalInterval: time.Second, MaxRenewalInterval: 4 * time.Second, RenewalSpacing: 2 * time.Millisecond,
 		RequestTimeout: 5 * time.Second,
 	}
 }

@@ -12,7 +12,7 @@ const bytesPerInvalidation, entriesPerInvalidation = 8 << 10, 128
 type ItemSize struct{ ValueBytes, EntryBytes, EntryCount int }
 
 // tableEntry is an agent's record of one registration. It is in one of three states: armed in the lists of its
-// keyIndex, in that index's throttled list, or in the unsent list of its subscriber.
+// keyIndex, in one of that index's throttleQueues, or in the unsent list of its subscriber.
 type tableEntry struct {
 	id         uint64
 	subscriber *subscriber
@@ -27,6 +27,23 @@ type tableEntry struct {
 	queue        *list.List
 	element      *list.Element
 	nameElements []*list.Element
+	// While the entry is throttled, delayElement is its element in subscriber.throttled, since reportedAt.
+	throttleQueue *throttleQueue
+	delayElement  *list.Element
+	reportedAt    time.Duration
+}
+
+// throttleQueue holds the invalidated entries of one key and first name that wait for the rate limit, oldest first (W6).
+type throttleQueue struct {
+	entries list.List
+	// element is that of the queue in keyIndex.throttled.
+	element *list.Element
+}
+
+// throttleClass is the first name of a selection by name, if it has one.
+type throttleClass struct {
+	isByName bool
+	name     string
 }
 
 // keyIndex holds the entries of one key. A write visits only the armed entries that it invalidates.
@@ -36,8 +53,9 @@ type keyIndex struct {
 	// armedWhole and armedByName hold the armed entries. entriesByName has each of the latter under all its names.
 	armedWhole, armedByName list.List
 	entriesByName           map[string]*list.List
-	// throttled holds the invalidated entries that wait for the rate limit, oldest first (W6).
-	throttled list.List
+	// throttled holds the non-empty queues in the order of their turns, and throttleQueues holds them by class.
+	throttled      list.List
+	throttleQueues map[throttleClass]*throttleQueue
 	// refilledAt is the time from which a whole burst is permitted again.
 	refilledAt time.Duration
 	hasTimer   bool
@@ -63,6 +81,13 @@ func getFirstEntry(entries *list.List) *tableEntry { return entries.Front().Valu
 func (e *tableEntry) unlinkEntry() {
 	if e.queue != nil {
 		e.queue.Remove(e.element)
+	}
+	if queue := e.throttleQueue; queue != nil {
+		e.subscriber.throttled.Remove(e.delayElement)
+		if e.throttleQueue, e.delayElement = nil, nil; queue.entries.Len() == 0 {
+			e.index.throttled.Remove(queue.element)
+			delete(e.index.throttleQueues, e.getThrottleClass())
+		}
 	}
 	for nameIndex, element := range e.nameElements {
 		entries := e.index.entriesByName[e.names[nameIndex]]
@@ -98,21 +123,52 @@ func (e *tableEntry) armEntry() {
 	}
 }
 
-// invalidateEntries moves the armed entries that overlap written to the throttled list.
-func (k *keyIndex) invalidateEntries(written Footprint) {
-	k.disarmEntries(&k.armedWhole)
+func (e *tableEntry) getThrottleClass() throttleClass {
+	class := throttleClass{isByName: e.isByName}
+	if len(e.names) > 0 {
+		//mutation:W6.queuePerName skip
+		class.name = e.names[0]
+	}
+	return class
+}
+
+// throttleEntry makes the armed e wait for the rate limit.
+func (e *tableEntry) throttleEntry(now time.Duration) {
+	index, class := e.index, e.getThrottleClass()
+	queue := index.throttleQueues[class]
+	if queue == nil {
+		if index.throttleQueues == nil {
+			index.throttleQueues = map[throttleClass]*throttleQueue{}
+		}
+		queue = &throttleQueue{}
+		queue.element, index.throttleQueues[class] = index.throttled.PushBack(queue), queue
+	}
+	e.moveToQueue(&queue.entries)
+	e.throttleQueue, e.delayElement, e.reportedAt = queue, e.subscriber.throttled.PushBack(e), now
+}
+
+// takeTurn returns the oldest entry of the next queue, so that a busy selection does not delay the removal of another name.
+func (k *keyIndex) takeTurn() *tableEntry {
+	queue := k.throttled.Front().Value.(*throttleQueue)
+	k.throttled.MoveToBack(queue.element)
+	return getFirstEntry(&queue.entries)
+}
+
+// invalidateEntries throttles the armed entries that overlap written.
+func (k *keyIndex) invalidateEntries(written Footprint, now time.Duration) {
+	throttleEntries(&k.armedWhole, now)
 	if written.IsWhole() {
 		//mutation:W2.wholeWrite skip
-		k.disarmEntries(&k.armedByName)
+		throttleEntries(&k.armedByName, now)
 	}
 	for _, name := range written.ListNames() {
 		//mutation:W2.names replace name => name+"x"
-		k.disarmEntries(k.entriesByName[name])
+		throttleEntries(k.entriesByName[name], now)
 	}
 }
 
-func (k *keyIndex) disarmEntries(entries *list.List) {
+func throttleEntries(entries *list.List, now time.Duration) {
 	for entries != nil && entries.Len() > 0 {
-		getFirstEntry(entries).moveToQueue(&k.throttled)
+		getFirstEntry(entries).throttleEntry(now)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -14,6 +15,9 @@ const maxAddedBytes = 256 << 10
 
 // ErrTableFull ends a Watcher whose registration a shard has refused.
 var ErrTableFull = errors.New("its watches have reached their memory limit")
+
+// ErrDelayed reports that an invalidation waits for the rate limit of its key. The Watcher continues.
+var ErrDelayed = errors.New("it changes faster than its watches can be woken")
 
 // Subscription holds the registrations of one client at one shard. Its caller sends the result of BuildRequest
 // until it can call HandleReply, or else calls ResetIncarnation. Calls must be serialized.
@@ -26,6 +30,8 @@ type Subscription struct {
 	unsentIDs, removedIDs                        []uint64
 	receivedBatchNumber, acknowledgedBatchNumber uint64
 	isRenewalRequested                           bool
+	// sentAt is the time of the latest request, and confirmedAt that of the latest one for which the agent had the incarnation.
+	sentAt, confirmedAt time.Duration
 }
 
 // NewSubscription returns an empty Subscription. subscriberID must be random.
@@ -64,6 +70,9 @@ func (s *Subscription) NeedsRequest() bool {
 	return hasChanges || s.isRenewalRequested || s.receivedBatchNumber > s.acknowledgedBatchNumber
 }
 
+// RecordSendTime takes the time at which the next request is first sent.
+func (s *Subscription) RecordSendTime(now time.Duration) { s.sentAt = now }
+
 // BuildRequest returns the next request.
 func (s *Subscription) BuildRequest() *message.WatchRequest {
 	s.sequence++
@@ -91,7 +100,7 @@ func (s *Subscription) HandleReply(request *message.WatchRequest, reply *message
 		s.ResetIncarnation()
 		return
 	}
-	s.incarnation = reply.Invalidation.Incarnation
+	s.incarnation, s.confirmedAt = reply.Invalidation.Incarnation, s.sentAt
 	for _, added := range request.Added {
 		switch r := s.registrations[added.Id]; {
 		case r == nil:
@@ -99,11 +108,21 @@ func (s *Subscription) HandleReply(request *message.WatchRequest, reply *message
 			delete(s.registrations, r.id)
 			r.watcher.setError(fmt.Errorf("shard %d refused key %q: %w", r.Shard, r.selection.Key, ErrTableFull))
 		default:
-			r.setConfirmed(true)
+			r.setConfirmed(true, 0)
 		}
 	}
 	//mutation:W3.batchInReply skip
 	s.HandleInvalidation(reply.Invalidation)
+	for _, id := range reply.DelayedIds {
+		// A later batch may have overtaken the reply. No snapshot would then end the interruption.
+		//mutation:W6.overtakenReport true 2 of 2
+		if r := s.registrations[id]; r != nil && r.batchNumber <= reply.Invalidation.BatchNumber {
+			r.watcher.updateState(func() { r.watcher.delayed = r })
+		}
+	}
+	if len(reply.DelayedIds) > maxBatchLength/2 {
+		s.RequestRenewal() // The agent may have more.
+	}
 }
 
 // HandleInvalidation ignores a batch that is repeated or belongs to another incarnation (W3).
@@ -121,6 +140,7 @@ func (s *Subscription) HandleInvalidation(batch *message.Invalidation) {
 	s.receivedBatchNumber = batch.BatchNumber
 	for _, id := range batch.RegistrationIds {
 		if r := s.registrations[id]; r != nil {
+			r.batchNumber = batch.BatchNumber
 			r.watcher.InvalidateResult()
 		}
 	}
@@ -133,8 +153,8 @@ func (s *Subscription) ResetIncarnation() {
 	s.unsentIDs = slices.Sorted(maps.Keys(s.registrations))
 	for _, id := range s.unsentIDs {
 		r := s.registrations[id]
-		r.isSent = false
-		r.setConfirmed(false)
+		r.isSent, r.batchNumber = false, 0
+		r.setConfirmed(false, s.confirmedAt)
 	}
 }
 

@@ -55,6 +55,10 @@ type subscriber struct {
 	renewedAt time.Duration
 	isFull    bool
 	entries   map[uint64]*tableEntry
+	// throttled holds the entries that wait for a rate limit, in the order of reportedAt. delayed holds those that the
+	// reply to the latest request reports.
+	throttled list.List
+	delayed   []*tableEntry
 	// unsent holds the entries for the next batch.
 	unsent list.List
 	// batchIDs is the content of the batch with batchNumber, until that is acknowledged.
@@ -95,7 +99,27 @@ func (t *Table) HandleRequest(from ReturnAddress, request *message.WatchRequest)
 	if len(s.entries) == 0 {
 		t.closeSubscription(s)
 	}
-	return &message.WatchReply{Invalidation: s.describeBatch(), IsFull: s.isFull}
+	reply := &message.WatchReply{Invalidation: s.describeBatch(), IsFull: s.isFull}
+	for _, entry := range s.delayed {
+		if entry.throttleQueue != nil {
+			reply.DelayedIds = append(reply.DelayedIds, entry.id)
+		}
+	}
+	return reply
+}
+
+// selectDelayedEntries sets s.delayed. Each entry is reported again after the interval, because a read may have ended the interruption.
+func (t *Table) selectDelayedEntries(s *subscriber) {
+	now := t.environment.GetElapsed()
+	s.delayed = nil
+	for range min(s.throttled.Len(), maxBatchLength) {
+		entry := getFirstEntry(&s.throttled)
+		if now-entry.reportedAt < t.config.DelayReportInterval {
+			return
+		}
+		s.throttled.MoveToBack(entry.delayElement)
+		entry.reportedAt, s.delayed = now, append(s.delayed, entry)
+	}
 }
 
 func (t *Table) openSubscription(request *message.WatchRequest) *subscriber {
@@ -155,6 +179,8 @@ func (t *Table) applyRequest(s *subscriber, request *message.WatchRequest) {
 			t.addEntry(s, added.GetId(), added.GetSelection())
 		}
 	}
+	//mutation:W6.delayReport skip
+	t.selectDelayedEntries(s)
 	//mutation:W3.acknowledgment true
 	if request.ReceivedBatchNumber == s.batchNumber {
 		s.batchIDs = nil
@@ -203,7 +229,7 @@ func (t *Table) IsOutcomeUrgent(key string) bool { return t.IsWatched(key) && !t
 func (t *Table) InvalidateKey(key string, written Footprint, size ItemSize) {
 	if index := t.keys[key]; index != nil {
 		index.itemSize = size
-		index.invalidateEntries(written)
+		index.invalidateEntries(written, t.environment.GetElapsed())
 		t.releaseThrottledEntries(index)
 	}
 }
@@ -222,7 +248,7 @@ func (t *Table) releaseThrottledEntries(index *keyIndex) {
 			})
 			return
 		}
-		entry := getFirstEntry(&index.throttled)
+		entry := index.takeTurn()
 		cost := t.config.InvalidationInterval * time.Duration(entry.estimateReadCost())
 		index.refilledAt = max(index.refilledAt, now) + cost
 		entry.moveToQueue(&entry.subscriber.unsent)

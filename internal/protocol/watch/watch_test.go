@@ -198,3 +198,45 @@ func TestDelayedFirstRequestDoesNotHideATakeover(t *testing.T) {
 	l.exchangeRequests()
 	require.Equal(t, 1, l.countReads(w))
 }
+
+func TestBusySelectionsDoNotDelayAnotherName(t *testing.T) {
+	l, largeItem := newTestLink(t), ItemSize{EntryCount: 1500}
+	for range 5000 {
+		l.addWatcher()
+		l.addWatcher("revision")
+	}
+	member := l.addWatcher("carl")
+	l.writeName("revision", largeItem)
+	l.writeName("carl", largeItem)
+	for range 10 {
+		l.advanceTime(10 * time.Millisecond)
+		l.exchangeRequests()
+	}
+	require.Equal(t, 1, l.countReads(member))
+}
+
+func TestDelayedInvalidationIsReportedUntilItIsSent(t *testing.T) {
+	l := newTestLink(t)
+	first, second := l.addWatcher(), l.addWatcher()
+	l.writeName("a", ItemSize{ValueBytes: 12_000 * bytesPerInvalidation}) // The second watcher waits for 10 s.
+	l.exchangeRequests()
+	require.Equal(t, 1, l.countReads(first, second))
+	require.NoError(t, second.TakeDelay())
+	for range 2 {
+		l.advanceTime(3 * time.Second)
+		l.exchangeRequests()
+		require.NoError(t, first.TakeDelay())
+		require.ErrorIs(t, second.TakeDelay(), ErrDelayed)
+		require.NoError(t, second.TakeDelay())
+	}
+
+	l.advanceTime(3 * time.Second)
+	request := l.subscription.BuildRequest()
+	overtakenReply := l.table.HandleRequest(ReturnAddress{}, request)
+	require.Len(t, overtakenReply.DelayedIds, 1)
+	l.advanceTime(2 * time.Second)
+	l.subscription.HandleInvalidation(l.sent[len(l.sent)-1])
+	require.Equal(t, 1, l.countReads(second))
+	l.subscription.HandleReply(request, overtakenReply)
+	require.NoError(t, second.TakeDelay())
+}

@@ -2,7 +2,9 @@ package watch
 
 import (
 	"cmp"
+	"fmt"
 	"sync"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -19,7 +21,12 @@ type Watcher struct {
 	unconfirmedCount int
 	// isInvalid means that a selection may have changed since the latest read began.
 	isInvalid bool
-	err       error
+	// If hasLostConfirmation is set, a registration that is still awaited was last confirmed at confirmedAt.
+	hasLostConfirmation bool
+	confirmedAt         time.Duration
+	// delayed is nil, or a registration whose invalidation was reported as delayed since the latest read began.
+	delayed *Registration
+	err     error
 }
 
 // Registration is one selection of a Watcher.
@@ -27,8 +34,8 @@ type Registration struct {
 	Shard     int
 	watcher   *Watcher
 	selection *message.KeyRead
-	// id and isSent belong to the Subscription. isConfirmed requires the mutex of the Watcher.
-	id                  uint64
+	// id, batchNumber and isSent belong to the Subscription. isConfirmed requires the mutex of the Watcher.
+	id, batchNumber     uint64
 	isSent, isConfirmed bool
 }
 
@@ -51,7 +58,7 @@ func (w *Watcher) BeginRead() (bool, error) {
 	if w.err != nil || w.unconfirmedCount > 0 || !w.isInvalid {
 		return false, w.err
 	}
-	w.isInvalid = false
+	w.isInvalid, w.delayed = false, nil
 	return true, nil
 }
 
@@ -70,6 +77,25 @@ func (w *Watcher) FindUnconfirmedShard() (shard int, isFound bool) {
 	return 0, false
 }
 
+// TakeLostConfirmation returns, once, the time up to which the registrations that have become unconfirmed were confirmed (W7).
+func (w *Watcher) TakeLostConfirmation() (confirmedAt time.Duration, isFound bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isFound, w.hasLostConfirmation = w.hasLostConfirmation, false
+	return w.confirmedAt, isFound
+}
+
+// TakeDelay returns, once per report, an error that matches ErrDelayed (W6). An invalidation follows it.
+func (w *Watcher) TakeDelay() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	r := w.delayed
+	if w.delayed = nil; r == nil {
+		return nil
+	}
+	return fmt.Errorf("shard %d delays key %q: %w", r.Shard, r.selection.Key, ErrDelayed)
+}
+
 func (w *Watcher) setError(err error) { w.updateState(func() { w.err = cmp.Or(w.err, err) }) }
 
 func (w *Watcher) updateState(update func()) {
@@ -79,17 +105,22 @@ func (w *Watcher) updateState(update func()) {
 	w.notify()
 }
 
-func (r *Registration) setConfirmed(isConfirmed bool) {
+// setConfirmed uses confirmedAt only if r loses its confirmation.
+func (r *Registration) setConfirmed(isConfirmed bool, confirmedAt time.Duration) {
 	w := r.watcher
 	w.updateState(func() {
 		switch {
 		case isConfirmed == r.isConfirmed:
 		case isConfirmed:
 			w.unconfirmedCount--
+			w.hasLostConfirmation = w.hasLostConfirmation && w.unconfirmedCount > 0
 			//mutation:W5.readAfterConfirmation skip
 			w.isInvalid = true
 		default:
 			w.unconfirmedCount++
+			if !w.hasLostConfirmation || confirmedAt < w.confirmedAt {
+				w.hasLostConfirmation, w.confirmedAt = true, confirmedAt
+			}
 		}
 		r.isConfirmed = isConfirmed
 	})

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"errors"
+	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/watch"
@@ -41,6 +42,24 @@ func (w *Writer) RemoveRegistration(registration *watch.Registration) {
 	w.updateSubscription(registration.Shard, func(state *watch.Subscription) { state.RemoveRegistration(registration) })
 }
 
+// CancelStreams cancels the operations of watches and feed scans, which never end by themselves.
+func (w *Writer) CancelStreams(cause error) {
+	for _, t := range slices.Clone(w.tasks) {
+		if IsStreamOperation(t.operation) {
+			w.Cancel(t.operation, cause)
+		}
+	}
+}
+
+// IsStreamOperation reports whether operation belongs to a watch or a feed scan.
+func IsStreamOperation(operation Operation) bool {
+	switch operation.(type) {
+	case *subscription, *FeedCall:
+		return true
+	}
+	return false
+}
+
 // updateSubscription applies update to the subscription of shard, if there is one, and sends the request that it needs.
 func (w *Writer) updateSubscription(shard int, update func(*watch.Subscription)) {
 	if s := w.subscriptions[shard]; s != nil {
@@ -59,6 +78,7 @@ func (s *subscription) sendNextRequest() {
 		return
 	}
 	s.retireRequests()
+	s.state.RecordSendTime(s.writer.now)
 	r := &request{}
 	r.message.Body = &message.Message_Watch{Watch: s.state.BuildRequest()}
 	s.sendRequest(r, s.shard)

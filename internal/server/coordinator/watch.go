@@ -133,6 +133,8 @@ func (w *watchStream) sendDueResults() error {
 		//mutation:A4.idleWatch false
 		case w.credentialLifetime.Err() != nil:
 			return fmt.Errorf("%w: the credential is revoked", jubilee.ErrPermissionDenied)
+		case errors.Is(err, jubilee.ErrInvalidToken): // A token of the next cluster would replace the caller's, and hide its lost history.
+			return err
 		case errors.Is(err, jubilee.ErrWatchInterrupted):
 			err = w.sendResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
 		case result != nil:

@@ -19,6 +19,8 @@ type watchClient struct {
 	conditions          []writer.Condition
 	watcher             *watch.Watcher
 	isReading, isClosed bool
+	// hasFailedRead reports that the latest read has failed.
+	hasFailedRead bool
 	// states is the latest snapshot, or nil.
 	states []*message.KeyState
 }
@@ -113,7 +115,7 @@ func (w *watchClient) readIfInvalid() {
 	}
 	w.isReading = true
 	w.readKeys(w.copyKeys(), w.conditions, func(read *writer.Read) {
-		w.isReading = false
+		w.isReading, w.hasFailedRead = false, read.Err != nil
 		switch {
 		case read.Err == nil:
 			w.countPath("watch: snapshot read")
@@ -128,10 +130,13 @@ func (w *watchClient) readIfInvalid() {
 	})
 }
 
-// describeStaleness compares the latest snapshot with all commits so far, unless a partition keeps w from reading.
+// describeStaleness compares the latest snapshot with all commits so far, unless a partition keeps w from reading, and w
+// knows that: it then waits for a confirmation or a read, which a host reports as an interruption (W7).
 func (w *watchClient) describeStaleness() (description string) {
+	_, isUnconfirmed := w.watcher.FindUnconfirmedShard()
+	isInterrupted := slices.Contains(w.isCut[:], true) && (isUnconfirmed || w.isReading || w.hasFailedRead)
 	for index, key := range w.keys {
-		if slices.Contains(w.isCut[:], true) && !w.isKeyAvailable(key.Key) {
+		if isInterrupted && !w.isKeyAvailable(key.Key) {
 			return ""
 		}
 		latest, _ := w.oracle.replayKey(key.Key, wholeItem, hlc.Infinity)
@@ -149,7 +154,7 @@ func (w *watchClient) describeStaleness() (description string) {
 		}
 	}
 	for _, condition := range w.conditions {
-		if slices.Contains(w.isCut[:], true) && !w.isKeyAvailable(condition.Key) {
+		if isInterrupted && !w.isKeyAvailable(condition.Key) {
 			return ""
 		}
 		if latest, _ := w.oracle.replayKey(condition.Key, wholeItem, hlc.Infinity); !latest.satisfiesCondition(convertCondition(condition)) {
