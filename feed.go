@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/feed"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 // The errors of [Client.ScanChanges].
@@ -37,7 +39,8 @@ const (
 	StartAtOldest = FeedStart(feed.StartAtOldest)
 	// StartAtSnapshot first yields every item under the feed's prefix, and then the transactions after that snapshot.
 	StartAtSnapshot = FeedStart(feed.StartAtSnapshot)
-	// StartAtPresent omits the transactions that were acknowledged before the call.
+	// StartAtPresent has the transactions that begin after the call, and omits those that were acknowledged before it.
+	// If a shard answers late, it starts earlier instead of skipping any.
 	StartAtPresent = FeedStart(feed.StartAtPresent)
 )
 
@@ -61,8 +64,13 @@ type ChangeBatch struct {
 	Items              []Item
 	IsSnapshotComplete bool
 	Transactions       []CommittedTransaction
+	// IsPartial means that the next batch belongs to the same atomic unit. Only the state after a batch without it has every
+	// transaction that was acknowledged before one of its own began. Store a partial batch, but do not show it or act on it yet.
+	IsPartial bool
 	// Cursor is the position after the batch.
 	Cursor Cursor
+	// Token, in [Session.MergeToken], orders the session's commits after this batch also within an atomic unit.
+	Token Token
 }
 
 // CommittedTransaction is one transaction in a change feed.
@@ -112,14 +120,15 @@ func (c Change) ToWrite() Write {
 }
 
 // ScanChanges yields the committed transactions of a change feed, each once and whole. Their order is the one in which
-// they took effect, so each follows everything that its session or its conditions had seen. Continuing from a
-// cursor repeats and skips nothing.
+// they took effect, so each follows everything that its session or its conditions had seen. Real-time order holds between
+// atomic units: apply a batch as a whole, and see [ChangeBatch.IsPartial]. Continuing from a cursor repeats and skips nothing.
 //
 // The scan ends with any error but [ErrFeedDelayed], or when the loop exits. It buffers up to 128 MiB while the loop's
 // body runs. A cursor within a snapshot expires 30 s after its scan has ended.
 func (c *Client) ScanChanges(ctx context.Context, request ScanChangesRequest) iter.Seq2[ChangeBatch, error] {
+	callTime := writerhost.GetCallTime(ctx)
 	return func(yield func(ChangeBatch, error) bool) {
-		scan := changeScan{yield: yield}
+		scan := changeScan{callTime: callTime, yield: yield}
 		err := scan.setRequest(request)
 		for host := c.getHost(); err == nil; host = c.getHost() {
 			if err = scan.yieldResults(ctx, host); !errors.Is(err, ErrClosed) || host == c.getHost() {
@@ -136,8 +145,9 @@ func (c *Client) ScanChanges(ctx context.Context, request ScanChangesRequest) it
 // changeScan is one iteration of ScanChanges.
 type changeScan struct {
 	// request continues after the latest batch.
-	request feed.Request
-	yield   func(ChangeBatch, error) bool
+	request  feed.Request
+	callTime time.Time
+	yield    func(ChangeBatch, error) bool
 }
 
 func (s *changeScan) setRequest(request ScanChangesRequest) error {
@@ -169,7 +179,7 @@ func (s *changeScan) yieldResults(ctx context.Context, host *writerhost.Host) (e
 	results, request, readErr := make(chan writerhost.FeedResult), s.request, make(chan error, 1)
 	go func() {
 		defer close(results)
-		readErr <- host.ReadFeed(ctx, request, results)
+		readErr <- host.ReadFeed(ctx, request, s.callTime, results)
 	}()
 	defer func() { // This also runs after a panic of the loop's body.
 		cancel()
@@ -180,6 +190,9 @@ func (s *changeScan) yieldResults(ctx context.Context, host *writerhost.Host) (e
 		var batch ChangeBatch
 		if result.Err == nil {
 			batch, s.request.Cursor = convertBatch(result.Batch), &result.Batch.Cursor
+			var history writer.Session
+			history.RaiseToken(result.Batch.Cursor.Timestamp)
+			batch.Token = Token(host.FormatToken(&history))
 		}
 		if !s.yield(batch, s.wrapError(result.Err)) {
 			return nil
@@ -197,6 +210,7 @@ func (s *changeScan) wrapError(err error) error {
 
 func convertBatch(batch feed.Batch) ChangeBatch {
 	converted := ChangeBatch{Cursor: Cursor(batch.Cursor.String()), IsSnapshotComplete: batch.IsSnapshot && !batch.Cursor.IsInSnapshot}
+	converted.IsPartial = batch.IsPartial
 	converted.Items = slices.Grow(converted.Items, len(batch.Items))
 	for _, item := range batch.Items {
 		state := &message.KeyState{Exists: true, Version: item.Version, Value: item.Value, Entries: item.Entries}

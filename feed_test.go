@@ -184,7 +184,7 @@ func TestAbandonedSnapshotsLeaveAPinForBackupsAndExpire(t *testing.T) {
 			require.NoError(f, err)
 		}
 		_, err = abandonSnapshot()
-		require.ErrorContains(f, err, "reserved for backups")
+		require.ErrorContains(f, err, "3 snapshots of feeds are pinned")
 		time.Sleep(35 * time.Second)
 		require.ErrorIs(f, f.scanFeed(jubilee.ScanChangesRequest{After: batch.Cursor}).err, jubilee.ErrCursorExpired)
 		require.Len(f, f.requireScan(jubilee.ScanChangesRequest{Start: jubilee.StartAtSnapshot}).Items, 20)

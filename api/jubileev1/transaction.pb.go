@@ -89,7 +89,9 @@ const (
 	ScanChangesRequest_START_UNSPECIFIED ScanChangesRequest_Start = 0
 	// Every item under the feed's prefix, and then the transactions after that snapshot.
 	ScanChangesRequest_START_SNAPSHOT ScanChangesRequest_Start = 1
-	ScanChangesRequest_START_PRESENT  ScanChangesRequest_Start = 2
+	// The transactions that begin after the call. A caller that repeats it before the first batch states the
+	// milliseconds since its first attempt in the header `Jubilee-Call-Age-Ms`.
+	ScanChangesRequest_START_PRESENT ScanChangesRequest_Start = 2
 )
 
 // Enum value maps for ScanChangesRequest_Start.
@@ -777,8 +779,13 @@ type ChangeBatch struct {
 	// They are consistent with each other only once a batch has `is_snapshot_complete`.
 	Items              []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	IsSnapshotComplete bool    `protobuf:"varint,4,opt,name=is_snapshot_complete,json=isSnapshotComplete,proto3" json:"is_snapshot_complete,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The next batch belongs to the same atomic unit. Only the state after a batch without this has every transaction
+	// that was acknowledged before one of its own began. Store a partial batch, but do not show it or act on it yet.
+	IsPartial bool `protobuf:"varint,5,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// Orders a later commit after this batch also within an atomic unit.
+	SessionToken  string `protobuf:"bytes,6,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -837,6 +844,20 @@ func (x *ChangeBatch) GetIsSnapshotComplete() bool {
 		return x.IsSnapshotComplete
 	}
 	return false
+}
+
+func (x *ChangeBatch) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *ChangeBatch) GetSessionToken() string {
+	if x != nil {
+		return x.SessionToken
+	}
+	return ""
 }
 
 type CommittedTransaction struct {
@@ -3033,12 +3054,15 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\finterruption\x18\x02 \x01(\v2\x15.jubilee.v1.CallErrorR\finterruption\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x15.jubilee.v1.CallErrorR\x05error\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\xc5\x01\n" +
+	"isComplete\"\x89\x02\n" +
 	"\vChangeBatch\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12D\n" +
 	"\ftransactions\x18\x02 \x03(\v2 .jubilee.v1.CommittedTransactionR\ftransactions\x12&\n" +
 	"\x05items\x18\x03 \x03(\v2\x10.jubilee.v1.ItemR\x05items\x120\n" +
-	"\x14is_snapshot_complete\x18\x04 \x01(\bR\x12isSnapshotComplete\"\x9a\x01\n" +
+	"\x14is_snapshot_complete\x18\x04 \x01(\bR\x12isSnapshotComplete\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x05 \x01(\bR\tisPartial\x12#\n" +
+	"\rsession_token\x18\x06 \x01(\tR\fsessionToken\"\x9a\x01\n" +
 	"\x14CommittedTransaction\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +

@@ -189,6 +189,8 @@ type transactionResult struct {
 	TransactionID jubilee.TransactionID `json:"transaction_id"`
 	Version       string                `json:"version"`
 	Writes        []changeResult        `json:"writes"`
+	// IsPartial means that the next line belongs to the same atomic unit.
+	IsPartial bool `json:"is_partial"`
 }
 
 type changeResult struct {
@@ -210,14 +212,17 @@ func printChangeBatch(env *environment, batch jubilee.ChangeBatch) error {
 	if len(batch.Items) > 0 || batch.IsSnapshotComplete {
 		return printSnapshotPage(env, batch)
 	}
-	for _, transaction := range batch.Transactions {
+	for index, transaction := range batch.Transactions {
 		result := transactionResult{Cursor: transaction.Cursor, TransactionID: transaction.ID, Version: transaction.Version.String()}
+		result.IsPartial = batch.IsPartial || index < len(batch.Transactions)-1
 		for _, change := range transaction.Changes {
 			result.Writes = append(result.Writes, newChangeResult(change))
 		}
 		text := ""
 		if !env.JSON {
-			text = formatTransaction(transaction)
+			if text = formatTransaction(transaction); result.IsPartial {
+				text += " (unit continues)"
+			}
 		}
 		if err := env.printResult(result, text); err != nil {
 			return err

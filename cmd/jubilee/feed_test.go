@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
@@ -70,8 +71,19 @@ func TestFeedIsFollowedAcrossALeaderChange(t *testing.T) {
 	require.NoError(t, process.Process.Signal(syscall.SIGINT))
 	require.NoError(t, process.Wait())
 
-	require.Equal(t, followed, up.readFeed(t))
-	require.Equal(t, followed[4:], up.readFeed(t, "--cursor", string(followed[3].Cursor)))
+	// A later reader gets the same transactions as one atomic unit. Its cursors can name other agents.
+	requireUnit := func(expected, actual []transactionResult) {
+		require.Len(t, actual, len(expected))
+		for index, transaction := range expected {
+			transaction.Cursor, transaction.IsPartial = actual[index].Cursor, index < len(expected)-1
+			require.Equal(t, transaction, actual[index])
+		}
+	}
+	repeated := up.readFeed(t)
+	requireUnit(followed, repeated)
+	for _, cursor := range []jubilee.Cursor{followed[3].Cursor, repeated[3].Cursor} {
+		requireUnit(followed[4:], up.readFeed(t, "--cursor", string(cursor)))
+	}
 	require.Regexp(t, `^\S+ transaction \S+: set_field "card/11" "f" = "v"\n$`, up.runFeed(t, exitSuccess, "read", "cards", "--cursor", string(followed[10].Cursor)).stdout)
 	up.runFeed(t, exitSuccess, "delete", "cards")
 	up.runFeed(t, exitFailure, "list", "cards")

@@ -44,8 +44,15 @@ export interface ChangeBatch {
   readonly items: Item[];
   readonly isSnapshotComplete: boolean;
   readonly transactions: CommittedTransaction[];
+  /**
+   * The next batch belongs to the same atomic unit. Only the state after a batch without this has every transaction that was
+   * acknowledged before one of its own began. Store a partial batch, but do not show it or act on it yet.
+   */
+  readonly isPartial: boolean;
   /** The position after the batch. */
   readonly cursor: string;
+  /** Merged into a session, it orders that session's commits after this batch also within an atomic unit. */
+  readonly sessionToken: string;
 }
 
 const starts = new Map([
@@ -78,9 +85,9 @@ function convertWrite({ key, kind }: api.Write): Change {
   }
 }
 
-function convertBatch({ items, isSnapshotComplete, transactions, cursor }: api.ChangeBatch): ChangeBatch {
+function convertBatch({ items, isSnapshotComplete, transactions, isPartial, cursor, sessionToken }: api.ChangeBatch): ChangeBatch {
   return {
-    items: items.map((item) => convertItem(item)), isSnapshotComplete, cursor,
+    items: items.map((item) => convertItem(item)), isSnapshotComplete, isPartial, cursor, sessionToken,
     transactions: transactions.map(({ transactionId, version, writes, cursor }) => ({ transactionId, version, changes: writes.map(convertWrite), cursor })),
   };
 }
@@ -95,14 +102,17 @@ export class FeedPool {
     this.#closeController.abort();
   }
 
-  /** Repeats the call of `ScanChanges`, each time from the latest cursor, until an error that a repetition would not change. */
-  async *scanChanges(request: ScanChangesRequest, options: WatchOptions): AsyncGenerator<ChangeBatch, void> {
+  /**
+   * Repeats the call of `ScanChanges`, each time from the latest cursor, until an error that a repetition would not change.
+   * Until there is a cursor, the start "present" refers to `callTimeMs`.
+   */
+  async *scanChanges(request: ScanChangesRequest, options: WatchOptions, callTimeMs = performance.now()): AsyncGenerator<ChangeBatch, void> {
     checkProperties("scanChanges options", options, ["signal", "onInterruption"]);
     const message = convertRequest(request);
     const signal = AbortSignal.any([this.#closeController.signal, ...(options.signal ? [options.signal] : [])]);
     for (let index = Math.floor(Math.random() * this.urls.length), failureCount = 0; !signal.aborted; index++) {
       const previousCursor = message.cursor;
-      const end = yield* this.#receiveStream(this.urls[index % this.urls.length]!, message, { ...options, signal });
+      const end = yield* this.#receiveStream(this.urls[index % this.urls.length]!, message, { ...options, signal }, callTimeMs);
       if (end === "complete") return;
       if (end === "retired" || signal.aborted) continue;
       if (!retryableCodes.includes(end.code)) throw end;
@@ -116,12 +126,13 @@ export class FeedPool {
   }
 
   /** Moves the cursor of `message` past each batch, and returns what has ended the stream. */
-  async *#receiveStream(url: string, message: api.ScanChangesRequest, options: WatchOptions & { signal: AbortSignal }):
+  async *#receiveStream(url: string, message: api.ScanChangesRequest, options: WatchOptions & { signal: AbortSignal }, callTimeMs: number):
       AsyncGenerator<ChangeBatch, JubileeError | "complete" | "retired"> {
     const connection = new WatchConnection(url, this.credentialSource.getCredentials());
     connection.addWatch();
     try {
-      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}` };
+      const callAgeMs = Math.min(Math.floor(performance.now() - callTimeMs), 2 ** 32 - 1);
+      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}`, "Jubilee-Call-Age-Ms": String(callAgeMs) };
       const responses = connection.service.scanChanges({ ...message }, { headers, signal: options.signal })[Symbol.asyncIterator]();
       for (;;) {
         // Only a failure of the stream is caught: an exception of `onInterruption` or of a conversion ends the scan.

@@ -91,6 +91,8 @@ func (l *feedLoop) ScheduleAfter(delay time.Duration, callback func()) {
 
 func (l *feedLoop) GetRandom() uint64 { return rand.Uint64() }
 
+func (l *feedLoop) GetElapsed() time.Duration { return time.Since(l.host.origin) }
+
 // runUntil returns nil once isDone is true.
 func (l *feedLoop) runUntil(ctx context.Context, isDone func() bool) error {
 	for !isDone() && l.err == nil {
@@ -162,9 +164,22 @@ type FeedResult struct {
 	Err   error
 }
 
+type callAgeKey struct{}
+
+// AttachCallAge makes a scan of a feed with the returned context count as one that was called age earlier.
+func AttachCallAge(ctx context.Context, age time.Duration) context.Context {
+	return context.WithValue(ctx, callAgeKey{}, age)
+}
+
+// GetCallTime returns the present, less the age of AttachCallAge.
+func GetCallTime(ctx context.Context) time.Time {
+	age, _ := ctx.Value(callAgeKey{}).(time.Duration)
+	return time.Now().Add(-age)
+}
+
 // ReadFeed sends the results of request to results, and returns after the last, or when ctx ends. It keeps reading
-// ahead, and renews the lease of a snapshot, while the receiver is busy.
-func (h *Host) ReadFeed(ctx context.Context, request feed.Request, results chan<- FeedResult) error {
+// ahead, and renews the lease of a snapshot, while the receiver is busy. callTime replaces request.CallAge.
+func (h *Host) ReadFeed(ctx context.Context, request feed.Request, callTime time.Time, results chan<- FeedResult) error {
 	loop, err := h.newFeedLoop(ctx)
 	for ; errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil; loop, err = h.newFeedLoop(ctx) {
 		select {
@@ -176,6 +191,7 @@ func (h *Host) ReadFeed(ctx context.Context, request feed.Request, results chan<
 		return err
 	}
 	defer loop.cancelCalls()
+	request.CallAge = time.Since(callTime)
 	consumer := feedConsumer{feedLoop: loop, delayTimer: time.NewTimer(h.options.DefaultTimeout)}
 	consumer.reader = feed.StartReader(feed.NewReaderConfig(h.cluster.ShardCount, request.Partition), request, loop)
 	defer consumer.reader.Close()

@@ -48,6 +48,7 @@ func TestRequestsAreCheckedKeyByKey(t *testing.T) {
 		{newPrepare("card/1", nil, operations), Denial{actionWrite, "card/1"}},
 		{newPrepare("acl/7", conditions, nil), Denial{actionRead, "acl/7"}},
 		{newFeed(0, ""), Denial{}},
+		{&message.Message{Body: &message.Message_Feed{Feed: &message.FeedRequest{Barrier: &message.FeedBarrierRequest{}}}}, Denial{Action: actionList}},
 		{newFeed(1, "card/7/"), Denial{}},
 		{newFeed(1, "car"), Denial{actionList, "car"}},
 		{newFeed(1, ""), Denial{Action: actionList}},

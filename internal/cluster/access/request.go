@@ -6,6 +6,7 @@ import (
 
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // Denial is what a credential may not do. The zero value denies nothing.
@@ -28,7 +29,7 @@ func matchesAny(key string, prefixes []string) bool {
 }
 
 // ProgressKeyPrefix begins the key of the progress item of an unfinished import or restore.
-const ProgressKeyPrefix = "\x00jubilee/progress/"
+const ProgressKeyPrefix = record.ProgressKeyPrefix
 
 // GetImportProgressPrefix returns the prefix of the progress items of the imports that use the credential credentialName.
 func GetImportProgressPrefix(credentialName string) string {
@@ -70,7 +71,8 @@ func CheckRequest(credential *topologypb.Credential, request *message.Message) D
 		return checkPrepare(credential, body.Prepare)
 	case *message.Message_Feed:
 		//mutation:A3.feed false
-		if body.Feed.GetFeedId() != 0 {
+		//mutation:A3.feedBarrier false 2 of 2
+		if body.Feed.GetFeedId() != 0 || body.Feed.GetBarrier() != nil {
 			return checkRead(credential, actionList, body.Feed.KeyPrefix)
 		}
 	case *message.Message_KeyScan:

@@ -37,6 +37,7 @@ type ownership struct {
 	shardWaiters []*task // Woken when storedShard changes.
 	// lastRequestAt excludes the renewals of watches, the polls of feeds, and status queries without a timestamp.
 	lastRequestAt time.Duration
+	takeoverAt    time.Duration
 	// handoverEndsAt is the time until which handoverLookaheadDivisor applies.
 	handoverEndsAt time.Duration
 	// shardWriteDurations holds those of the last two writes.
@@ -86,6 +87,7 @@ func (a *Agent) readShardForTakeover() {
 			a.startServing(shard, result.Version)
 			return
 		}
+		recordPastOwner(shard)
 		//mutation:O1.clock skip
 		a.clock.Observe(shard.CeilingTs + 1)
 		//mutation:G10.oldShard true
@@ -108,8 +110,9 @@ func (a *Agent) readShardForTakeover() {
 func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 	a.countPath(pathTakeover)
 	a.storedShard, a.proposedShard, a.shardVersion = shard, copyShard(shard), version
-	a.lastRequestAt = a.now
+	a.lastRequestAt, a.takeoverAt = a.now, a.now
 	a.collector.startCollector()
+	a.exchangeClocks()
 }
 
 // copyShard returns a copy that shares the messages in shard, which are immutable.
@@ -119,7 +122,7 @@ func copyShard(shard *record.Shard) *record.Shard {
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
-		FeedState: shard.FeedState,
+		FeedState: shard.FeedState, PastOwners: shard.PastOwners,
 	}
 }
 

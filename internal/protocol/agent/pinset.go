@@ -133,12 +133,15 @@ func (p *pinSet) expirePins(step time.Duration) {
 }
 
 // sendReachabilityProbe asks the next shard about no attempt. The reply has no other effect.
-func (a *Agent) sendReachabilityProbe() {
+func (a *Agent) sendReachabilityProbe() { a.sendEmptyQuery(1, true) }
+
+// sendEmptyQuery sends a StatusRequest without attempts to the shard that is shardOffset after this one.
+func (a *Agent) sendEmptyQuery(shardOffset int, isRetry bool) {
 	a.lastQueryID++
 	a.environment.SendRequest(&message.Message{
-		Shard: uint32((a.config.Shard + 1) % a.config.ShardCount), RequestId: a.lastQueryID, Clock: a.clock.Read(),
+		Shard: uint32((a.config.Shard + shardOffset) % a.config.ShardCount), RequestId: a.lastQueryID, Clock: a.clock.Read(),
 		Body: &message.Message_Status{Status: &message.StatusRequest{}},
-	}, true)
+	}, isRetry)
 }
 
 // isBehindFeed reports whether pin belongs to a consumer that can no longer continue from it (F9).

@@ -390,6 +390,9 @@ func (r *prepareRequest) confirmReply() {
 	if !r.waitForBegin() || !r.waitForReadValidity() || !r.waitForWritePauses() {
 		return
 	}
+	if !r.waitForFeedBarriers() {
+		return
+	}
 	wrapped, reply := newPrepareReply()
 	//mutation:C4.strictMin after reply.MinCommitTs--
 	//mutation:C4.replyClock replace a.clock.Tick() => r.refreshTs + uint64(len(r.keys))

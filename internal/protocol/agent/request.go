@@ -136,6 +136,12 @@ func (a *Agent) createRequest(m *message.Message) *request {
 	case *message.Message_Watch:
 		return newWatchRequest(body.Watch)
 	case *message.Message_Feed:
+		switch {
+		case body.Feed.GetBarrier() != nil:
+			return newFeedBarrierRequest(body.Feed)
+		case body.Feed.GetFeedId() == 0:
+			return newFeedProbe()
+		}
 		return newFeedRead(body.Feed)
 	case *message.Message_KeyScan:
 		return newKeyScan(body.KeyScan)

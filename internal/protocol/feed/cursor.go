@@ -33,6 +33,18 @@ type Cursor struct {
 	CursorHeader
 	// SnapshotKey is the last key of SnapshotShard that is before the position.
 	SnapshotKey string
+	// Witness is zero in a cursor of release 0.5.0, and in the text of one within a snapshot.
+	Witness Witness
+}
+
+// Witness identifies the history from which a Cursor has come (F13).
+//
+// Its text takes the place of SnapshotKey. Release 0.5.0 accepts that, and copies it to its later cursors, so it has a checksum of the header.
+type Witness struct {
+	// Owner is the low half of the random ID of an agent of the partition's first shard, whose ceiling had reached the timestamp.
+	Owner uint32
+	// PartitionDigest is a hash of the history IDs of the partition's shards.
+	PartitionDigest uint32
 }
 
 // CursorHeader holds the fields of a Cursor that have a fixed size.
@@ -51,6 +63,9 @@ type CursorHeader struct {
 const (
 	cursorFormatVersion = 1
 	cursorHeaderBytes   = 1 + 3*8 + 2*2 + 1 + 2
+	// These keep a cursor outside a snapshot below 64 characters.
+	witnessChecksumBytes = 3
+	witnessBytes         = witnessChecksumBytes + 2*4
 )
 
 // String returns the text that ParseCursor accepts. It begins with a letter.
@@ -65,7 +80,13 @@ func (c Cursor) String() string {
 	if c.IsInSnapshot {
 		encoded[len(encoded)-1] = 1
 	}
-	encoded = append(binary.BigEndian.AppendUint16(encoded, c.SnapshotShard), c.SnapshotKey...)
+	encoded = binary.BigEndian.AppendUint16(encoded, c.SnapshotShard)
+	if !c.IsInSnapshot && c.Witness != (Witness{}) {
+		encoded = binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))[:cursorHeaderBytes+witnessChecksumBytes]
+		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, c.Witness.Owner), c.Witness.PartitionDigest)
+	} else {
+		encoded = append(encoded, c.SnapshotKey...)
+	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }
 
@@ -78,6 +99,13 @@ func ParseCursor(text string) (cursor Cursor, err error) {
 	}
 	if err != nil || cursor.String() != text { // This compares the format version and the checksum.
 		return Cursor{}, fmt.Errorf("%w: cursor %.100q is malformed or truncated", ErrInvalidArgument, text)
+	}
+	if tail := []byte(cursor.SnapshotKey); !cursor.IsInSnapshot && len(tail) == witnessBytes {
+		cursor.SnapshotKey, tail = "", tail[witnessChecksumBytes:]
+		cursor.Witness = Witness{binary.BigEndian.Uint32(tail), binary.BigEndian.Uint32(tail[4:])}
+		if cursor.String() != text {
+			cursor.Witness = Witness{}
+		}
 	}
 	return cursor, nil
 }

@@ -48,6 +48,8 @@ type Environment interface {
 	CallShard(request *message.Message, done func(*message.Message))
 	ScheduleAfter(delay time.Duration, callback func())
 	GetRandom() uint64
+	// GetElapsed reads a monotonic clock.
+	GetElapsed() time.Duration
 }
 
 // IsFinalReply reports whether a retransmission would not change reply.

@@ -2,15 +2,12 @@ package feed
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sort"
 	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -36,8 +33,10 @@ type Request struct {
 	Partition Partition
 	// Follows continues beyond the present.
 	Follows bool
-	// EndTs, unless it is 0, replaces the present. The last batch has that timestamp, unless the start is later.
+	// EndTs, unless it is 0, replaces the present, and counts as the only consistent point. The last batch has that timestamp, unless the start is later.
 	EndTs hlc.Timestamp
+	// CallAge is the time since the consumer's call, which StartAtPresent refers to.
+	CallAge time.Duration
 }
 
 // ReaderConfig holds the parameters of a Reader. Safety depends on none of them.
@@ -52,6 +51,12 @@ type ReaderConfig struct {
 	// SnapshotLookahead is how far above the clocks the first try pins a snapshot (S1).
 	SnapshotLookahead, SnapshotLease time.Duration
 	SnapshotPageSize                 int
+	// MinPauseTimeout is the least pause timeout of a barrier that has one (F11).
+	MinPauseTimeout time.Duration
+	// StatusTimeout is the first wait for the shards that the consumer may not need.
+	StatusTimeout time.Duration
+	// PromptProbeTime is how long after the call a shard's clock still counts as that at the call (F12).
+	PromptProbeTime time.Duration
 }
 
 // NewReaderConfig returns the default configuration of a consumer of partition.
@@ -63,6 +68,7 @@ func NewReaderConfig(shardCount int, partition Partition) ReaderConfig {
 		PollInterval: min(max(time.Duration(readCount)*time.Second/pollsPerSecond, 100*time.Millisecond), time.Second),
 		PageBytes:    min(max(bufferBytes/readCount, 32<<10), 512<<10), BatchBytes: 256 << 10,
 		SnapshotLookahead: 250 * time.Millisecond, SnapshotLease: SnapshotLease, SnapshotPageSize: 512,
+		MinPauseTimeout: 25 * time.Millisecond, StatusTimeout: time.Second, PromptProbeTime: 100 * time.Millisecond,
 	}
 }
 
@@ -80,32 +86,55 @@ type Batch struct {
 	Transactions []Transaction
 	// IsSnapshot marks the batches of the snapshot. The last of them has a Cursor that is not in the snapshot.
 	IsSnapshot bool
+	// IsPartial means that Cursor is no consistent point (F11): the next batch belongs to the same atomic unit.
+	IsPartial bool
 	// Cursor is the position after the batch. With the CommitTs of a transaction, it is the position after that.
 	Cursor Cursor
 }
 
 // Reader merges the pages of the shards into whole transactions, in the order of commitTs (F10).
 type Reader struct {
-	// keyPrefix is that of the feed.
-	keyPrefix   string
 	config      ReaderConfig
 	request     Request
 	environment Environment
+	calledAt    time.Duration
 	err         error
 	// generation makes the Reader ignore the replies and timers from before a restart.
-	generation int
-	// position is that after the last batch.
-	position     Cursor
+	generation   int
 	hasDelivered bool
-	// clockTs is the highest clock of any reply.
-	clockTs, endTs hlc.Timestamp
-	historyIDs     []uint64
+	// start is the position before the first batch.
+	start    Cursor
+	snapshot snapshotReader
+	readerState
+}
+
+// readerState is what a restart discards.
+type readerState struct {
+	// keyPrefix is that of the feed.
+	keyPrefix string
+	// position is that after the last batch. isConsistent reports that no transaction separates it from a consistent point.
+	position     Cursor
+	isConsistent bool
+	// clockTs is the highest clock of any reply, which arrived at clockReadAt.
+	clockTs     hlc.Timestamp
+	clockReadAt time.Duration
+	// endTs is hlc.Infinity until the end is known.
+	endTs  hlc.Timestamp
+	probes []probeResult
+	// callClocks is the result of estimateCallClocks, until a transaction is above it.
+	callClocks []hlc.Timestamp
 	// streams is nil until the shards are probed and the snapshot is read.
 	streams []*stream
-	// merged holds the undelivered changes up to mergedTs, in order.
-	merged   []*record.Change
-	mergedTs hlc.Timestamp
-	snapshot snapshotReader
+	// merged holds the undelivered transactions up to mergedTs, in order.
+	merged      []mergedTransaction
+	mergedBytes int
+	mergedTs    hlc.Timestamp
+	points      pointSchedule
+}
+
+type mergedTransaction struct {
+	Transaction
+	sizeBytes int
 }
 
 // stream holds the changes of one shard above mergedTs and up to throughTs.
@@ -123,7 +152,7 @@ type stream struct {
 
 // StartReader returns a Reader that has sent its first requests.
 func StartReader(config ReaderConfig, request Request, environment Environment) *Reader {
-	r := &Reader{config: config, request: request, environment: environment}
+	r := &Reader{config: config, request: request, environment: environment, calledAt: environment.GetElapsed() - request.CallAge}
 	r.snapshot = snapshotReader{Reader: r, lookahead: config.SnapshotLookahead}
 	r.err = ValidateName(request.Name)
 	if count := request.Partition.getCount(); request.Partition.Index >= count || int(count) > config.ShardCount {
@@ -139,8 +168,8 @@ func StartReader(config ReaderConfig, request Request, environment Environment) 
 // Err returns the reason why no further batch follows, or nil.
 func (r *Reader) Err() error { return r.err }
 
-// GetPosition returns the position before the next batch. Until the first batch, it may change without one.
-func (r *Reader) GetPosition() Cursor { return r.position }
+// GetStart returns the position before the first batch, once that has been taken.
+func (r *Reader) GetStart() Cursor { return r.start }
 
 // IsDone reports whether the last batch has been taken.
 func (r *Reader) IsDone() bool {
@@ -178,12 +207,15 @@ func (r *Reader) callShard(request *message.Message, done func(*message.Message)
 			return
 		}
 		err := convertFailure(reply)
-		//mutation:F10.runningHistory false 2 of 2
-		if err == nil && reply.HistoryId != r.historyIDs[reply.Shard] {
+		//mutation:F10.runningHistory false 3 of 3
+		if probed := r.probes[reply.Shard].reply; err == nil && probed != nil && reply.HistoryId != probed.HistoryId {
 			err = errAcceptedLoss
 		}
 		switch {
 		case err == nil:
+			if clockTs := reply.GetFeedReply().GetClockTs(); clockTs > r.clockTs {
+				r.clockTs, r.clockReadAt = clockTs, r.environment.GetElapsed()
+			}
 			done(reply)
 		case errors.Is(err, ErrCursorExpired) && !r.hasDelivered && r.request.Cursor == nil:
 			r.Close()
@@ -194,91 +226,8 @@ func (r *Reader) callShard(request *message.Message, done func(*message.Message)
 	})
 }
 
-var errAcceptedLoss = fmt.Errorf("%w: an operator has since accepted a loss of writes, so the cluster may lack transactions from before it; %s",
-	ErrCursorExpired, restartAdvice)
-
-func (r *Reader) probeCluster() {
-	r.streams, r.merged, r.position = nil, nil, Cursor{}
-	generation := r.generation
-	probeShards(r.environment, r.config.ShardCount, func(replies []*message.Message, clockTs hlc.Timestamp, err error) {
-		if generation != r.generation {
-			return
-		}
-		r.clockTs, r.endTs = clockTs, cmp.Or(r.request.EndTs, clockTs)
-		if r.request.Follows {
-			r.endTs = hlc.Infinity
-		}
-		if err == nil {
-			err = r.choosePosition(replies)
-		}
-		switch {
-		case err != nil:
-			r.failWithError(err)
-		case r.request.Cursor == nil && r.request.Start == StartAtSnapshot:
-			r.snapshot.pinShards()
-		case r.position.IsInSnapshot:
-			r.snapshot.startScans()
-		default:
-			r.startStreams()
-		}
-	})
-}
-
-// choosePosition sets position, except for the timestamp of a new snapshot.
-func (r *Reader) choosePosition(probeReplies []*message.Message) error {
-	definition, given := getCatalog(probeReplies[CatalogShard]).FindFeed(r.request.Name), r.request.Cursor
-	switch {
-	case definition == nil && given != nil:
-		return fmt.Errorf("%w: it was deleted, or the cursor is from another cluster or from before a restore", ErrNotFound)
-	case definition == nil:
-		return fmt.Errorf("%w: `jubilee feed create %s` creates it", ErrNotFound, r.request.Name)
-	case definition.StartTs == 0:
-		return fmt.Errorf("%w: its creation is incomplete; repeat `jubilee feed create`", ErrNotFound)
-	}
-	var histories []byte
-	r.historyIDs = r.historyIDs[:0]
-	for _, reply := range probeReplies {
-		r.historyIDs, histories = append(r.historyIDs, reply.HistoryId), binary.BigEndian.AppendUint64(histories, reply.HistoryId)
-	}
-	r.position.CursorHeader = CursorHeader{
-		FeedID: definition.Id, HistoryDigest: xxhash.Sum64(histories), Timestamp: definition.StartTs, Partition: r.request.Partition,
-	}
-	r.clockTs, r.keyPrefix = max(r.clockTs, definition.StartTs), definition.KeyPrefix
-	if given != nil {
-		if err := r.checkCursor(given); err != nil {
-			return err
-		}
-	}
-	for _, shard := range r.request.Partition.listShards(r.config.ShardCount) {
-		log := findLog(probeReplies[shard], definition.Id)
-		if log == nil {
-			return newMissingFeedError(shard)
-		}
-		r.position.Timestamp = max(r.position.Timestamp, log.TrimmedTs)
-	}
-	if given != nil {
-		r.position, r.position.Partition = *given, r.request.Partition
-	} else if r.request.Start == StartAtPresent {
-		r.position.Timestamp = r.clockTs
-	}
-	return nil
-}
-
-func (r *Reader) checkCursor(given *Cursor) error {
-	partition := r.request.Partition
-	switch {
-	case given.FeedID != r.position.FeedID:
-		return fmt.Errorf("%w: it belongs to another feed, to a deleted one of this name, or to the cluster before a restore; %s",
-			ErrCursorExpired, restartAdvice)
-	//mutation:F10.cursorHistory false
-	case given.HistoryDigest != r.position.HistoryDigest:
-		return errAcceptedLoss
-	case given.Timestamp > r.clockTs:
-		return fmt.Errorf("%w: it is ahead of every shard, so the cluster has returned to an older state; %s", ErrCursorExpired, restartAdvice)
-	case !given.Partition.includes(partition) || given.IsInSnapshot && !partition.includes(given.Partition):
-		return fmt.Errorf("%w: the cursor belongs to partition %s, so it cannot continue partition %s", ErrInvalidArgument, given.Partition, partition)
-	}
-	return nil
+func newFeedMessage(shard int, body *message.FeedRequest) *message.Message {
+	return &message.Message{Shard: uint32(shard), Body: &message.Message_Feed{Feed: body}}
 }
 
 func (r *Reader) startStreams() {
@@ -290,6 +239,11 @@ func (r *Reader) startStreams() {
 	for _, s := range r.streams {
 		r.requestPage(s)
 	}
+	if r.request.EndTs != 0 {
+		r.points.pendingTs = []hlc.Timestamp{r.request.EndTs}
+	}
+	r.points.isNeeded = !r.isConsistent || !r.request.Follows
+	r.requestPoint()
 }
 
 func (r *Reader) requestPage(s *stream) {
@@ -301,14 +255,16 @@ func (r *Reader) requestPage(s *stream) {
 		FeedId: r.position.FeedID, AfterTs: max(s.throughTs, r.mergedTs), MaxBytes: uint32(r.config.PageBytes),
 		ScanStartTs: s.scanStartTs, ScanOwner: s.scanOwner, ClockTs: r.clockTs, KeyPrefix: r.keyPrefix,
 	}
-	r.callShard(&message.Message{Shard: uint32(s.shard), Body: &message.Message_Feed{Feed: body}}, func(reply *message.Message) {
+	r.callShard(newFeedMessage(s.shard, body), func(reply *message.Message) {
 		page := reply.GetFeedReply()
 		if page.ScanStartTs != 0 {
 			s.scanStartTs, s.scanOwner = page.ScanStartTs, reply.Owner
 		}
+		r.updateWitness(reply)
 		s.changes, s.throughTs, s.blockingShard = append(s.changes, page.Changes...), page.ThroughTs, int(page.BlockingShard)
 		s.sizeBytes += sumChangeBytes(page.Changes)
-		r.clockTs = max(r.clockTs, page.ClockTs)
+		r.points.isNeeded = r.points.isNeeded || len(page.Changes) > 0
+		r.requestPoint()
 		resume := func() {
 			s.isBusy = false
 			r.requestPage(s)
@@ -342,56 +298,110 @@ func (r *Reader) FindBlockingShard() (shard int, isKnown bool) {
 
 // TakeBatch returns the next batch, if there is one.
 func (r *Reader) TakeBatch() (batch Batch, isTaken bool) {
-	switch {
-	case r.err != nil || r.IsDone():
-	case r.position.IsInSnapshot:
+	if r.err != nil || r.IsDone() {
+		return Batch{}, false
+	}
+	hasPages := r.streams != nil && r.mergeStreams()
+	if !r.hasDelivered {
+		r.start = r.position
+	}
+	if r.position.IsInSnapshot {
 		batch, isTaken = r.snapshot.takePage()
-	case r.streams != nil && (len(r.merged) > 0 || r.mergeStreams()):
-		batch, isTaken = r.takeTransactions(), true
+	} else if hasPages {
+		batch, isTaken = r.takeTransactions()
 	}
 	r.hasDelivered = r.hasDelivered || isTaken
+	batch.Cursor, batch.IsPartial = r.position, !r.isConsistent
 	return batch, isTaken
 }
 
-// mergeStreams fills merged, and reports whether there is a position to deliver.
+// hasFullBatch does not count the last transaction, so that the batch which ends an atomic unit has one.
+func (r *Reader) hasFullBatch() bool {
+	return len(r.merged) > 1 && r.mergedBytes-r.merged[len(r.merged)-1].sizeBytes >= r.config.BatchBytes
+}
+
+// mergeStreams extends merged unless that has a full batch, and reports whether every shard has sent a page.
 func (r *Reader) mergeStreams() bool {
+	if r.hasFullBatch() {
+		return true
+	}
 	throughTs := r.findSlowestStream().throughTs
 	//mutation:F10.slowestShard replace throughTs => max(throughTs, r.streams[0].throughTs)
-	mergedTs := max(min(throughTs, r.endTs), r.mergedTs)
-	if throughTs < r.mergedTs || mergedTs == r.mergedTs && r.hasDelivered {
-		return false
+	mergedTs := hlc.MinBound(min(throughTs, r.endTs), r.points.maxMergedTs)
+	if throughTs == 0 || mergedTs <= r.mergedTs {
+		return throughTs != 0
 	}
-	r.mergedTs, r.merged = mergedTs, nil
+	r.mergedTs = mergedTs
+	var changes []*record.Change
 	for _, s := range r.streams {
 		count := sort.Search(len(s.changes), func(index int) bool { return s.changes[index].Timestamp > mergedTs })
-		r.merged = append(r.merged, s.changes[:count]...)
+		changes = append(changes, s.changes[:count]...)
 		s.sizeBytes -= sumChangeBytes(s.changes[:count])
 		s.changes = slices.Delete(s.changes, 0, count)
 		r.requestPage(s)
 	}
-	slices.SortFunc(r.merged, func(x, y *record.Change) int { return cmp.Compare(x.Timestamp, y.Timestamp) })
+	slices.SortFunc(changes, func(x, y *record.Change) int { return cmp.Compare(x.Timestamp, y.Timestamp) })
+	for len(changes) > 0 {
+		count := 1
+		for count < len(changes) && changes[count].Timestamp == changes[0].Timestamp {
+			count++
+		}
+		r.addTransaction(changes[:count])
+		changes = changes[count:]
+	}
+	r.skipEarlierTransactions()
 	return true
 }
 
-func (r *Reader) takeTransactions() (batch Batch) {
-	for sizeBytes := 0; len(r.merged) > 0 && sizeBytes < r.config.BatchBytes; {
-		first, count := r.merged[0], 1
-		writes := slices.Clip(first.Writes)
-		for ; count < len(r.merged) && r.merged[count].Timestamp == first.Timestamp; count++ {
-			writes = append(writes, r.merged[count].Writes...)
-		}
-		if len(writes) > 1 {
-			writes = slices.SortedFunc(slices.Values(writes), func(x, y *record.KeyWrite) int { return strings.Compare(x.Key, y.Key) })
-			//mutation:F10.duplicates skip
-			writes = slices.CompactFunc(writes, func(x, y *record.KeyWrite) bool { return x.Key == y.Key })
-		}
-		batch.Transactions = append(batch.Transactions, Transaction{first.Attempt.Decode().ID, first.Timestamp, writes})
-		sizeBytes += sumChangeBytes(r.merged[:count])
-		r.merged, r.position.Timestamp = r.merged[count:], first.Timestamp
+// addTransaction joins the parts of one transaction. It omits the progress items of imports, as exports do.
+func (r *Reader) addTransaction(parts []*record.Change) {
+	writes := slices.Clip(parts[0].Writes)
+	for _, part := range parts[1:] {
+		writes = append(writes, part.Writes...)
 	}
-	if len(r.merged) == 0 {
+	isProgress := func(write *record.KeyWrite) bool { return record.IsProgressKey(write.Key) }
+	if len(writes) > 1 || slices.ContainsFunc(writes, isProgress) {
+		writes = slices.SortedFunc(slices.Values(writes), func(x, y *record.KeyWrite) int { return strings.Compare(x.Key, y.Key) })
+		//mutation:F10.duplicates skip
+		writes = slices.CompactFunc(writes, func(x, y *record.KeyWrite) bool { return x.Key == y.Key })
+		writes = slices.DeleteFunc(writes, isProgress)
+	}
+	if len(writes) > 0 {
+		added := mergedTransaction{Transaction{parts[0].Attempt.Decode().ID, parts[0].Timestamp, writes}, sumChangeBytes(parts)}
+		r.merged, r.mergedBytes = append(r.merged, added), r.mergedBytes+added.sizeBytes
+	}
+}
+
+// takeTransaction moves the position past the first merged transaction.
+func (r *Reader) takeTransaction() mergedTransaction {
+	taken := r.merged[0]
+	r.merged[0] = mergedTransaction{}
+	r.merged, r.mergedBytes, r.position.Timestamp, r.isConsistent = r.merged[1:], r.mergedBytes-taken.sizeBytes, taken.CommitTs, false
+	return taken
+}
+
+// takeTransactions ends a batch at the next consistent point, or at BatchBytes.
+func (r *Reader) takeTransactions() (batch Batch, isTaken bool) {
+	pendingTs := r.points.pendingTs
+	hasPoint, count := len(pendingTs) > 0 && pendingTs[0] <= r.mergedTs, len(r.merged)-1
+	switch {
+	case hasPoint:
+		count = sort.Search(len(r.merged), func(index int) bool { return r.merged[index].CommitTs > pendingTs[0] })
+	case r.hasFullBatch():
+	case len(r.merged) == 0 && r.isConsistent && r.mergedTs > r.position.Timestamp:
 		r.position.Timestamp = r.mergedTs
+		return Batch{}, true
+	default:
+		return Batch{}, false
 	}
-	batch.Cursor = r.position
-	return batch
+	for sizeBytes := 0; len(batch.Transactions) < count && sizeBytes < r.config.BatchBytes; {
+		taken := r.takeTransaction()
+		batch.Transactions, sizeBytes = append(batch.Transactions, taken.Transaction), sizeBytes+taken.sizeBytes
+	}
+	//mutation:F11.partial before r.isConsistent = true
+	if hasPoint && len(batch.Transactions) == count {
+		r.position.Timestamp, r.isConsistent, r.points.pendingTs = max(r.position.Timestamp, pendingTs[0]), true, pendingTs[1:]
+		r.requestPoint()
+	}
+	return batch, true
 }

@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
@@ -49,16 +50,33 @@ func (s *snapshotReader) pinShards() {
 		switch {
 		case generation != s.generation:
 		case err == nil:
-			s.position.Timestamp, s.position.IsInSnapshot, s.position.SnapshotShard = s.pinnedTs, true, s.request.Partition.Index
-			s.startScans()
+			s.startBarrier(min(s.lookahead, MaxPauseTimeout), s.pinnedTs, s.finishBarrier)
 		case errors.Is(err, ErrCursorExpired): // A clock has passed pinnedTs.
-			s.releasePins()
-			s.lookahead = min(2*s.lookahead, maxSnapshotLookahead)
-			s.probeCluster()
+			s.pinAgain()
 		default:
 			s.failWithError(err)
 		}
 	})
+}
+
+func (s *snapshotReader) pinAgain() {
+	s.Close()
+	s.lookahead = min(2*s.lookahead, maxSnapshotLookahead)
+	s.probeCluster()
+}
+
+// finishBarrier starts the scans if pinnedTs is a consistent point (F11).
+func (s *snapshotReader) finishBarrier(b *barrier) {
+	//mutation:F9.barrier false
+	if !b.isIntact {
+		s.pinAgain()
+		return
+	}
+	s.position.Timestamp, s.position.IsInSnapshot, s.position.SnapshotShard = s.pinnedTs, true, s.request.Partition.Index
+	if !s.request.Follows && s.request.EndTs == 0 {
+		s.endTs = s.pinnedTs
+	}
+	s.startScans()
 }
 
 func (s *snapshotReader) releasePins() {
@@ -108,7 +126,10 @@ func (s *snapshotReader) requestScans() {
 			body.StartAfter = s.position.SnapshotKey
 		}
 		request := &message.Message{Shard: uint32(scan.shard), Body: &message.Message_Snapshot{Snapshot: body}}
-		s.callShard(request, func(reply *message.Message) { scan.page = reply.GetSnapshotReply() })
+		s.callShard(request, func(reply *message.Message) {
+			scan.page = reply.GetSnapshotReply()
+			s.updateWitness(reply)
+		})
 	}
 }
 
@@ -126,11 +147,12 @@ func (s *snapshotReader) takePage() (Batch, bool) {
 		position.SnapshotShard = uint16(s.scans[0].shard)
 		s.requestScans()
 	} else {
-		position.IsInSnapshot, position.SnapshotShard = false, 0
+		position.IsInSnapshot, position.SnapshotShard, s.isConsistent = false, 0, true
 		s.releasePins()
 		if position.Timestamp < s.endTs {
 			s.startStreams()
 		}
 	}
-	return Batch{Items: page.Items, IsSnapshot: true, Cursor: *position}, true
+	items := slices.DeleteFunc(slices.Clone(page.Items), func(item *record.Item) bool { return record.IsProgressKey(item.Key) })
+	return Batch{Items: items, IsSnapshot: true}, true
 }

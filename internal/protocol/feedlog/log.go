@@ -84,6 +84,7 @@ type Log struct {
 	prepareRecords
 	sealer
 	trimmer
+	segmentBounds
 	purger
 }
 

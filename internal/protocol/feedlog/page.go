@@ -42,16 +42,20 @@ func (l *Log) NewPage(request *message.FeedRequest, owner uint64) *Page {
 	if p.findFailure() != nil || l.getLoggedTs() <= request.AfterTs {
 		return p
 	}
-	p.throughTs, p.endTs = l.getLoggedTs(), l.getLoggedTs()+1
+	if p.throughTs = l.getLoggedTs(); !l.mayHaveChangesAfter(request.FeedId, request.AfterTs) {
+		return p
+	}
+	p.endTs = p.throughTs + 1
 	//mutation:F6.lookback replace maxSegmentSpan => 0
 	p.startTs = request.AfterTs - min(request.AfterTs, maxSegmentSpan)
 	//mutation:F6.scanOwner true
 	if request.ScanOwner == owner {
 		p.startTs = max(p.startTs, request.ScanStartTs)
 	}
+	// A relaxed scan would bypass the checks that an outside store still has the shard and is the primary.
 	p.nextScan = kv.ScanRequest{
 		Start: formatKey(SegmentKeyPrefix, request.FeedId, p.startTs), End: formatKey(SegmentKeyPrefix, request.FeedId, p.endTs),
-		Limit: min(firstScanLimit, l.config.MaxScanLimit), IsRelaxed: true,
+		Limit: min(firstScanLimit, l.config.MaxScanLimit),
 	}
 	return p
 }

@@ -1,6 +1,15 @@
 package record
 
-import "time"
+import (
+	"strings"
+	"time"
+)
+
+// ProgressKeyPrefix begins the key of the progress item of an unfinished import or restore.
+const ProgressKeyPrefix = "\x00jubilee/progress/"
+
+// IsProgressKey reports whether key has ProgressKeyPrefix. Consumers of feeds do not receive such keys.
+func IsProgressKey(key string) bool { return strings.HasPrefix(key, ProgressKeyPrefix) }
 
 // GetRetainedBytes returns the approximate size of the segments of l.
 func (l *FeedLog) GetRetainedBytes() uint64 { return l.EndOffset - min(l.StartOffset, l.EndOffset) }

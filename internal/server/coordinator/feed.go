@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,7 +15,11 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
+	"jubilee.example/jubilee/internal/client/writerhost"
 )
+
+// callAgeHeader has the time since the caller's first attempt, to which START_PRESENT refers. Release 0.5.0 would refuse a new field.
+const callAgeHeader = "Jubilee-Call-Age-Ms"
 
 // changeStream is one call of ScanChanges. It counts toward Options.MaxFeedScans instead of the budget of calls.
 type changeStream struct {
@@ -65,6 +72,11 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 	if err := encoded.decodeInto(message, &c.body.reservation); err != nil {
 		return err
 	}
+	callAgeMs, err := strconv.ParseUint(cmp.Or(c.requestHeader.Get(callAgeHeader), "0"), 10, 32)
+	if err != nil {
+		return newAPIError(connect.CodeInvalidArgument, fmt.Errorf("header %s must be an integer from 0 to %d", callAgeHeader, uint32(math.MaxUint32)))
+	}
+	ctx = writerhost.AttachCallAge(ctx, time.Duration(callAgeMs)*time.Millisecond)
 	if !s.feedCapacity.TryAcquire(1) {
 		s.metrics.feedLimit.Inc()
 		return newAPIError(connect.CodeResourceExhausted,
@@ -119,6 +131,7 @@ func (c *changeStream) writeResponse(response *jubileev1.ScanChangesResponse) er
 
 func convertChangeBatch(batch jubilee.ChangeBatch) *jubileev1.ChangeBatch {
 	converted := &jubileev1.ChangeBatch{Cursor: string(batch.Cursor), Items: convertItems(batch.Items), IsSnapshotComplete: batch.IsSnapshotComplete}
+	converted.IsPartial, converted.SessionToken = batch.IsPartial, string(batch.Token)
 	for _, transaction := range batch.Transactions {
 		writes := make([]*jubileev1.Write, len(transaction.Changes))
 		for index, change := range transaction.Changes {

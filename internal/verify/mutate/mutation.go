@@ -54,6 +54,7 @@ func listMutations() []mutation {
 		ticketMutations,
 		watchMutations,
 		feedMutations,
+		feedOrderMutations,
 		accessMutations,
 		continuousBackupMutations,
 		recoveryMutations,

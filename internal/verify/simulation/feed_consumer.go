@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/feed"
 	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -19,13 +21,21 @@ type feedConsumer struct {
 	settings *record.Feed
 	request  feed.Request
 	reader   *feed.Reader
-	start    callContext
+	// start is zero after a cursor, whose snapshot may be older than callSequence.
+	start        callContext
+	callSequence uint64
 	// position is the cursor of the last batch, or that of the request.
 	position feed.Cursor
 	// startTs is the position before the first batch.
 	startTs               hlc.Timestamp
 	hasBatch, isStopped   bool
 	startedBeforeCreation bool
+	// isPartial reports that the last batch has left an atomic unit unfinished.
+	isPartial, hasTransaction bool
+	// hasPromptProbes reports that the consumer counts every reply to its probes as prompt (F12).
+	hasPromptProbes bool
+	// probeSequences holds, by shard, the time at which the reply to the latest probe has arrived.
+	probeSequences []uint64
 }
 
 type savedCursor struct {
@@ -67,18 +77,35 @@ func (s *simulation) startConsumer(settings *record.Feed, request feed.Request) 
 	request.Name = settings.Name
 	c := &feedConsumer{feedProcess: s.newFeedProcess("consumer"), settings: settings, request: request}
 	c.start, c.startedBeforeCreation = callContext{startSequence: s.nextSequence()}, s.feedCreatedSequence == 0
-	if request.Cursor != nil {
+	if c.callSequence = c.start.startSequence; request.Cursor != nil {
 		c.position, c.startTs, c.start = *request.Cursor, request.Cursor.Timestamp, callContext{}
 	}
 	config := feed.ReaderConfig{
 		ShardCount: s.shardCount, PollInterval: chooseMilliseconds(s.scheduler, 1, 5, 20), PageBytes: choose(s.scheduler, 1, 100, 600, 1<<20),
 		BatchBytes: choose(s.scheduler, 1, 1<<20), SnapshotPageSize: choose(s.scheduler, 1, 64),
 		SnapshotLookahead: chooseMilliseconds(s.scheduler, 1, 20), SnapshotLease: chooseMilliseconds(s.scheduler, 40, 1000),
+		MinPauseTimeout: chooseMilliseconds(s.scheduler, 1, 25), StatusTimeout: chooseMilliseconds(s.scheduler, 5, 100), PromptProbeTime: 5 * time.Millisecond,
+	}
+	if c.hasPromptProbes, c.probeSequences = s.drawChance(0.5), make([]uint64, s.shardCount); c.hasPromptProbes {
+		config.PromptProbeTime = math.MaxInt64 / 8
 	}
 	c.runStep(func() {
 		c.reader, c.afterStep = feed.StartReader(config, request, c), c.takeBatches
 	})
 	return c
+}
+
+// CallShard implements feed.Environment.
+func (c *feedConsumer) CallShard(request *message.Message, done func(*message.Message)) {
+	c.feedProcess.CallShard(request, func(reply *message.Message) {
+		if reply.GetFeedReply().GetState() != nil {
+			c.probeSequences[reply.Shard] = c.nextSequence()
+		}
+		if reply.GetFeedReply().GetBarrier().GetPausedUs() != 0 {
+			c.countPath("feed: barrier delayed a Prepare")
+		}
+		done(reply)
+	})
 }
 
 func (c *feedConsumer) hasEnded() bool { return c.isStopped || c.isCrashed }
@@ -96,16 +123,15 @@ func (c *feedConsumer) takeBatches() {
 			c.ScheduleAfter(c.drawDuration(0, 5*time.Millisecond), func() {})
 			return
 		}
-		before := c.reader.GetPosition()
 		batch, isTaken := c.reader.TakeBatch()
 		if !isTaken {
 			break
 		}
 		if !c.hasBatch && c.request.Cursor == nil {
-			c.checkStart(before)
+			c.checkStart(c.reader.GetStart())
 		}
 		c.checkBatch(batch)
-		c.position, c.hasBatch = batch.Cursor, true
+		c.position, c.hasBatch, c.isPartial = batch.Cursor, true, batch.IsPartial
 		c.savedCursors = append(c.savedCursors, savedCursor{c.settings, batch.Cursor.String()})
 	}
 	switch {
@@ -121,6 +147,9 @@ func (c *feedConsumer) takeBatches() {
 		c.stopConsumer()
 	case c.reader.IsDone():
 		c.countPath("feed: read to the present")
+		if c.isPartial {
+			c.reportViolation("feed-content", "%s ends within an atomic unit", c.name)
+		}
 		c.checkRecency("ends")
 		c.stopConsumer()
 	}
@@ -133,17 +162,23 @@ func (c *feedConsumer) hasUnlimitedRetention() bool {
 // checkStart checks the position that a consumer without a cursor has chosen.
 func (c *feedConsumer) checkStart(start feed.Cursor) {
 	c.position, c.startTs = start, start.Timestamp
-	if c.request.Start != feed.StartAtOldest {
+	if c.request.Start == feed.StartAtSnapshot {
 		c.checkRecency("starts")
 	} else if c.settings == c.feedSettings[0] && c.hasUnlimitedRetention() {
 		c.oracle.feedStarts = append(c.oracle.feedStarts, c)
 	}
 }
 
-// checkRecency requires the position to cover every commit that was acknowledged before the consumer started.
+// readsWriteOf reports whether the committed transaction t belongs to the consumer's feed and partition.
+func (c *feedConsumer) readsWriteOf(t *transaction) bool {
+	return slices.ContainsFunc(t.committed.keys, func(key *message.KeyPrepare) bool { return len(key.Operations) > 0 && c.readsKey(key.Key) })
+}
+
+// checkRecency requires the position to cover every commit that was acknowledged before the consumer started. After a
+// cursor, that holds only for those that the consumer reads.
 func (c *feedConsumer) checkRecency(verb string) {
 	for _, t := range c.oracle.commits {
-		if t.isAcknowledgedBefore(c.start.startSequence) && t.commitTs > c.position.Timestamp {
+		if t.isAcknowledgedBefore(c.callSequence) && t.commitTs > c.position.Timestamp && (c.request.Cursor == nil || c.readsWriteOf(t)) {
 			c.reportViolation("feed-recency", "%s %s at %s, before the acknowledged %v", c.name, verb, formatTimestamp(c.position.Timestamp), t)
 		}
 	}
@@ -179,11 +214,48 @@ func (c *feedConsumer) checkBatch(batch feed.Batch) {
 	delivery := feedDelivery{c, c.position.Timestamp, batch.Cursor.Timestamp, batch.Transactions}
 	c.oracle.checkDelivery(delivery)
 	c.oracle.feedDeliveries = append(c.oracle.feedDeliveries, delivery)
+	c.checkUnit(batch)
 	for _, delivered := range batch.Transactions {
 		c.countPath("feed: transaction delivered")
+		c.recordDelivery(delivered)
 		cursor := batch.Cursor
 		cursor.Timestamp = delivered.CommitTs
 		c.savedCursors = append(c.savedCursors, savedCursor{c.settings, cursor.String()})
+	}
+}
+
+// checkUnit makes the oracle check P7 for the state after each atomic unit, as for a read of all the consumer's keys.
+func (c *feedConsumer) checkUnit(batch feed.Batch) {
+	isEmpty := len(batch.Transactions) == 0 && !batch.IsSnapshot
+	switch {
+	case isEmpty && (batch.IsPartial || c.isPartial), batch.IsSnapshot && batch.IsPartial != batch.Cursor.IsInSnapshot:
+		c.reportViolation("feed-content", "%s got a batch with IsPartial %t after one with %t: %+v", c.name, batch.IsPartial, c.isPartial, batch)
+	case batch.IsPartial:
+		c.countPath("feed: partial batch")
+	case isEmpty && c.hasBatch, c.request.EndTs != 0 && !batch.IsSnapshot:
+	default:
+		unit := view{description: "an atomic unit of " + c.name, timestamp: batch.Cursor.Timestamp}
+		for _, key := range c.keys {
+			if c.readsKey(key) {
+				unit.parts = append(unit.parts, viewPart{key: key, names: wholeItem})
+			}
+		}
+		c.oracle.views = append(c.oracle.views, unit)
+	}
+}
+
+// recordDelivery counts delivered as acknowledged. So every observer of a later commit must see it, without a token.
+func (c *feedConsumer) recordDelivery(delivered feed.Transaction) {
+	index := slices.IndexFunc(c.oracle.commits, func(t *transaction) bool { return t.commitTs == delivered.CommitTs })
+	if index < 0 { // checkDelivery has reported it.
+		return
+	}
+	t, isPresent := c.oracle.commits[index], c.request.Cursor == nil && c.request.Start == feed.StartAtPresent
+	if isPresent && c.hasPromptProbes && !c.hasTransaction && t.isAcknowledgedBefore(c.callSequence) {
+		c.reportViolation("feed-recency", "%s starts with %v, which was acknowledged before its call", c.name, t)
+	}
+	if c.hasTransaction = true; t.acknowledgeSequence == 0 {
+		t.acknowledgeSequence = c.nextSequence()
 	}
 }
 
@@ -215,7 +287,7 @@ func (c *feedConsumer) checkSnapshotBatch(batch feed.Batch) {
 // feedHistory holds what the oracle checks again once it knows all commits.
 type feedHistory struct {
 	feedDeliveries []feedDelivery
-	// feedStarts holds the consumers that started at the creation of the first feed.
+	// feedStarts holds the consumers of the first feed that started at its creation, or at the present.
 	feedStarts []*feedConsumer
 }
 
@@ -225,8 +297,13 @@ func (o *oracle) checkFeedHistory() {
 	}
 	for _, c := range o.feedStarts {
 		for _, t := range o.commits {
-			if c.feedCreatedSequence != 0 && t.committed.startSequence > c.feedCreatedSequence && t.commitTs <= c.startTs {
+			isSkipped := c.feedCreatedSequence != 0 && t.committed.startSequence > c.feedCreatedSequence && t.commitTs <= c.startTs
+			switch {
+			case !isSkipped:
+			case c.request.Start == feed.StartAtOldest:
 				o.reportViolation("feed-recency", "the feed starts at %s, but %v was submitted after its creation", formatTimestamp(c.startTs), t)
+			case t.committed.startSequence > c.probeSequences[hlc.GetStatusShard(t.commitTs)] && c.readsWriteOf(t):
+				o.reportViolation("feed-recency", "%s starts at %s, but %v was submitted after its status shard had answered", c.name, formatTimestamp(c.startTs), t)
 			}
 		}
 	}

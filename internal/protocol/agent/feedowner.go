@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+const (
+	// maxPastOwners is the number of takeovers after a rollback during which F13 detects it.
+	maxPastOwners = 32
+	// maxClockExchanges bounds the shards that hear of one takeover. The traffic of a larger cluster spreads the clock.
+	maxClockExchanges = 256
+)
+
+// clockExchangeDelays has repetitions, because other shards move at the same time, and their routes are then outdated.
+var clockExchangeDelays = [...]time.Duration{0, 4 * time.Millisecond, 16 * time.Millisecond, 64 * time.Millisecond, 256 * time.Millisecond}
+
+// recordPastOwner runs before the takeover changes shard (F13).
+func recordPastOwner(shard *record.Shard) {
+	if len(shard.FeedState.GetLogs()) == 0 {
+		shard.PastOwners = nil
+		return
+	}
+	kept := shard.PastOwners[max(len(shard.PastOwners)+1-maxPastOwners, 0):]
+	shard.PastOwners = append(kept, &record.PastOwner{Owner: shard.Owner, CeilingTs: shard.CeilingTs})
+}
+
+// exchangeClocks removes the skew that a takeover causes, which would reverse transactions within the atomic units of a feed (F11).
+// Each request and reply has its sender's clock (T1). Nothing waits for them, and no guarantee depends on them.
+func (a *Agent) exchangeClocks() {
+	//mutation:F11.exchangeClocks true
+	if !a.feeds.IsLogging() {
+		return
+	}
+	for _, delay := range clockExchangeDelays {
+		a.scheduleAfter(delay, func() {
+			for offset := 1; offset < min(a.config.ShardCount, 1+maxClockExchanges); offset++ {
+				a.sendEmptyQuery(offset, false)
+			}
+		})
+	}
+}
+
+// feedProbe answers a FeedRequest that has neither a feed nor a barrier.
+type feedProbe struct{ request }
+
+func newFeedProbe() *request {
+	r := &feedProbe{}
+	r.handler = r
+	return &r.request
+}
+
+func (r *feedProbe) prefetchState() {}
+
+func (r *feedProbe) releaseResources() {}
+
+func (r *feedProbe) makeProgress() {
+	a := r.agent
+	r.hasWaited = true // Its latency is no sign of overload.
+	//mutation:F10.probeCheck false
+	if !a.waitForOwnershipCheck(&r.task) {
+		return
+	}
+	r.finishWithReply(&message.Message{Body: &message.Message_FeedReply{FeedReply: &message.FeedReply{
+		State: a.storedShard.FeedState, ClockTs: a.clock.Read(),
+		PastOwners: a.storedShard.PastOwners, OwnerAgeMs: uint64((a.now - a.takeoverAt).Milliseconds()) + 1,
+	}}})
+}

@@ -1,0 +1,54 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/hlc"
+)
+
+const (
+	// lateProbeFactor, in units of ReaderConfig.PromptProbeTime, is the wait for a first reply from which any clock may have jumped.
+	lateProbeFactor = 5
+	// minJumpMargin covers the jump of a takeover (O1). A longer wait gets a larger margin, since it may have had several.
+	minJumpMargin = 2 * time.Second
+)
+
+// estimateCallClocks returns, by shard, a timestamp below the commits of that status shard that began after the call (F12).
+func estimateCallClocks(probes []probeResult, promptTime time.Duration) []hlc.Timestamp {
+	lowestTs, firstDelay, hasTakeover := hlc.Infinity, probes[0].delay, false
+	for _, probe := range probes {
+		reply := probe.reply.GetFeedReply()
+		lowestTs, firstDelay = min(lowestTs, subtractDuration(reply.GetClockTs(), probe.delay)), min(firstDelay, probe.delay)
+		hasTakeover = hasTakeover || reply.GetOwnerAgeMs() != 0 && reply.OwnerAgeMs <= uint64(probe.delay.Milliseconds())+1
+	}
+	//mutation:F12.jump false
+	if firstDelay > promptTime && (hasTakeover || firstDelay > lateProbeFactor*promptTime) {
+		lowestTs = subtractDuration(lowestTs, minJumpMargin+firstDelay/4)
+	}
+	clocks := slices.Repeat([]hlc.Timestamp{lowestTs}, len(probes))
+	for shard, probe := range probes {
+		//mutation:F12.lateProbe true
+		if probe.delay <= promptTime {
+			clocks[shard] = probe.reply.GetFeedReply().GetClockTs()
+		}
+	}
+	return clocks
+}
+
+func subtractDuration(timestamp hlc.Timestamp, duration time.Duration) hlc.Timestamp {
+	return timestamp - min(timestamp, hlc.ConvertDuration(duration))
+}
+
+// skipEarlierTransactions moves the position past the leading transactions that were committed before the call. It
+// skips none after the first that it keeps, which might otherwise seem to be the latest write of its key.
+func (r *Reader) skipEarlierTransactions() {
+	for r.callClocks != nil && len(r.merged) > 0 {
+		commitTs := r.merged[0].CommitTs
+		if commitTs > r.callClocks[hlc.GetStatusShard(commitTs)%len(r.callClocks)] {
+			r.callClocks = nil
+		} else {
+			r.takeTransaction()
+		}
+	}
+}
