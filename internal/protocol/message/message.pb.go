@@ -290,7 +290,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type SnapshotRequest_Action int32
@@ -393,7 +393,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Failure_Reason int32
@@ -494,7 +494,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -2243,8 +2243,10 @@ type PrepareRequest struct {
 	Begin *BeginRequest `protobuf:"bytes,6,opt,name=begin,proto3" json:"begin,omitempty"`
 	// How long the writer expects both rounds to take, or 0 if that is short (C13). It affects only timeouts.
 	ExpectedDurationMs uint32 `protobuf:"varint,26,opt,name=expected_duration_ms,json=expectedDurationMs,proto3" json:"expected_duration_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// After a refusal with lacks_capacity, the writer waits for a reservation (C14).
+	CanReserve    bool `protobuf:"varint,40,opt,name=can_reserve,json=canReserve,proto3" json:"can_reserve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -2366,6 +2368,13 @@ func (x *PrepareRequest) GetExpectedDurationMs() uint32 {
 		return x.ExpectedDurationMs
 	}
 	return 0
+}
+
+func (x *PrepareRequest) GetCanReserve() bool {
+	if x != nil {
+		return x.CanReserve
+	}
+	return false
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -2899,7 +2908,9 @@ type StatusRequest struct {
 	// A request with none asks only for the watermark (V3).
 	Queries []*StatusQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
 	// Each attempt reported as UNDECIDED will commit above read_ts, if at all.
-	ReadTs        uint64 `protobuf:"fixed64,2,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReadTs uint64 `protobuf:"fixed64,2,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	// If it is set, the node refuses the request unless it can reserve that capacity (C14). Nodes before release 0.5.1 ignore it.
+	Reservation   *CapacityReservation `protobuf:"bytes,40,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2948,6 +2959,67 @@ func (x *StatusRequest) GetReadTs() uint64 {
 	return 0
 }
 
+func (x *StatusRequest) GetReservation() *CapacityReservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+// CapacityReservation announces one Prepare.
+type CapacityReservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its ID counts.
+	Attempt       *record.AttemptRef `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	SizeBytes     uint32             `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CapacityReservation) Reset() {
+	*x = CapacityReservation{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CapacityReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CapacityReservation) ProtoMessage() {}
+
+func (x *CapacityReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CapacityReservation.ProtoReflect.Descriptor instead.
+func (*CapacityReservation) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CapacityReservation) GetAttempt() *record.AttemptRef {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *CapacityReservation) GetSizeBytes() uint32 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // Outcome is the outcome of one attempt.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2974,7 +3046,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3058,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[22]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3071,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -3075,7 +3147,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3159,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[23]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3172,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusReply) GetOutcomes() []*Outcome {
@@ -3125,14 +3197,16 @@ type Resolve struct {
 	// A PrepareReply had that field set, so this message should not wait to share a packet.
 	IsWatched bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
 	// The writer has sent no Commit for the attempt, so no requirement of N7 has aborted it.
-	IsRetraction  bool `protobuf:"varint,9,opt,name=is_retraction,json=isRetraction,proto3" json:"is_retraction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetraction bool `protobuf:"varint,9,opt,name=is_retraction,json=isRetraction,proto3" json:"is_retraction,omitempty"`
+	// The attempt has no Prepare, and the transaction needs no reserved capacity (C14).
+	ReleasesCapacity bool `protobuf:"varint,40,opt,name=releases_capacity,json=releasesCapacity,proto3" json:"releases_capacity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3218,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[24]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3231,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Resolve) GetAttempt() *record.AttemptRef {
@@ -3209,6 +3283,13 @@ func (x *Resolve) GetIsRetraction() bool {
 	return false
 }
 
+func (x *Resolve) GetReleasesCapacity() bool {
+	if x != nil {
+		return x.ReleasesCapacity
+	}
+	return false
+}
+
 // Inheritance lets the waiting Prepare of an attempt pass the locks of the calls that started at or after start_time_us,
 // because such a call waits for the attempt on another shard (Q8). It has no reply, and affects only progress.
 type Inheritance struct {
@@ -3221,7 +3302,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3314,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[25]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3327,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{25}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inheritance) GetAttempt() *record.AttemptRef {
@@ -3282,7 +3363,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3375,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[26]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3388,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{26}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchRequest) GetSubscriberId() uint64 {
@@ -3364,7 +3445,7 @@ type WatchRegistration struct {
 
 func (x *WatchRegistration) Reset() {
 	*x = WatchRegistration{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3457,7 @@ func (x *WatchRegistration) String() string {
 func (*WatchRegistration) ProtoMessage() {}
 
 func (x *WatchRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[27]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3470,7 @@ func (x *WatchRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRegistration.ProtoReflect.Descriptor instead.
 func (*WatchRegistration) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{27}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRegistration) GetId() uint64 {
@@ -3420,7 +3501,7 @@ type WatchReply struct {
 
 func (x *WatchReply) Reset() {
 	*x = WatchReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3513,7 @@ func (x *WatchReply) String() string {
 func (*WatchReply) ProtoMessage() {}
 
 func (x *WatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[28]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3526,7 @@ func (x *WatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
 func (*WatchReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{28}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchReply) GetInvalidation() *Invalidation {
@@ -3485,7 +3566,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[29]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3578,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[29]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3591,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{29}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Invalidation) GetIncarnation() uint64 {
@@ -3564,7 +3645,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3657,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[30]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3670,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{30}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FeedRequest) GetFeedId() uint64 {
@@ -3663,7 +3744,7 @@ type FeedBarrierRequest struct {
 
 func (x *FeedBarrierRequest) Reset() {
 	*x = FeedBarrierRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3756,7 @@ func (x *FeedBarrierRequest) String() string {
 func (*FeedBarrierRequest) ProtoMessage() {}
 
 func (x *FeedBarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[31]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3769,7 @@ func (x *FeedBarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBarrierRequest.ProtoReflect.Descriptor instead.
 func (*FeedBarrierRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{31}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FeedBarrierRequest) GetId() uint64 {
@@ -3727,7 +3808,7 @@ type FeedBarrierReply struct {
 
 func (x *FeedBarrierReply) Reset() {
 	*x = FeedBarrierReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3820,7 @@ func (x *FeedBarrierReply) String() string {
 func (*FeedBarrierReply) ProtoMessage() {}
 
 func (x *FeedBarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[32]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3833,7 @@ func (x *FeedBarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBarrierReply.ProtoReflect.Descriptor instead.
 func (*FeedBarrierReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{32}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FeedBarrierReply) GetOpenedTs() uint64 {
@@ -3807,7 +3888,7 @@ type FeedReply struct {
 
 func (x *FeedReply) Reset() {
 	*x = FeedReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3900,7 @@ func (x *FeedReply) String() string {
 func (*FeedReply) ProtoMessage() {}
 
 func (x *FeedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3913,7 @@ func (x *FeedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedReply.ProtoReflect.Descriptor instead.
 func (*FeedReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FeedReply) GetState() *record.FeedState {
@@ -3917,7 +3998,7 @@ type KeyScanRequest struct {
 
 func (x *KeyScanRequest) Reset() {
 	*x = KeyScanRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4010,7 @@ func (x *KeyScanRequest) String() string {
 func (*KeyScanRequest) ProtoMessage() {}
 
 func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4023,7 @@ func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScanRequest.ProtoReflect.Descriptor instead.
 func (*KeyScanRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeyScanRequest) GetKeyPrefix() string {
@@ -3980,7 +4061,7 @@ type KeyScanReply struct {
 
 func (x *KeyScanReply) Reset() {
 	*x = KeyScanReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4073,7 @@ func (x *KeyScanReply) String() string {
 func (*KeyScanReply) ProtoMessage() {}
 
 func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4086,7 @@ func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScanReply.ProtoReflect.Descriptor instead.
 func (*KeyScanReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeyScanReply) GetKeys() []string {
@@ -4060,7 +4141,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4153,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4166,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -4217,7 +4298,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4310,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4323,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -4327,13 +4408,15 @@ type Failure struct {
 	RetryAfterUs uint32 `protobuf:"varint,13,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
 	// With IN_PROGRESS: the first read of a call that started then waits for a version of this Prepare (Q8).
 	InheritedStartTimeUs uint64 `protobuf:"fixed64,14,opt,name=inherited_start_time_us,json=inheritedStartTimeUs,proto3" json:"inherited_start_time_us,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With OVERLOADED: a reservation can get the capacity for this Prepare (C14).
+	LacksCapacity bool `protobuf:"varint,40,opt,name=lacks_capacity,json=lacksCapacity,proto3" json:"lacks_capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4428,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4441,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -4436,6 +4519,13 @@ func (x *Failure) GetInheritedStartTimeUs() uint64 {
 		return x.InheritedStartTimeUs
 	}
 	return 0
+}
+
+func (x *Failure) GetLacksCapacity() bool {
+	if x != nil {
+		return x.LacksCapacity
+	}
+	return false
 }
 
 var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
@@ -4611,7 +4701,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xcd\x04\n" +
+	"operations\"\xee\x04\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -4630,7 +4720,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x12waited_for_backlog\x18\x13 \x01(\bR\x10waitedForBacklog\x12+\n" +
 	"\x11accepts_sequencer\x18\x19 \x01(\bR\x10acceptsSequencer\x126\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestR\x05begin\x120\n" +
-	"\x14expected_duration_ms\x18\x1a \x01(\rR\x12expectedDurationMs\"Q\n" +
+	"\x14expected_duration_ms\x18\x1a \x01(\rR\x12expectedDurationMs\x12\x1f\n" +
+	"\vcan_reserve\x18( \x01(\bR\n" +
+	"canReserve\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -4673,10 +4765,15 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x12required_sequencer\x18\x05 \x01(\x06R\x11requiredSequencer\"i\n" +
 	"\vStatusQuery\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12!\n" +
-	"\fshould_abort\x18\x02 \x01(\bR\vshouldAbort\"c\n" +
+	"\fshould_abort\x18\x02 \x01(\bR\vshouldAbort\"\xae\x01\n" +
 	"\rStatusRequest\x129\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1f.jubilee.message.v1.StatusQueryR\aqueries\x12\x17\n" +
-	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\"\xd4\x03\n" +
+	"\aread_ts\x18\x02 \x01(\x06R\x06readTs\x12I\n" +
+	"\vreservation\x18( \x01(\v2'.jubilee.message.v1.CapacityReservationR\vreservation\"m\n" +
+	"\x13CapacityReservation\x127\n" +
+	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\rR\tsizeBytes\"\xd4\x03\n" +
 	"\aOutcome\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.jubilee.message.v1.Outcome.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
@@ -4693,7 +4790,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aABORTED\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\"F\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xc0\x02\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xed\x02\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
@@ -4702,7 +4799,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rticket_bounds\x18\b \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12\x1d\n" +
 	"\n" +
 	"is_watched\x18\x1e \x01(\bR\tisWatched\x12#\n" +
-	"\ris_retraction\x18\t \x01(\bR\fisRetraction\"j\n" +
+	"\ris_retraction\x18\t \x01(\bR\fisRetraction\x12+\n" +
+	"\x11releases_capacity\x18( \x01(\bR\x10releasesCapacity\"j\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
 	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\x83\x02\n" +
@@ -4822,7 +4920,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
 	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
-	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xc2\x05\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xe9\x05\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -4837,7 +4935,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fwaits_for_older\x18\v \x01(\bR\rwaitsForOlder\x12!\n" +
 	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\x12$\n" +
 	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\x125\n" +
-	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\"\x98\x02\n" +
+	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\x12%\n" +
+	"\x0elacks_capacity\x18( \x01(\bR\rlacksCapacity\"\x98\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -4883,7 +4982,7 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
 	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
@@ -4914,34 +5013,35 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*CommitRequest)(nil),       // 26: jubilee.message.v1.CommitRequest
 	(*StatusQuery)(nil),         // 27: jubilee.message.v1.StatusQuery
 	(*StatusRequest)(nil),       // 28: jubilee.message.v1.StatusRequest
-	(*Outcome)(nil),             // 29: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 30: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 31: jubilee.message.v1.Resolve
-	(*Inheritance)(nil),         // 32: jubilee.message.v1.Inheritance
-	(*WatchRequest)(nil),        // 33: jubilee.message.v1.WatchRequest
-	(*WatchRegistration)(nil),   // 34: jubilee.message.v1.WatchRegistration
-	(*WatchReply)(nil),          // 35: jubilee.message.v1.WatchReply
-	(*Invalidation)(nil),        // 36: jubilee.message.v1.Invalidation
-	(*FeedRequest)(nil),         // 37: jubilee.message.v1.FeedRequest
-	(*FeedBarrierRequest)(nil),  // 38: jubilee.message.v1.FeedBarrierRequest
-	(*FeedBarrierReply)(nil),    // 39: jubilee.message.v1.FeedBarrierReply
-	(*FeedReply)(nil),           // 40: jubilee.message.v1.FeedReply
-	(*KeyScanRequest)(nil),      // 41: jubilee.message.v1.KeyScanRequest
-	(*KeyScanReply)(nil),        // 42: jubilee.message.v1.KeyScanReply
-	(*SnapshotRequest)(nil),     // 43: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 44: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 45: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 46: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 47: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 48: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 49: jubilee.record.v1.Operation
-	(*record.FeedState)(nil),    // 50: jubilee.record.v1.FeedState
-	(*record.Change)(nil),       // 51: jubilee.record.v1.Change
-	(*record.PastOwner)(nil),    // 52: jubilee.record.v1.PastOwner
-	(*record.DecidedId)(nil),    // 53: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 54: jubilee.record.v1.Item
-	(*record.FeedCatalog)(nil),  // 55: jubilee.record.v1.FeedCatalog
-	(*record.SnapshotPin)(nil),  // 56: jubilee.record.v1.SnapshotPin
+	(*CapacityReservation)(nil), // 29: jubilee.message.v1.CapacityReservation
+	(*Outcome)(nil),             // 30: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),         // 31: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),             // 32: jubilee.message.v1.Resolve
+	(*Inheritance)(nil),         // 33: jubilee.message.v1.Inheritance
+	(*WatchRequest)(nil),        // 34: jubilee.message.v1.WatchRequest
+	(*WatchRegistration)(nil),   // 35: jubilee.message.v1.WatchRegistration
+	(*WatchReply)(nil),          // 36: jubilee.message.v1.WatchReply
+	(*Invalidation)(nil),        // 37: jubilee.message.v1.Invalidation
+	(*FeedRequest)(nil),         // 38: jubilee.message.v1.FeedRequest
+	(*FeedBarrierRequest)(nil),  // 39: jubilee.message.v1.FeedBarrierRequest
+	(*FeedBarrierReply)(nil),    // 40: jubilee.message.v1.FeedBarrierReply
+	(*FeedReply)(nil),           // 41: jubilee.message.v1.FeedReply
+	(*KeyScanRequest)(nil),      // 42: jubilee.message.v1.KeyScanRequest
+	(*KeyScanReply)(nil),        // 43: jubilee.message.v1.KeyScanReply
+	(*SnapshotRequest)(nil),     // 44: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),       // 45: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),             // 46: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),   // 47: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),        // 48: jubilee.record.v1.Entry
+	(*record.Condition)(nil),    // 49: jubilee.record.v1.Condition
+	(*record.Operation)(nil),    // 50: jubilee.record.v1.Operation
+	(*record.FeedState)(nil),    // 51: jubilee.record.v1.FeedState
+	(*record.Change)(nil),       // 52: jubilee.record.v1.Change
+	(*record.PastOwner)(nil),    // 53: jubilee.record.v1.PastOwner
+	(*record.DecidedId)(nil),    // 54: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),         // 55: jubilee.record.v1.Item
+	(*record.FeedCatalog)(nil),  // 56: jubilee.record.v1.FeedCatalog
+	(*record.SnapshotPin)(nil),  // 57: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -4950,79 +5050,81 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	25, // 3: jubilee.message.v1.Message.begin:type_name -> jubilee.message.v1.BeginRequest
 	26, // 4: jubilee.message.v1.Message.commit:type_name -> jubilee.message.v1.CommitRequest
 	28, // 5: jubilee.message.v1.Message.status:type_name -> jubilee.message.v1.StatusRequest
-	31, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
+	32, // 6: jubilee.message.v1.Message.resolve:type_name -> jubilee.message.v1.Resolve
 	18, // 7: jubilee.message.v1.Message.read_reply:type_name -> jubilee.message.v1.ReadReply
 	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
-	29, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
-	30, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	45, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	43, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	44, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
-	32, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
+	30, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
+	31, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
+	46, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	44, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	45, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	33, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
 	13, // 17: jubilee.message.v1.Message.sync_reply:type_name -> jubilee.message.v1.SyncReply
 	14, // 18: jubilee.message.v1.Message.ticket:type_name -> jubilee.message.v1.TicketRequest
 	15, // 19: jubilee.message.v1.Message.ticket_reply:type_name -> jubilee.message.v1.TicketReply
-	33, // 20: jubilee.message.v1.Message.watch:type_name -> jubilee.message.v1.WatchRequest
-	35, // 21: jubilee.message.v1.Message.watch_reply:type_name -> jubilee.message.v1.WatchReply
-	36, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
-	37, // 23: jubilee.message.v1.Message.feed:type_name -> jubilee.message.v1.FeedRequest
-	40, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
-	41, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
-	42, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
+	34, // 20: jubilee.message.v1.Message.watch:type_name -> jubilee.message.v1.WatchRequest
+	36, // 21: jubilee.message.v1.Message.watch_reply:type_name -> jubilee.message.v1.WatchReply
+	37, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
+	38, // 23: jubilee.message.v1.Message.feed:type_name -> jubilee.message.v1.FeedRequest
+	41, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
+	42, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
+	43, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
 	2,  // 27: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
 	3,  // 28: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	46, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	47, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
 	8,  // 30: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
 	9,  // 31: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
 	11, // 32: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
 	11, // 33: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
 	1,  // 34: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
 	1,  // 35: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	47, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	48, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
 	17, // 37: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
 	16, // 38: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	48, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	49, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	46, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	50, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	47, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
 	19, // 42: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
 	21, // 43: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
 	25, // 44: jubilee.message.v1.PrepareRequest.begin:type_name -> jubilee.message.v1.BeginRequest
-	46, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	47, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
 	23, // 46: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	46, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	46, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	46, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	47, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	47, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	47, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
 	27, // 50: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
-	4,  // 51: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
-	16, // 52: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	29, // 53: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	46, // 54: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
-	16, // 55: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	46, // 56: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
-	34, // 57: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
-	8,  // 58: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
-	36, // 59: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
-	38, // 60: jubilee.message.v1.FeedRequest.barrier:type_name -> jubilee.message.v1.FeedBarrierRequest
-	50, // 61: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
-	51, // 62: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
-	39, // 63: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
-	52, // 64: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
-	5,  // 65: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	53, // 66: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	54, // 67: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
-	55, // 68: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	54, // 69: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	53, // 70: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	56, // 71: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	55, // 72: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 73: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	29, // 51: jubilee.message.v1.StatusRequest.reservation:type_name -> jubilee.message.v1.CapacityReservation
+	47, // 52: jubilee.message.v1.CapacityReservation.attempt:type_name -> jubilee.record.v1.AttemptRef
+	4,  // 53: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
+	16, // 54: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	30, // 55: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
+	47, // 56: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	16, // 57: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
+	47, // 58: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	35, // 59: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
+	8,  // 60: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
+	37, // 61: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
+	39, // 62: jubilee.message.v1.FeedRequest.barrier:type_name -> jubilee.message.v1.FeedBarrierRequest
+	51, // 63: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
+	52, // 64: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
+	40, // 65: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
+	53, // 66: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
+	5,  // 67: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	54, // 68: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	55, // 69: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
+	56, // 70: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	55, // 71: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	54, // 72: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	57, // 73: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	56, // 74: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 75: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -5067,7 +5169,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

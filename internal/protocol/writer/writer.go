@@ -54,6 +54,8 @@ type Writer struct {
 	// expectsOrderingUntil is shortly after the latest reply of a shard that orders commits (N5).
 	expectsOrderingUntil time.Duration
 	pathCounts           map[string]uint64
+	// capacityShortageUntil ends the time in which large commits reserve capacity (C14).
+	capacityShortageUntil time.Duration
 	// subscriptions holds those of the shards with a watch, by shard.
 	subscriptions map[int]*subscription
 }

@@ -12,6 +12,7 @@ import (
 	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
@@ -38,12 +39,22 @@ type bulkQueue struct {
 	activeCount atomic.Int32
 	// hasSmallRequest is set by a small Read or Prepare, and cleared when it has extended sharedUntil.
 	hasSmallRequest atomic.Bool
+	// isInUse is false if no request is reserved or waiting.
+	isInUse atomic.Bool
 
 	mutex sync.Mutex
 	// waiting is ordered by transaction ID.
 	waiting, active []*bulkRequest
 	activeBytes     int
 	sharedUntil     time.Time
+	reservations    []reservation
+	reservedBytes   int64
+	shortageUntil   time.Time
+	// recentBytes is the result of getRecentBytes at lastStartAt.
+	recentBytes float64
+	lastStartAt time.Time
+	// retracted holds the latest attempts that were retracted while the queue was in use.
+	retracted []record.Attempt
 }
 
 type bulkRequest struct {
@@ -54,9 +65,9 @@ type bulkRequest struct {
 	leaseEndsAt time.Time
 }
 
-func compareBulkRequests(a, b *bulkRequest) int {
-	return a.message.GetPrepare().Attempt.Decode().ID.Compare(b.message.GetPrepare().Attempt.Decode().ID)
-}
+func (r *bulkRequest) getAttempt() record.Attempt { return r.message.GetPrepare().Attempt.Decode() }
+
+func compareBulkRequests(a, b *bulkRequest) int { return a.getAttempt().ID.Compare(b.getAttempt().ID) }
 
 func findBulkRequest(requests []*bulkRequest, from agent.Address, requestID uint64) int {
 	return slices.IndexFunc(requests, func(r *bulkRequest) bool {
@@ -72,16 +83,25 @@ func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, siz
 		return newRefusal(prepare, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: prepare.Shard})
 	}
 	added := &bulkRequest{from: from, message: prepare, sizeBytes: sizeBytes}
-	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
-	// An old transaction may have versions on other nodes, so it is refused later than a new one.
-	if waitingBytes := q.quota.GetUsedBytes(); q.quota.IsFull() || waitingBytes >= q.quota.GetLimit()/2 && index > len(q.waiting)/2 {
-		detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", waitingBytes)
-		return newRefusal(prepare, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: detail})
+	attempt := added.getAttempt()
+	//mutation:C14.lateCopy false
+	if slices.Contains(q.retracted, attempt) {
+		return newRefusal(prepare, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: "the attempt was retracted"})
 	}
+	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
+	if !q.acceptsPrepare(prepare, index < (len(q.waiting)+1)/2) {
+		return q.newCapacityRefusal(prepare)
+	}
+	q.isInUse.Store(true)
 	q.waiting = slices.Insert(q.waiting, index, added)
 	q.quota.AddBytes(int64(sizeBytes))
 	q.task.Schedule()
 	return nil
+}
+
+func (q *bulkQueue) newCapacityRefusal(request *message.Message) *message.Message {
+	detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", q.quota.GetUsedBytes()+q.reservedBytes)
+	return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: true, Detail: detail})
 }
 
 // observeSmallRequest rarely writes, since all receivers call it.
@@ -131,9 +151,11 @@ func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 		r.leaseEndsAt = now.Add(bulkLease)
 		q.waiting, q.active, admitted = slices.Delete(q.waiting, 0, 1), append(q.active, r), append(admitted, *r)
 		q.activeBytes += r.sizeBytes
+		q.recentBytes, q.lastStartAt = q.getRecentBytes(now)+float64(r.sizeBytes), now
 		q.quota.AddBytes(-int64(r.sizeBytes))
 	}
 	q.activeCount.Store(int32(len(q.active)))
+	q.isInUse.Store(len(q.waiting)+len(q.reservations) > 0)
 	for _, r := range q.active {
 		q.task.ScheduleWithin(r.leaseEndsAt.Sub(now))
 	}

@@ -138,11 +138,20 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 		return nil
 	}
 	sizeBytes := request.SizeVT()
-	if sizeBytes > agent.MaxSmallItemBytes && request.GetPrepare() != nil && h.supervisors[shard].Load() != nil {
+	switch isPrepare := request.GetPrepare() != nil; {
+	case h.supervisors[shard].Load() == nil:
+	case isPrepare && (sizeBytes > agent.MaxSmallItemBytes || sizeBytes >= message.MinReservedBytes/2 && h.bulk.hasReservation(request)):
 		return h.bulk.addRequest(from, request, sizeBytes)
-	}
-	if request.GetRead() != nil || request.GetPrepare() != nil {
+	case isPrepare || request.GetRead() != nil:
 		h.bulk.observeSmallRequest()
+	case request.GetStatus().GetReservation() != nil:
+		if refusal := h.bulk.reserveCapacity(request); refusal != nil {
+			return refusal
+		}
+	case request.GetResolve().GetIsRetraction():
+		if h.bulk.handleRetraction(request); request.GetResolve().ReleasesCapacity {
+			return nil
+		}
 	}
 	return h.postToAgent(from, request, sizeBytes)
 }
@@ -153,7 +162,8 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 		return h.newNotOwnerRefusal(request)
 	}
 	if !target.postMessage(from, request, sizeBytes) {
-		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: "the requests of the node exceed its budget"})
+		lacksCapacity := request.GetPrepare() != nil || request.GetStatus().GetReservation() != nil
+		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: lacksCapacity, Detail: "the requests of the node exceed its budget"})
 	}
 	return nil
 }

@@ -79,4 +79,8 @@ var commitMutations = []mutation{
 	{name: "C9.final", detector: "all"},
 	{name: "C9.unknown", detector: "all"},
 	{name: "C9.confirmFailure", detector: "all"},
+	{name: "C14.reserve", detector: "TestRefusedLargeCommitSendsItsValuesAgainOnlyWithAllReservations", testPackage: writerPackage},
+	{name: "C14.queueDuration", detector: "TestIdleQueueGrantsLessThanItsMemory", testPackage: "./internal/server/agenthost"},
+	{name: "C14.drop", detector: "TestPreparesOfARetractedAttemptAreNotExecuted", testPackage: "./internal/server/agenthost"},
+	{name: "C14.lateCopy", detector: "TestPreparesOfARetractedAttemptAreNotExecuted", testPackage: "./internal/server/agenthost"},
 }

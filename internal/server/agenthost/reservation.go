@@ -1,0 +1,142 @@
+package agenthost
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/memory"
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file implements the node's part of C14.
+
+const (
+	// reservationLease is how long capacity stays reserved for a Prepare that does not arrive.
+	reservationLease = time.Second
+	// maxQueueDuration is the time in which the queue should execute what it has granted. A Prepare that waits much longer than
+	// the others of its transaction lets their versions time out. The queue always grants minGrantedBytes.
+	maxQueueDuration = 400 * time.Millisecond
+	minGrantedBytes  = 2 * maxActiveBulkBytes
+	// unreservedFactor multiplies that amount for the Prepares without a reservation, until shortageDuration after a refusal.
+	unreservedFactor, shortageDuration = 2, time.Second
+	// maxRetractedAttempts bounds the attempts whose late Prepares a bulkQueue recognizes.
+	maxRetractedAttempts = 256
+)
+
+// reservation is a part of the capacity of a bulkQueue, for one Prepare that its writer has not sent yet.
+type reservation struct {
+	id          record.ID
+	shard       uint32
+	sizeBytes   int64
+	leaseEndsAt time.Time
+}
+
+// reserveCapacity grants the reservation in request, or returns the refusal. A copy renews the reservation.
+func (q *bulkQueue) reserveCapacity(request *message.Message) *message.Message {
+	requested := request.GetStatus().Reservation
+	id, now := requested.Attempt.Decode().ID, time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.takeReservation(id, request.Shard, now)
+	pool := q.host.config.MemoryPool
+	if !q.canGrant(id, 1, now) || pool.GetQuota(memory.SmallRequests).IsFull() || pool.GetQuota(memory.LargeRequests).IsFull() {
+		q.shortageUntil = now.Add(shortageDuration)
+		return q.newCapacityRefusal(request)
+	}
+	sizeBytes := min(int64(requested.SizeBytes), q.quota.GetLimit()/2)
+	q.reservations, q.reservedBytes = append(q.reservations, reservation{id, request.Shard, sizeBytes, now.Add(reservationLease)}), q.reservedBytes+sizeBytes
+	q.isInUse.Store(true)
+	return nil
+}
+
+// acceptsPrepare decides on a large Prepare. isOld means that it would be in the first half of the queue.
+func (q *bulkQueue) acceptsPrepare(prepare *message.Message, isOld bool) bool {
+	id, now := prepare.GetPrepare().Attempt.Decode().ID, time.Now()
+	switch {
+	case q.takeReservation(id, prepare.Shard, now):
+		return true
+	case !prepare.GetPrepare().CanReserve: // A refusal fails its call. An old transaction may have versions on other nodes.
+		return q.hasCapacity(isOld || q.hasTransaction(id))
+	case now.Before(q.shortageUntil):
+		return q.canGrant(id, 1, now)
+	default:
+		return q.canGrant(id, unreservedFactor, now)
+	}
+}
+
+// canGrant reports whether the queue takes a further Prepare of id. It takes all of a transaction that it has begun to take.
+func (q *bulkQueue) canGrant(id record.ID, factor float64, now time.Time) bool {
+	if q.hasTransaction(id) {
+		return q.hasCapacity(true)
+	}
+	//mutation:C14.queueDuration true 2 of 2
+	return q.hasCapacity(false) && float64(q.quota.GetUsedBytes()+q.reservedBytes) < factor*max(q.getRecentBytes(now), minGrantedBytes)
+}
+
+// getRecentBytes estimates the size of the Prepares that have started within maxQueueDuration.
+func (q *bulkQueue) getRecentBytes(now time.Time) float64 {
+	return q.recentBytes * math.Exp(-float64(now.Sub(q.lastStartAt))/float64(maxQueueDuration))
+}
+
+// hasCapacity keeps half of the capacity for the transactions that have priority.
+func (q *bulkQueue) hasCapacity(hasPriority bool) bool {
+	usedBytes, limitBytes := q.quota.GetUsedBytes()+q.reservedBytes, q.quota.GetLimit()
+	return usedBytes < limitBytes/2 || hasPriority && usedBytes < limitBytes
+}
+
+// hasTransaction reports whether a Prepare of id is reserved or waiting.
+func (q *bulkQueue) hasTransaction(id record.ID) bool {
+	return slices.ContainsFunc(q.reservations, func(r reservation) bool { return r.id == id }) ||
+		slices.ContainsFunc(q.waiting, func(r *bulkRequest) bool { return r.getAttempt().ID == id })
+}
+
+// takeReservation ends the reservation of id for shard, and reports whether there was one. It also ends the expired ones.
+func (q *bulkQueue) takeReservation(id record.ID, shard uint32, now time.Time) (isFound bool) {
+	q.reservations = slices.DeleteFunc(q.reservations, func(r reservation) bool {
+		isTaken := r.id == id && r.shard == shard
+		if isFound = isFound || isTaken; isTaken || !r.leaseEndsAt.After(now) {
+			q.reservedBytes -= r.sizeBytes
+			return true
+		}
+		return false
+	})
+	return isFound
+}
+
+// hasReservation reports whether prepare should join the queue, whatever its size.
+func (q *bulkQueue) hasReservation(prepare *message.Message) bool {
+	if !q.isInUse.Load() {
+		return false
+	}
+	id := prepare.GetPrepare().Attempt.Decode().ID
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.reservations, func(r reservation) bool { return r.id == id && r.shard == prepare.Shard })
+}
+
+// handleRetraction frees the capacity of the attempt that request retracts. Its writer expects no reply to the Prepares.
+func (q *bulkQueue) handleRetraction(request *message.Message) {
+	if !q.isInUse.Load() {
+		return
+	}
+	attempt := request.GetResolve().Attempt.Decode()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if request.GetResolve().ReleasesCapacity {
+		q.takeReservation(attempt.ID, request.Shard, time.Now())
+		return
+	}
+	if !slices.Contains(q.retracted, attempt) { // A Resolve passes the large Prepares in the writer's queue.
+		q.retracted = append(q.retracted[max(len(q.retracted)+1-maxRetractedAttempts, 0):], attempt)
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *bulkRequest) (isRetracted bool) {
+		//mutation:C14.drop false
+		if r.getAttempt() == attempt {
+			q.quota.AddBytes(-int64(r.sizeBytes))
+			return true
+		}
+		return false
+	})
+}
