@@ -19,6 +19,7 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/server/agenthost"
 	"jubilee.example/jubilee/internal/verify/testtier"
@@ -164,7 +165,48 @@ func TestSnapshotAndTransactionsLeaveNoGap(t *testing.T) {
 			require.Len(f, item.Value, 1)
 		}
 		require.Equal(f, keys, rest.listChangedKeys())
+		time.Sleep(25 * time.Second)
+		require.Equal(f, rest.Items, f.requireScan(request).Items, "the consumer may have stored none of those batches")
+		time.Sleep(35 * time.Second)
 		require.ErrorIs(f, f.scanFeed(request).err, jubilee.ErrCursorExpired, "a complete snapshot is released")
+	})
+}
+
+func TestCompleteSnapshotsYieldTheirPins(t *testing.T) {
+	runFeedTest(t, 4, jubileetest.FeedOptions{}, func(f feedTest) {
+		f.putKeys("k", 20, 0)
+		for range 5 {
+			require.Len(f, f.requireScan(jubilee.ScanChangesRequest{Start: jubilee.StartAtSnapshot}).Items, 20)
+		}
+	})
+}
+
+func TestFeedOmitsTheProgressOfImports(t *testing.T) {
+	runFeedTest(t, 2, jubileetest.FeedOptions{}, func(f feedTest) {
+		progress := jubilee.SetField(record.ProgressKeyPrefix+"import/00", "0", nil)
+		commitWrites(f.T, f.session, progress)
+		commitWrites(f.T, f.session, progress, jubilee.PutValue("card", nil))
+		content := f.requireScan(jubilee.ScanChangesRequest{})
+		require.Len(f, content.Transactions, 1)
+		require.Equal(f, []string{"card"}, content.listChangedKeys())
+		require.Len(f, f.requireScan(jubilee.ScanChangesRequest{Start: jubilee.StartAtSnapshot}).Items, 1)
+	})
+}
+
+func TestOnlyTheLastBatchOfABacklogEndsItsAtomicUnit(t *testing.T) {
+	runFeedTest(t, 4, jubileetest.FeedOptions{}, func(f feedTest) {
+		f.putKeys("k", 6, 100<<10)
+		var partialFlags []bool
+		var last jubilee.ChangeBatch
+		for batch, err := range f.Client.ScanChanges(f.Context(), jubilee.ScanChangesRequest{Feed: "cards"}) {
+			require.NoError(f, err)
+			partialFlags, last = append(partialFlags, batch.IsPartial), batch
+		}
+		require.Equal(f, []bool{true, false}, partialFlags)
+		session, err := f.Client.ResumeSession(last.Token)
+		require.NoError(f, err)
+		require.Equal(f, last.Token, session.GetToken())
+		require.NotEqual(f, f.Client.NewSession().GetToken(), last.Token)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 type searchIndex struct {
 	documents map[string]string
 	cursor    jubilee.Cursor
-	// isReady is false until the index has the whole initial snapshot.
+	// isReady is false within an atomic unit, such as the initial snapshot.
 	isReady bool
 }
 
@@ -49,5 +49,5 @@ func (index *searchIndex) applyBatch(batch jubilee.ChangeBatch) {
 			}
 		}
 	}
-	index.cursor, index.isReady = batch.Cursor, index.isReady || batch.IsSnapshotComplete
+	index.cursor, index.isReady = batch.Cursor, !batch.IsPartial
 }

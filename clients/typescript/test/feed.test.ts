@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { addCounter, type ChangeBatch, Client, deleteField, deleteKey, type JubileeError, putItem, putValue, setField } from "../src/index.js";
 import { FaultProxy, startCluster } from "./cluster.js";
 
@@ -72,4 +73,19 @@ test("a scan ends with the errors that a repetition would not change", { timeout
   await assert.rejects(client.scanChanges({ feed: "c" }).next(), hasCode("not_found"));
   runFeedCommand("create", "c");
   await assert.rejects(client.scanChanges({ feed: "c", cursor }).next(), hasCode("out_of_range"));
+});
+
+test("the present is that of the call, also if its first attempts fail", { timeout: 120_000 }, async (t) => {
+  runFeedCommand("create", "d", "--prefix=d/");
+  const proxy = await new FaultProxy(cluster.urls[0]).start();
+  t.after(() => proxy.close());
+  proxy.mode = "dropRequests";
+  const scan = collectBatches(newClient(t, [proxy.url]).scanChanges({ feed: "d", start: "present" }));
+  await sleep(200);
+  const { transactionId } = await newClient(t).newSession().commit({ writes: [putValue("d/1", "x")] });
+  proxy.heal();
+  const batches = await scan;
+  assert.deepEqual(batches.flatMap((batch) => batch.transactions.map((transaction) => transaction.transactionId)), [transactionId]);
+  assert.equal(batches.at(-1)?.isPartial, false);
+  await newClient(t).newSession(batches.at(-1)!.sessionToken).commit({ writes: [deleteKey("d/1")] });
 });

@@ -87,6 +87,23 @@ func (p *pinSet) proposePin(body *message.SnapshotRequest, barrierTimeoutMs uint
 	})
 }
 
+// permitEviction gives the pin of a consumer that has received its last page a last lease, which a new pin may end (F9).
+func (p *pinSet) permitEviction(body *message.SnapshotRequest) {
+	if pin := findPin(p.shard.proposedShard, body.SnapshotTs); pin != nil && pin.FeedId == body.FeedId {
+		p.proposePin(body, pin.BarrierTimeoutMs)
+		p.updatePin(findPin(p.shard.proposedShard, body.SnapshotTs), func(updated *record.SnapshotPin) { updated.IsEvictable = true })
+	}
+}
+
+// evictPin releases the evictable pin with the oldest snapshot if body would otherwise exceed the limit of feeds.
+func (p *pinSet) evictPin(body *message.SnapshotRequest) {
+	pins := p.shard.proposedShard.SnapshotPins
+	//mutation:F9.evict false 1 of 3
+	if index := slices.IndexFunc(pins, (*record.SnapshotPin).GetIsEvictable); index >= 0 && body.FeedId != 0 && p.checkPinLimit(body) != nil {
+		p.releasePin(pins[index].SnapshotTs)
+	}
+}
+
 // updatePin applies update to a copy of pin, which must be proposed.
 func (p *pinSet) updatePin(pin *record.SnapshotPin, update func(*record.SnapshotPin)) {
 	updated := proto.CloneOf(pin)

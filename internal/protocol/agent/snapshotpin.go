@@ -102,7 +102,7 @@ func (r *pinRequest) makeProgress() {
 		}
 		isStored = findPin(a.storedShard, snapshotTs).GetBarrierTimeoutMs() == 0
 	case message.SnapshotRequest_RELEASE:
-		isStored = !hasPin(a.storedShard, snapshotTs)
+		isStored = r.body.IsEvictable || !hasPin(a.storedShard, snapshotTs)
 	}
 	if !isStored {
 		a.shardWaiters = append(a.shardWaiters, &r.task)
@@ -115,6 +115,9 @@ func (r *pinRequest) makeProgress() {
 func (r *pinRequest) proposeChange() bool {
 	a, body := r.agent, r.body
 	switch {
+	//mutation:F9.evictable false 2 of 2
+	case body.Action == message.SnapshotRequest_RELEASE && body.IsEvictable:
+		a.pins.permitEviction(body)
 	case body.Action == message.SnapshotRequest_RELEASE:
 		a.pins.releasePin(body.SnapshotTs)
 	case body.Action == message.SnapshotRequest_END_RESTORE:
@@ -155,6 +158,7 @@ func (r *pinRequest) proposeChange() bool {
 	case a.clock.Read() >= body.SnapshotTs: // S1
 		a.countPath(pathPinRefused)
 	default:
+		a.pins.evictPin(body)
 		if failure := a.pins.checkPinLimit(body); failure != nil {
 			r.finishWithFailure(failure)
 			return false

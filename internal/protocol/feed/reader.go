@@ -179,7 +179,7 @@ func (r *Reader) IsDone() bool {
 // Close ends the Reader. It releases a snapshot that no cursor names.
 func (r *Reader) Close() {
 	if !r.hasDelivered && r.request.Cursor == nil {
-		r.snapshot.releasePins()
+		r.snapshot.releasePins(false)
 	}
 	r.generation++
 }

@@ -79,10 +79,12 @@ func (s *snapshotReader) finishBarrier(b *barrier) {
 	s.startScans()
 }
 
-func (s *snapshotReader) releasePins() {
+// releasePins with isEvictable keeps the cursors of the snapshot valid for a lease, unless a shard needs the pin for another.
+func (s *snapshotReader) releasePins(isEvictable bool) {
 	if s.pinnedTs != 0 {
-		release := wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_RELEASE))
-		callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), release, func([]*message.Message, error) {})
+		release := s.newRequest(message.SnapshotRequest_RELEASE)
+		release.IsEvictable = isEvictable
+		callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), wrapSnapshotRequest(release), func([]*message.Message, error) {})
 	}
 	s.pinnedTs, s.scans = 0, nil
 }
@@ -148,7 +150,7 @@ func (s *snapshotReader) takePage() (Batch, bool) {
 		s.requestScans()
 	} else {
 		position.IsInSnapshot, position.SnapshotShard, s.isConsistent = false, 0, true
-		s.releasePins()
+		s.releasePins(true) // The consumer has not stored this batch yet, and maybe no earlier one.
 		if position.Timestamp < s.endTs {
 			s.startStreams()
 		}

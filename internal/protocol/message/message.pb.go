@@ -4133,7 +4133,7 @@ type SnapshotRequest struct {
 	PreviousCatalogVersion uint64 `protobuf:"varint,22,opt,name=previous_catalog_version,json=previousCatalogVersion,proto3" json:"previous_catalog_version,omitempty"`
 	// With feed_id: as in FeedRequest.
 	KeyPrefix string `protobuf:"bytes,30,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	// For RENEW with feed_id: a new pin may replace this one, until a request without the flag renews it (F9).
+	// For RELEASE with feed_id: the pin lasts for lease_ms unless a new one needs its slot, or it is renewed (F9).
 	IsEvictable   bool `protobuf:"varint,31,opt,name=is_evictable,json=isEvictable,proto3" json:"is_evictable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

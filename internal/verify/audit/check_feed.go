@@ -126,6 +126,8 @@ func (a *feedAudit) checkFeed(h *history) (violations []violation) {
 	for _, recorded := range h.calls {
 		c.checkCall(recorded)
 	}
+	a.checkAtomicUnits(h)
+	a.checkPresentScans(h)
 	for _, consumer := range a.consumers {
 		violations = append(violations, consumer.violations...)
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
 )
 
 func TestFeedCheckDetectsEachDeviation(t *testing.T) {
@@ -33,5 +35,39 @@ func TestFeedCheckDetectsEachDeviation(t *testing.T) {
 			actual += found.Kind
 		}
 		require.Equal(t, expected, actual)
+	}
+}
+
+func TestFeedCheckRequiresRealTimeOrderOfUnits(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		removal, card delivery
+		removalResult result
+		present       presentScan
+		expected      string
+	}{
+		"one unit":                  {removal: delivery{1, 9}, card: delivery{1, 8}, removalResult: resultCommitted},
+		"card in an earlier unit":   {removal: delivery{1, 9}, card: delivery{0, 8}, removalResult: resultCommitted, expected: "feed-real-time-order"},
+		"concurrent removal":        {removal: delivery{1, 9}, card: delivery{0, 8}, removalResult: resultUnknown},
+		"removal that was received": {removal: delivery{1, 3}, card: delivery{0, 8}, removalResult: resultUnknown, expected: "feed-real-time-order"},
+		"present has the card":      {present: presentScan{3, 2, map[string]bool{jubilee.Version(1).String(): true}}},
+		"present skips the card":    {present: presentScan{3, 2, nil}, expected: "feed-omission"},
+	} {
+		removalVersion, cardVersion := jubilee.Version(2).String(), jubilee.Version(1).String()
+		recorded := &history{
+			transactions: []*transaction{{Number: 1}, {Number: 4, SetKeys: []string{"card"}}},
+			calls: []*call{
+				{End: 2, Transaction: 1, Result: resultCommitted, firstResult: testCase.removalResult, Version: removalVersion},
+				{End: 5, Transaction: 4, Result: resultCommitted, firstResult: resultCommitted, Version: cardVersion},
+			},
+		}
+		c := &feedConsumer{deliveries: map[string]delivery{removalVersion: testCase.removal, cardVersion: testCase.card}}
+		a := &feedAudit{consumers: []*feedConsumer{c}, presentScans: []presentScan{testCase.present}}
+		a.checkAtomicUnits(recorded)
+		a.checkPresentScans(recorded)
+		var actual string
+		for _, found := range c.violations {
+			actual += found.Kind
+		}
+		require.Equal(t, testCase.expected, actual, name)
 	}
 }

@@ -36,6 +36,9 @@ type feedAudit struct {
 	stop      func()
 	// isComplete reports that the consumers have reached the end.
 	isComplete bool
+	history    *history
+	// presentScans belongs to the goroutine of scanFromPresent until stop returns.
+	presentScans []presentScan
 }
 
 // feedConsumer is one sequential consumer.
@@ -48,6 +51,9 @@ type feedConsumer struct {
 	items                    map[string]*replayedItem
 	delivered                []deliveredTransaction
 	violations               []violation
+	// deliveries has the versions of the items and transactions. unitCount counts the complete atomic units.
+	deliveries map[string]delivery
+	unitCount  int
 }
 
 // startFeedAudit creates the feed, and starts its consumers. Those of the partitions start with a snapshot, after delay.
@@ -59,7 +65,7 @@ func startFeedAudit(ctx context.Context, cluster *cluster, load *traffic, delay 
 	if err != nil {
 		return nil, err
 	}
-	a := &feedAudit{cluster: cluster, client: client, createdAt: load.history.getNextSequence()}
+	a := &feedAudit{cluster: cluster, client: client, history: load.history, createdAt: load.history.getNextSequence()}
 	a.http = &httpEndpoint{client: &http.Client{Transport: load.transport}, url: cluster.coordinatorURLs[0], cluster: cluster}
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
@@ -79,6 +85,11 @@ func startFeedAudit(ctx context.Context, cluster *cluster, load *traffic, delay 
 			}
 		})
 	}
+	group.Go(func() {
+		for wait.ForDuration(ctx, presentScanInterval) == nil {
+			a.scanFromPresent(ctx)
+		}
+	})
 	a.stop = sync.OnceFunc(func() {
 		cancel()
 		group.Wait()
@@ -88,6 +99,7 @@ func startFeedAudit(ctx context.Context, cluster *cluster, load *traffic, delay 
 
 func (c *feedConsumer) resetState() {
 	c.request.After, c.items, c.delivered = "", map[string]*replayedItem{}, nil
+	c.deliveries = map[string]delivery{}
 	c.isInSnapshot = c.request.Start == jubilee.StartAtSnapshot
 }
 
@@ -131,15 +143,19 @@ func (c *feedConsumer) applyBatch(batch jubilee.ChangeBatch) error {
 			c.addViolation("feed-repetition", "the snapshot has key %s twice", item.Key)
 		}
 		c.items[item.Key] = newReplayedItem(item)
+		c.recordDelivery(item.Version)
 	}
 	c.isInSnapshot = c.isInSnapshot && !batch.IsSnapshotComplete
 	for _, transaction := range batch.Transactions {
 		c.applyTransaction(transaction)
+		c.recordDelivery(transaction.Version)
 		if c.request.After = transaction.Cursor; c.request.Follow && c.random.IntN(2000) == 0 {
 			return errStoppedEarly
 		}
 	}
-	c.request.After = batch.Cursor
+	if c.request.After = batch.Cursor; !batch.IsPartial {
+		c.unitCount++
+	}
 	return nil
 }
 
@@ -147,6 +163,7 @@ func (c *feedConsumer) applyBatch(batch jubilee.ChangeBatch) error {
 type changeLine struct {
 	Batch *struct {
 		Cursor       jubilee.Cursor
+		IsPartial    bool
 		Transactions []struct {
 			TransactionID uuid.UUID
 			Version       string
@@ -209,7 +226,7 @@ func (c *feedConsumer) readThroughHTTP(ctx context.Context) error {
 		if line.Batch == nil {
 			continue
 		}
-		batch := jubilee.ChangeBatch{Cursor: line.Batch.Cursor}
+		batch := jubilee.ChangeBatch{Cursor: line.Batch.Cursor, IsPartial: line.Batch.IsPartial}
 		for _, t := range line.Batch.Transactions {
 			version, _ := jubilee.ParseVersion(t.Version) // The checks report a wrong version.
 			batch.Transactions = append(batch.Transactions, jubilee.CommittedTransaction{

@@ -25,7 +25,7 @@ type FeedResult struct {
 	ConsumerCount int `json:"consumers"`
 	// TransactionCount counts a transaction once per consumer that got a part of it.
 	TransactionCount int64 `json:"transactions"`
-	// The lag is the time from the acknowledgment of a probe commit to its delivery.
+	// The lag is the time from the acknowledgment of a probe commit to the delivery of its whole atomic unit.
 	ProbeCount int     `json:"probes"`
 	LagP50Ms   float64 `json:"lag_p50_ms"`
 	LagP99Ms   float64 `json:"lag_p99_ms"`
@@ -120,6 +120,7 @@ func (m *feedMeter) commitProbe(ctx context.Context, key string) {
 
 func (m *feedMeter) followPartition(ctx context.Context, index int) {
 	var previous jubilee.Version
+	var probeIDs []jubilee.TransactionID
 	request := jubilee.ScanChangesRequest{Feed: m.name, Follow: true, PartitionIndex: index, PartitionCount: m.options.FeedConsumerCount}
 	for batch, err := range m.client.ScanChanges(ctx, request) {
 		if err != nil && ctx.Err() == nil && !errors.Is(err, jubilee.ErrFeedDelayed) {
@@ -131,10 +132,16 @@ func (m *feedMeter) followPartition(ctx context.Context, index int) {
 				m.violations.add(fmt.Errorf("the feed has transaction %s at %s after one at %s", transaction.ID, transaction.Version, previous))
 			}
 			if previous = transaction.Version; strings.HasPrefix(transaction.Changes[0].Key, m.probeKey) {
-				m.mutex.Lock()
-				m.deliveredAt[transaction.ID] = time.Now()
-				m.mutex.Unlock()
+				probeIDs = append(probeIDs, transaction.ID)
 			}
+		}
+		if err == nil && !batch.IsPartial {
+			m.mutex.Lock()
+			for _, id := range probeIDs {
+				m.deliveredAt[id] = time.Now()
+			}
+			m.mutex.Unlock()
+			probeIDs = nil
 		}
 	}
 }

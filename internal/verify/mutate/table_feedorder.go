@@ -6,6 +6,8 @@ var feedOrderMutations = []mutation{
 	{name: "F6.earlierSegments", detector: "feeds"},
 	{name: "F6.newSegment", detector: "feeds"},
 	{name: "F9.barrier", detector: "TestCommitsWithinABarrierBreakIt"},
+	{name: "F9.evict", detector: "TestCompleteSnapshotsYieldTheirPins", testPackage: "."},
+	{name: "F9.evictable", detector: "TestSnapshotAndTransactionsLeaveNoGap", testPackage: "."},
 	{name: "F9.pinBelowCommit", detector: "TestSnapshotBelowACommitIsPinnedAgain"},
 	{name: "F9.spreadClock", detector: "TestJumpOfAClockReachesAllShardsOfAFeed"},
 	{name: "F10.otherShards", detector: "TestPartitionContinuesWhileAnotherShardIsSilent"},

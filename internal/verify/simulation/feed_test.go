@@ -159,7 +159,12 @@ func TestAcceptedLossExpiresEarlierCursorsOnly(t *testing.T) {
 			}
 			return false
 		}
-		for _, reader := range []*feed.Reader{running, s.startReader(feed.Request{Name: settings.Name, Cursor: &cursor, Follows: true})} {
+		released := cursor
+		released.Witness = feed.Witness{}
+		for _, reader := range []*feed.Reader{
+			running, s.startReader(feed.Request{Name: settings.Name, Cursor: &cursor, Follows: true}),
+			s.startReader(feed.Request{Name: settings.Name, Cursor: &released, Follows: true}),
+		} {
 			err := s.waitForError(reader)
 			s.ErrorIs(err, feed.ErrCursorExpired)
 			s.ErrorContains(err, "accepted a loss")

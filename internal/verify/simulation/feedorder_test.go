@@ -160,6 +160,7 @@ func TestClosedBarrierHasMovedTheClockAndTheCeiling(t *testing.T) {
 		s.requireFeed("")
 		closing := s.openBarrier("", 0)
 		closing.ClockTs += hlc.ConvertDuration(time.Minute)
+		s.schedule(100*time.Millisecond, s.holdShardRecord(0).submit)
 		reply := s.callFeed(0, closing).GetFeedReply()
 		s.True(reply.Barrier.IsIntact)
 		s.GreaterOrEqual(reply.ClockTs, closing.ClockTs)
