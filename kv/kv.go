@@ -23,6 +23,9 @@ var (
 	// ErrMisconfigured accompanies ErrUnavailable if an operator must act: for example, the server is
 	// configured to lose acknowledged writes, or refuses the password. An agent does not start then.
 	ErrMisconfigured = errors.New("store refused")
+	// ErrNoSpace may accompany ErrUnavailable if the store has refused a batch for lack of space, and none of its
+	// operations has applied or ever will. Agents then drop the writes of aborted transactions instead of repeating them.
+	ErrNoSpace = errors.New("batch not executed")
 )
 
 // Version identifies one value of a key. The versions of a key never repeat, except that every

@@ -71,7 +71,7 @@ func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error))
 	if c := s.clusters[max(shard, 0)%len(s.clusters)]; c.verifyShare() != nil {
 		for _, operation := range batch.Operations {
 			if err := c.verifySpace(operation); err != nil {
-				done(nil, fmt.Errorf("%w: %w", kv.ErrUnavailable, err))
+				done(nil, fmt.Errorf("%w: %w: %w", kv.ErrUnavailable, kv.ErrNoSpace, err))
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,6 +32,7 @@ type testNode struct {
 	// isCutOff separates the node from the store, and isPartitioned from the other nodes.
 	isCutOff, isPartitioned, hasLoss atomic.Bool
 	isReadOnly, hasAtomicBatches     atomic.Bool
+	hasNoSpaceForCounters            atomic.Bool
 	readDelay, writeDelay            atomic.Int64
 	sendDelay                        atomic.Int64
 	isLossAccepted                   atomic.Bool
@@ -45,6 +47,8 @@ func (n *testNode) Submit(shard int, batch kv.Batch, done func([]kv.Result, erro
 	switch {
 	case n.isCutOff.Load() || n.isReadOnly.Load() && batch.Operations[0].Kind == kv.CompareAndSwap:
 		done(nil, kv.ErrUnavailable)
+	case n.hasNoSpaceForCounters.Load() && strings.HasPrefix(batch.Operations[0].Key, kv.ControlKeyPrefix):
+		done(nil, errors.Join(kv.ErrUnavailable, kv.ErrNoSpace))
 	case delay == 0: // In simulated time, concurrent timers of 0 s crash the race detector.
 		n.store.Load().Submit(shard, batch, done)
 	default:

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -101,10 +102,17 @@ func (g *GuardedStore) submitAndCount(shard int, batch kv.Batch, done func([]kv.
 		if counter != nil {
 			results = results[1:]
 		}
+		finish := func(err error) {
+			//mutation:O8.executedBatch false
+			if errors.Is(err, kv.ErrNoSpace) { // The store has refused only the increment, and has executed batch.
+				err = fmt.Errorf("%w: count an executed batch: %s", kv.ErrUnavailable, err.Error())
+			}
+			done(results, err)
+		}
 		if isCounted {
-			g.publishCount(count, func(err error) { done(results, err) })
+			g.publishCount(count, finish)
 		} else {
-			g.countBatches(shard, func(err error) { done(results, err) })
+			g.countBatches(shard, finish)
 		}
 	})
 }

@@ -157,3 +157,16 @@ func TestHungStateFileFailsWrites(t *testing.T) {
 	_, err = os.ReadFile(pipePath)
 	require.NoError(t, err)
 }
+
+func TestRefusedIncrementDoesNotDenyAnExecutedBatch(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartNodes(nodes, nodes[0].store.Load(), t.TempDir())
+		requireHolders(t, nodes, 12*time.Second+pollInterval/4, 1)
+		guard := nodes[0].getGuard()
+		nodes[0].hasNoSpaceForCounters.Store(true)
+		_, err := executeOperation(t.Context(), guard, 0, kv.Operation{Kind: kv.CompareAndSwap, Key: "data"})
+		require.ErrorContains(t, err, kv.ErrNoSpace.Error())
+		require.ErrorIs(t, err, kv.ErrUnavailable)
+		require.NotErrorIs(t, err, kv.ErrNoSpace)
+	})
+}

@@ -44,10 +44,12 @@ func (e feedEnvironment) selectQueue(isBulk bool) *operationList {
 	return &e.agent.queuedWrites
 }
 
-func (e feedEnvironment) ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version)) {
+func (e feedEnvironment) ReplaceRecord(
+	storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version), abandon func() bool,
+) {
 	write := encodeCAS(storeKey, expected, block)
 	write.IsNewContent = true
-	e.agent.queueOwnRecord(e.selectQueue(isBulk), write, done)
+	e.agent.queueOwnRecord(e.selectQueue(isBulk), write, done, abandon)
 }
 
 func (e feedEnvironment) CreateRecord(storeKey string, block *record.ChangeBlock, sourceKeys []string, isBulk bool, done func()) {

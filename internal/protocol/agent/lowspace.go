@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -35,6 +36,11 @@ type lowSpaceState struct {
 
 // retryWrite queues a CAS from queue that has failed.
 func (q *storeQueue) retryWrite(queue *operationList, write kv.Operation, done completion) {
+	//mutation:O8.mayApply true 1 of 2
+	if !done.isRepeated && q.tryAbandonWrite(done) {
+		q.endStall(done)
+		return
+	}
 	// In an outage, the shard record is not stored either.
 	if write.Key == record.ShardKey || q.now-q.shardStoredAt < 2*q.config.CollectInterval {
 		done.failureCount++
@@ -54,10 +60,36 @@ func (q *storeQueue) retryWrite(queue *operationList, write kv.Operation, done c
 	queue.addOperation(write, done)
 }
 
+func (q *storeQueue) tryAbandonWrite(c completion) bool {
+	if c.key != nil {
+		return q.observer.abandonWrite(c.key)
+	}
+	return c.abandon != nil && c.abandon()
+}
+
+// abandonWrite ends the CAS of k, which will never apply, if it would store a version that has aborted meanwhile (O8).
+// As after a mismatch, the other requests on k start again.
+func (a *Agent) abandonWrite(k *keyState) bool {
+	isUnneeded := func(v *version) bool { return !v.isStored && v.state == versionDropped }
+	//mutation:O8.abandonVersions true
+	if !slices.ContainsFunc(k.unresolved[:k.writingVersionCount], isUnneeded) {
+		return false
+	}
+	a.handleCASResult(k, kv.Result{Mismatch: true})
+	return true
+}
+
+func (q *storeQueue) endStall(c completion) {
+	if c.isStalled {
+		q.stalledWriteCount--
+	}
+}
+
 // waitForStalledWrites implements O8. It reports whether t may cause new writes. If not, t is woken when it may.
 func (q *storeQueue) waitForStalledWrites(t *task) bool {
-	//mutation:O8.stalledWrites true
-	if q.stalledWriteCount == 0 {
+	//mutation:O8.stalledWrites true 1 of 2
+	//mutation:O8.fullStore true 2 of 2
+	if q.stalledWriteCount == 0 && !q.config.IsStoreFull() {
 		return true
 	}
 	q.wakeTaskAt(t, q.now+q.config.RetryInterval)

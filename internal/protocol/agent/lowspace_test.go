@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,4 +123,73 @@ func TestRefusedWritesDoNotAccumulate(t *testing.T) {
 	h.agent.environment = h
 	h.advanceTime(time.Second)
 	require.Equal(t, []transaction{201}, h.listReceivers("prepared"))
+}
+
+func TestFullStoreNeverGetsTheWritesOfAnAbortedAttempt(t *testing.T) {
+	for _, c := range []struct {
+		isAborted, mayApply bool
+		expectedCount       int
+	}{{isAborted: true}, {isAborted: true, mayApply: true, expectedCount: 2}, {expectedCount: 2}} {
+		h, isFull, storedKeys := newFeedHarness(nil), true, map[string]bool{}
+		failure := fmt.Errorf("%w: %w", kv.ErrUnavailable, kv.ErrNoSpace)
+		hasValue := func(write kv.Operation) bool { return strings.Contains(string(write.Value), "payload") }
+		isTimeoutDue := c.mayApply
+		h.interceptBatch = func(batch kv.Batch, done func([]kv.Result, error)) bool {
+			if isFull && slices.ContainsFunc(batch.Operations, hasValue) {
+				err := failure
+				if isTimeoutDue {
+					err, isTimeoutDue = kv.ErrUnavailable, false
+				}
+				h.completions = append(h.completions, func() { done(nil, err) })
+				return true
+			}
+			for _, write := range batch.Operations {
+				if hasValue(write) {
+					storedKeys[write.Key] = true
+				}
+			}
+			return false
+		}
+		t1.sendPrepare(setField("payload")).run(h)
+		h.advanceTime(700 * time.Millisecond)
+		if c.isAborted {
+			t1.sendRetraction().run(h)
+		}
+		h.advanceTime(200 * time.Millisecond)
+		isFull = false
+		h.advanceTime(200 * time.Millisecond)
+		require.Len(t, storedKeys, c.expectedCount, "%+v: expected a data record and a prepare record, or neither", c)
+		t2.requireCommit(t, h, setField("a"))
+		h.requireCleanup(t)
+	}
+}
+
+func TestPrepareWaitsWhileTheStoreReportsThatItIsFull(t *testing.T) {
+	h, isFull := newHarness(nil), true
+	h.agent.config.IsStoreFull = func() bool { return isFull }
+	t1.sendPrepare(setField("a")).run(h)
+	t2.sendPrepare(requireAbsent("b")).run(h)
+	h.advanceTime(time.Second)
+	require.Equal(t, []transaction{t2}, h.listReceivers("prepared"))
+	isFull = false
+	h.advanceTime(200 * time.Millisecond)
+	require.Equal(t, []transaction{t2, t1}, h.listReceivers("prepared"))
+}
+
+func TestFullStoreKeepsTheLastMinuteOfAFeedOnlyIfACursorNeedsIt(t *testing.T) {
+	for hasConsumer, expectedCount := range map[bool]int{true: 1, false: 0} {
+		h := newFeedHarness(func(definition *record.Feed) { definition.RetentionMs = 3_600_000 })
+		h.advanceTime(time.Minute)
+		t1.requireCommit(t, h, setField("a"))
+		h.advanceTime(time.Minute)
+		if hasConsumer {
+			t1.sendMessage(&message.Message{Body: &message.Message_Feed{Feed: &message.FeedRequest{FeedId: testFeedID, MaxBytes: 1000}}}).run(h)
+			require.Len(t, h.lastReply.GetFeedReply().GetChanges(), 1)
+		}
+		t2.requireCommit(t, h, setField("b"))
+		h.advanceTime(time.Second)
+		h.agent.config.IsStoreFull = func() bool { return true }
+		h.advanceTime(50 * time.Second)
+		require.Equal(t, expectedCount, h.countSegments(), "hasConsumer %v", hasConsumer)
+	}
 }

@@ -5,6 +5,7 @@ package feedlog
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,8 +53,9 @@ type Environment interface {
 	// GetServiceTime returns the time for which the agent has run. No wrong clock makes it longer (F7).
 	GetServiceTime() time.Duration
 	// ReplaceRecord writes a record that no other agent writes. isBulk selects the queue of large records, which
-	// delays other writes by at most one batch.
-	ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version))
+	// delays other writes by at most one batch. abandon may run after a refusal, if no copy of the write can apply. If it
+	// reports true, the write has ended without done (O8).
+	ReplaceRecord(storeKey string, expected kv.Version, block *record.ChangeBlock, isBulk bool, done func(kv.Version), abandon func() bool)
 	// CreateRecord and DeleteRecord ignore a mismatch. sourceKeys is the hint kv.Operation.SourceKeys.
 	CreateRecord(storeKey string, block *record.ChangeBlock, sourceKeys []string, isBulk bool, done func())
 	DeleteRecord(storeKey string, expected kv.Version, done func())
@@ -97,6 +99,7 @@ func New(config Config, environment Environment, clock *hlc.Clock) *Log {
 func (l *Log) Start() {
 	shard := l.environment.GetStoredShard()
 	l.epoch, l.stored, l.proposed = shard.Epoch, shard.FeedState, shard.FeedState
+	l.takeoverTs, l.latestCursors = shard.CeilingTs, map[uint64]hlc.Timestamp{}
 	l.resumeServiceTime()
 	l.isRecovered = l.stored == nil
 	if !l.isRecovered {
@@ -112,6 +115,7 @@ func (l *Log) HandleStoredShard() {
 	previous, waiters := l.stored, l.stateWaiters
 	l.stored, l.stateWaiters = l.environment.GetStoredShard().FeedState, nil
 	if l.stored.GetCatalog() != previous.GetCatalog() && l.isRecovered {
+		maps.DeleteFunc(l.latestCursors, func(feedID uint64, _ hlc.Timestamp) bool { return l.FindFeed(feedID) == nil })
 		l.scheduleTrim(0)
 	}
 	for _, waiter := range waiters {

@@ -120,6 +120,7 @@ func (p *Page) BuildReply() (*message.FeedReply, *message.Failure) {
 	if failure := p.findFailure(); failure != nil {
 		return nil, failure
 	}
+	p.log.ObserveCursor(p.request.FeedId, p.throughTs)
 	reply := &message.FeedReply{Changes: p.selectChanges(), ThroughTs: p.throughTs, HasMore: p.hasMore}
 	reply.ScanStartTs = p.endTs
 	for _, block := range p.segments {

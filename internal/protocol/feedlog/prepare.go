@@ -185,19 +185,31 @@ func (l *Log) writeRecord(isBulk bool) {
 	}
 	l.environment.ReplaceRecord(written.storeKey, written.storeVersion, block, isBulk, func(version kv.Version) {
 		written.storeVersion, written.firstTs = version, written.unwritten[0].change.Timestamp
-		for _, e := range written.unwritten {
-			e.attempt.unstoredCount--
-			if waiter := e.attempt.Waiter; waiter != nil {
-				waiter.WakePrepares()
-			}
+		l.endWrite(written)
+	}, func() bool {
+		//mutation:O8.abandonEntries true
+		//mutation:O8.unfinishedEntry false
+		if slices.ContainsFunc(written.unwritten, func(e *entry) bool { return !e.isFinished }) {
+			return false
 		}
-		clear(written.unwritten)
-		written.unwritten = written.unwritten[:0]
-		//mutation:F3.overwrite before written.useCount += 1 << 20; l.freeRecords = append(l.freeRecords, written)
-		l.releaseRecord(written)
+		l.endWrite(written)
+		return true
 	})
 	clear(block.Changes)
 	l.openRecord, l.openBytes, block.Changes = nil, 0, block.Changes[:0]
+}
+
+func (l *Log) endWrite(written *prepareRecord) {
+	for _, e := range written.unwritten {
+		e.attempt.unstoredCount--
+		if waiter := e.attempt.Waiter; waiter != nil {
+			waiter.WakePrepares()
+		}
+	}
+	clear(written.unwritten)
+	written.unwritten = written.unwritten[:0]
+	//mutation:F3.overwrite before written.useCount += 1 << 20; l.freeRecords = append(l.freeRecords, written)
+	l.releaseRecord(written)
 }
 
 func (l *Log) releaseRecord(released *prepareRecord) {

@@ -17,13 +17,28 @@ type trimmer struct {
 	// isTrimRequested makes the next pass follow the current one at once.
 	isTrimRequested bool
 	isLowOnSpace    bool
+	// No consumer has a cursor above both takeoverTs and the element of latestCursors for its feed.
+	takeoverTs    hlc.Timestamp
+	latestCursors map[uint64]hlc.Timestamp
 	// The service time of the shard is serviceTimeOffset plus that of the agent. It counts from the start of serviceTimeEpoch.
 	serviceTimeOffset time.Duration
 	serviceTimeEpoch  uint64
 }
 
 // SetLowOnSpace selects LowSpaceRetention.
-func (l *Log) SetLowOnSpace(isLow bool) { l.isLowOnSpace = isLow }
+func (l *Log) SetLowOnSpace(isLow bool) {
+	if isLow && !l.isLowOnSpace && l.IsLogging() && l.isRecovered {
+		l.scheduleTrim(0)
+	}
+	l.isLowOnSpace = isLow
+}
+
+// ObserveCursor records that a consumer of feedID may continue from timestamp.
+func (l *Log) ObserveCursor(feedID uint64, timestamp hlc.Timestamp) {
+	if l.FindFeed(feedID) != nil {
+		l.latestCursors[feedID] = max(l.latestCursors[feedID], timestamp)
+	}
+}
 
 // resumeServiceTime continues the stored service time. If an agent of release 0.5.0 has dropped that, it starts again at 0.
 func (l *Log) resumeServiceTime() {
@@ -117,6 +132,11 @@ func (l *Log) isSegmentExpired(key segmentKey, stored kv.Entry) bool {
 	retention := feed.GetRetention()
 	//mutation:F7.lowSpace false
 	if l.isLowOnSpace {
+		//mutation:F7.expiredConsumers false
+		//mutation:F7.liveConsumer replace max(l.takeoverTs, l.latestCursors[feed.Id]) => l.takeoverTs
+		if log.TrimmedTs > max(l.takeoverTs, l.latestCursors[feed.Id]) { // Every cursor has expired already.
+			return true
+		}
 		retention = min(retention, l.config.LowSpaceRetention)
 	}
 	laterBytes := max(log.EndOffset, key.offset) - key.offset

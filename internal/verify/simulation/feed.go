@@ -274,6 +274,23 @@ func (s *simulation) checkLoggedTs(shard *record.Shard) {
 	}
 }
 
+// checkRetention checks F7 in the first epoch, under any monotonic and logical clocks. The fault phase has no purge.
+func (s *simulation) checkRetention(shard *record.Shard) {
+	if !s.areFaultsEnabled || s.maxClusterTimeError > 0 || shard.Epoch > 1 {
+		return
+	}
+	// A wrong monotonic clock can add one interval before the first collection, and one at the time of the segment.
+	tolerance := 2*s.agentConfig.CollectInterval + 2*time.Millisecond
+	for index, log := range shard.FeedState.GetLogs() {
+		definition := shard.FeedState.Catalog.Feeds[index]
+		for _, t := range s.oracle.commits {
+			if age := s.now - t.commitTime; t.commitTs == log.TrimmedTs && definition.MaxShardBytes == unlimitedBytes && age+tolerance < definition.GetRetention() {
+				s.reportViolation("feed-retention", "%s has deleted %v after %s, within its retention of %s", definition.Name, t, age, definition.GetRetention())
+			}
+		}
+	}
+}
+
 func isFeedKey(storeKey string) bool {
 	return storeKey[:1] == feedlog.SegmentKeyPrefix || storeKey[:1] == feedlog.PrepareKeyPrefix
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -23,6 +24,8 @@ type transaction struct {
 	// commitSequence is the time of the commit CAS, and acknowledgeSequence the first time at which
 	// a client heard of it. Each is 0 until then.
 	commitSequence, acknowledgeSequence uint64
+	// commitTime is the simulated time of the commit CAS.
+	commitTime time.Duration
 	// revealSequence is the first time at which an agent sent the outcome COMMITTED, or 0.
 	revealSequence uint64
 	// hasFinalAbort reports that the store has held an ABORTED record with the final attempt.
@@ -174,6 +177,7 @@ func (o *oracle) recordStatusWrite(id record.ID, status *record.Status) {
 		o.checkNotRetracted(attempt)
 		o.attempts[attempt].isCommitted, t.committedAttempt = true, attempt
 		t.committed, t.commitTs, t.commitSequence = o.attempts[attempt], status.CommitTs, o.nextSequence()
+		t.commitTime = o.now
 		o.recordCommit(t)
 	}
 }

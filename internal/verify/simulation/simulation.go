@@ -105,7 +105,9 @@ func (s *simulation) observeWrite(key *storedKey, value []byte) {
 		s.oracle.recordStatusWrite(parseStatusKey(key.key), decodeValue[record.Status](s, value))
 		s.trackCommittedVersions(s.oracle.getTransaction(parseStatusKey(key.key)))
 	case prefix == record.ShardKey && len(s.feedSettings) > 0:
-		s.checkLoggedTs(decodeValue[record.Shard](s, value))
+		shard := decodeValue[record.Shard](s, value)
+		s.checkLoggedTs(shard)
+		s.checkRetention(shard)
 	case prefix == record.DataKeyPrefix:
 		s.checkChunks(key.key[1:], key.shard)
 	case prefix == record.PreImageKeyPrefix && value != nil:

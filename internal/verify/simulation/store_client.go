@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -67,6 +68,10 @@ func (c *storeClient) rejectRequest(err error, callback func()) {
 }
 
 func (c *storeClient) failBatch(batch kv.Batch, done func([]kv.Result, error)) {
+	if c.shards[c.shard].isDown && c.shard%2 == 0 { // No CAS of this batch applies, and some stores know that.
+		c.scheduleFailure(func(err error) { done(nil, errors.Join(err, kv.ErrNoSpace)) })
+		return
+	}
 	for _, operation := range batch.Operations {
 		if isCAS(operation) && !c.shards[c.shard].isDown && c.drawChance(0.8) {
 			delay := choose(c.scheduler, c.drawLatency(), c.drawLongDelay(c.faults.maxDelay))
