@@ -221,6 +221,7 @@ func checkFeedSnapshot(body *message.SnapshotRequest, shard *record.Shard, log *
 	case pin == nil && body.Action == message.SnapshotRequest_SCAN:
 		return &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD, Detail: "its lease has expired, or it was released"}
 	}
+	log.ObserveCursor(body.FeedId, body.SnapshotTs)
 	return nil
 }
 

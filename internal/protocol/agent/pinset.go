@@ -79,7 +79,6 @@ func (p *pinSet) checkPinLimit(body *message.SnapshotRequest) *message.Failure {
 }
 
 func (p *pinSet) proposePin(body *message.SnapshotRequest, barrierTimeoutMs uint32) {
-	p.feeds.ObserveCursor(body.FeedId, body.SnapshotTs)
 	lease := time.Duration(body.LeaseMs) * time.Millisecond
 	p.replacePin(&record.SnapshotPin{
 		SnapshotTs: body.SnapshotTs, ExpiryTs: p.clock.Read() + hlc.ConvertDuration(lease), BarrierTimeoutMs: barrierTimeoutMs, FeedId: body.FeedId,

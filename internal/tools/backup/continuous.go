@@ -16,6 +16,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/feed"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/tools/objectstore"
@@ -23,9 +24,9 @@ import (
 
 const (
 	// FeedName is the feed that all continuous backups of a cluster share.
-	FeedName = "backup"
+	FeedName = feedlog.BackupFeedName
 	// MaxPointAge is the age that the latest restore point of a healthy backup does not exceed.
-	MaxPointAge = time.Minute
+	MaxPointAge = feedlog.BackupPurgeDelay
 )
 
 // maxIdleDuration bounds the time for which a task trusts its position without progress. Another process may have

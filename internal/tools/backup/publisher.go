@@ -202,7 +202,14 @@ func (p *publisher) addMark(ctx context.Context) error {
 	if !isKeptUp && p.nextBase == nil && p.markCount > 0 {
 		p.warnOfMissingLog(ctx)
 	}
-	return p.createBarrier(ctx, m, isBaseDue && isKeptUp && p.nextBase == nil)
+	isBase := isBaseDue && isKeptUp && p.nextBase == nil
+	err = p.createBarrier(ctx, m, isBase)
+	//mutation:B1.refusedBase false 1 of 2
+	if isBase && errors.Is(err, errRequestRefused) { // Other backups have all lasting pins, but a mark needs none.
+		p.options.Logger.Warn("the next base cannot start yet", "error", err)
+		return p.createBarrier(ctx, m, false)
+	}
+	return err
 }
 
 func (p *publisher) warnOfMissingLog(ctx context.Context) {

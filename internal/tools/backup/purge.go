@@ -19,6 +19,7 @@ func (c *Cluster) PurgeRecords(ctx context.Context, timeout time.Duration, logge
 	if len(highest.Pins) > 0 {
 		logger.Warn("waiting for a backup or export that keeps old values; `jubilee release-snapshot` ends an abandoned one", "snapshot", highest.Pins[0].SnapshotTs)
 	}
+	// Agents of release 0.5.0 do not wait for the backup. Later ones count this time toward their own delay (F8).
 	//mutation:F8.backupDelay false
 	if highest.FeedCatalog.FindFeed(FeedName) != nil {
 		logger.Info("waiting so that a continuous backup can copy the changes that the purge deletes", "delay", MaxPointAge)

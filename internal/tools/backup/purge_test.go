@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
@@ -76,4 +78,21 @@ func TestReleaseCollectsTombstoneThatLeftTheCache(t *testing.T) {
 	c.exportLines() // It waits until they are idle.
 	reader.releaseSnapshot(t.Context())
 	require.Eventually(t, func() bool { return len(c.listStoreKeys(record.GetDataKey("deleted"))) == 0 }, testTimeout, 10*time.Millisecond)
+}
+
+func TestPurgeOfAnEarlierReleaseCausesNoGap(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		r.options.PointInterval = 20 * time.Second
+		r.startProcess(r.getAllShards())
+		r.waitForPoint()
+		r.commitWrites(jubilee.PutValue("key", nil))
+		highest, err := r.callAllShards(t.Context(), testTimeout, 0, &message.SnapshotRequest{})
+		require.NoError(t, err)
+		_, err = r.callAllShards(t.Context(), 2*MaxPointAge, highest.ClockTs, &message.SnapshotRequest{Action: message.SnapshotRequest_PURGE, SnapshotTs: highest.ClockTs})
+		require.NoError(t, err)
+		require.Empty(t, r.listStoreKeys(feedlog.SegmentKeyPrefix))
+		r.requirePoint(r.waitForPoint(), r.exportLines())
+		points := r.listPoints()
+		require.Equal(t, points[0].baseNumber, points[len(points)-1].baseNumber)
+	})
 }

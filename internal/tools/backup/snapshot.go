@@ -109,6 +109,7 @@ func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration)
 		message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER, message.SnapshotRequest_AWAIT_OUTCOMES, message.SnapshotRequest_RENEW,
 	} {
 		request := r.newLeaseRequest(action, lookahead)
+		request.IsTransient = r.isMark && !r.isBase
 		request.BarrierTimeoutMs = uint32(min(lookahead, maxBarrierTimeout).Milliseconds())
 		highest, err := r.callAllShards(ctx, r.options.Timeout, 0, request)
 		if err != nil || action == message.SnapshotRequest_END_BARRIER && r.isMark && !r.isBase {
