@@ -62,7 +62,7 @@ import_items() {
 
 # hash_items prints the number of the cluster's items, and a checksum that does not depend on their order.
 hash_items() {
-  "$binary" export - | perl -MDigest::MD5=md5 -ne 's/,"id_horizon":"[^"]*"// if $. == 1; $sum ^= md5($_); END { print "$. ", unpack("H*", $sum) }'
+  "$binary" export - | perl -MDigest::MD5=md5 -ne 's/,"id_horizon":"[^"]*"//; $sum ^= md5($_); END { print "$. ", unpack("H*", $sum) }'
 }
 
 # The backup has 30 shards. It is continuous, and a twentieth of its items have changed after the base.

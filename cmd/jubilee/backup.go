@@ -43,6 +43,9 @@ func parseShardRange(text string, shardCount int) (backup.ShardRange, error) {
 }
 
 func (c *backupCommand) Run(ctx context.Context, env *environment) error {
+	for _, name := range c.ignoredVariables {
+		env.Logger.Warn("ignored environment variable; its flag needs --continuous", "name", name)
+	}
 	cluster, config, err := c.connectAsAdmin()
 	if err != nil {
 		return err
@@ -74,7 +77,7 @@ type restoreCommand struct {
 	transferFlags
 	asOfFlag
 	Directory  string `arg:"" help:"Directory of the backup, or s3://BUCKET/PREFIX."`
-	ShardRange string `env:"-" placeholder:"FIRST-LAST" help:"Restore only these shards of the backup. The cluster opens when other processes have restored the rest."`
+	ShardRange string `placeholder:"FIRST-LAST" help:"Restore only these shards of the backup. The cluster opens when other processes have restored the rest."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, env *environment) error {

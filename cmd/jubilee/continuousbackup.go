@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/feedadmin"
 	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/feed"
 	"jubilee.example/jubilee/internal/server/monitoring"
@@ -22,23 +24,26 @@ import (
 const continuousGroup = "Continuous backup"
 
 type continuousFlags struct {
-	Continuous    bool          `env:"-" help:"Keep running, and add restore points. Repeating the command continues the backup."`
-	Retention     time.Duration `group:"Continuous backup" env:"-" default:"168h" help:"How far back the restore points reach."`
-	BaseInterval  time.Duration `group:"Continuous backup" env:"-" default:"24h" help:"Time between two full copies."`
-	PointInterval time.Duration `group:"Continuous backup" env:"-" default:"20s" help:"Time between two restore points, from 1s to 45s."`
+	Continuous    bool          `help:"Keep running, and add restore points. Repeating the command continues the backup."`
+	Retention     time.Duration `group:"Continuous backup" default:"168h" help:"How far back the restore points reach."`
+	BaseInterval  time.Duration `group:"Continuous backup" default:"24h" help:"Time between two full copies."`
+	PointInterval time.Duration `group:"Continuous backup" default:"20s" help:"Time between two restore points, from 1s to 45s."`
 	metricsFlag   `group:"Continuous backup"`
+
+	ignoredVariables []string
 }
 
-// BeforeApply refuses the flags of a continuous backup without --continuous, which would ignore them.
-func (*backupCommand) BeforeApply(parsed *kong.Context) error {
+// AfterApply refuses the flags of a continuous backup without --continuous, which would ignore them. Their variables
+// may be meant for other commands.
+func (c *backupCommand) AfterApply(parsed *kong.Context) error {
 	var unused []string
-	for _, element := range parsed.Path {
-		switch flag := element.Flag; {
-		case flag == nil || element.Resolved:
-		case flag.Name == "continuous":
-			return nil
-		case flag.Group != nil && flag.Group.Key == continuousGroup:
+	for _, flag := range parsed.Flags() {
+		switch name := getVariableName(flag.Name); {
+		case c.Continuous || flag.Group == nil || flag.Group.Key != continuousGroup:
+		case isOnCommandLine(parsed, flag):
 			unused = append(unused, "--"+flag.Name)
+		case os.Getenv(name) != "":
+			c.ignoredVariables = append(c.ignoredVariables, name)
 		}
 	}
 	if len(unused) > 0 {
@@ -58,6 +63,11 @@ func (c *backupCommand) runContinuously(
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	ctx, stopWatch, err := c.watchClusterID(ctx, env, config.ClusterID)
+	if err != nil {
+		return err
+	}
+	defer stopWatch()
 	monitor, stopMonitor, err := c.startMonitor(ctx, env, config)
 	if err != nil {
 		return err
@@ -72,10 +82,29 @@ func (c *backupCommand) runContinuously(
 		monitor.SetProcess(backupMonitor{process})
 		err = process.Run(ctx)
 	}
-	if ctx.Err() != nil {
+	if cause := context.Cause(ctx); errors.Is(cause, backup.ErrInvalidInput) {
+		err = cause
+	} else if cause != nil {
 		return nil
 	}
 	return classifyTransferError(err)
+}
+
+// watchClusterID returns a context that ends when --config names another cluster. The applications then follow that
+// file, so a backup of clusterID would no longer have their commits.
+func (c *backupCommand) watchClusterID(ctx context.Context, env *environment, clusterID string) (_ context.Context, stop func(), _ error) {
+	configs, err := credentials.LoadConfig(c.Config)
+	if err != nil {
+		return nil, nil, withExitCode(exitUsage, err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	go configs.Watch(ctx, env.Logger, func() {
+		if currentID := configs.GetCurrent().ClusterID; currentID != clusterID {
+			cancel(fmt.Errorf("%w: %s now names the cluster %s instead of %s; the existing restore points stay valid, "+
+				"and a backup of the new cluster needs a new directory", backup.ErrInvalidInput, c.Config, currentID, clusterID))
+		}
+	})
+	return ctx, func() { cancel(nil) }, nil
 }
 
 func (c *backupCommand) createFeed(ctx context.Context, config *topology.Config) error {
@@ -109,7 +138,7 @@ func (m backupMonitor) Collect(metrics chan<- prometheus.Metric) {
 
 // asOfFlag is embedded by the commands that read a backup.
 type asOfFlag struct {
-	AsOf *string `env:"-" placeholder:"TIME" help:"Use the last restore point of the backup at or before this RFC 3339 time (default: the latest)."`
+	AsOf *string `placeholder:"TIME" help:"Use the last restore point of the backup at or before this RFC 3339 time, and at most a minute older (default: the latest)."`
 }
 
 func (f asOfFlag) openBackup(ctx context.Context, env *environment, location string) (*backup.Directory, error) {
@@ -127,9 +156,7 @@ func (f asOfFlag) openBackup(ctx context.Context, env *environment, location str
 	if err != nil {
 		return nil, classifyTransferError(err)
 	}
-	if asOf != nil && asOf.Sub(source.AsOf) > backup.MaxPointAge {
-		env.Logger.Warn("the last restore point before --as-of is more than a minute older", "as_of", backup.FormatTime(source.AsOf))
-	} else if source.IsContinuous() {
+	if source.IsContinuous() {
 		env.Logger.Info("reading the restore point that --as-of selects with this time", "as_of", backup.FormatTime(source.AsOf))
 	}
 	return source, nil

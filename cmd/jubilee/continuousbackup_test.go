@@ -1,15 +1,20 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
@@ -64,6 +69,32 @@ func TestKeysAreRecoveredFromBeforeAMistake(t *testing.T) {
 	require.Contains(t, up.runClient(t, exitUsage, "", "backup", path, "--continuous").stderr, "needs a new directory")
 	up.runClient(t, exitSuccess, "", "restore", path, "--as-of", mistakeTime.Format(time.RFC3339Nano))
 	require.Contains(t, up.runClient(t, exitSuccess, "", "get", "card/1").stdout, "plan")
+}
+
+func TestContinuousBackupEndsWhenItsConfigurationNamesAnotherCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	up, path := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0"), filepath.Join(t.TempDir(), "backup")
+	config, err := topology.Load(up.Config)
+	require.NoError(t, err)
+	configPath, content := filepath.Join(filepath.Dir(up.Config), "backup.yaml"), readTextFile(t, up.Config)
+	require.NoError(t, os.WriteFile(configPath, []byte(content), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), processTimeout)
+	defer cancel()
+	var log bytes.Buffer
+	command := exec.CommandContext(ctx, testbinary.GetPath(t), "backup", path, "--continuous", "--point-interval=1s", "--config", configPath)
+	command.Stderr = &log
+	require.NoError(t, command.Start())
+	transporttest.WaitUntil(t, pointMessage, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(path, "points", "*Z"))
+		return len(paths) > 0
+	})
+	otherID := uuid.NewString()
+	require.NoError(t, os.WriteFile(configPath, []byte(strings.ReplaceAll(content, config.ClusterID, otherID)), 0o600))
+	require.Error(t, command.Wait())
+	require.Equal(t, exitUsage, command.ProcessState.ExitCode(), log.String())
+	require.Contains(t, log.String(), "now names the cluster "+otherID)
+	runBinary(t, exitSuccess, "", "verify-backup", path)
 }
 
 func TestFlagsOfRestorePointsAreChecked(t *testing.T) {

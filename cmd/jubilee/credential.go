@@ -49,8 +49,8 @@ func newCredentialResult(credential *topologypb.Credential) credentialResult {
 type credentialAddCommand struct {
 	changeFlags
 	Name      string   `arg:"" help:"Name of the service."`
-	Read      []string `sep:"none" env:"-" placeholder:"PREFIX" help:"Permit reading the keys that begin with this. Repeatable."`
-	Write     []string `sep:"none" env:"-" placeholder:"PREFIX" help:"Permit reading and writing the keys that begin with this. Repeatable."`
+	Read      []string `sep:"none" placeholder:"PREFIX" help:"Permit reading the keys that begin with this. Repeatable."`
+	Write     []string `sep:"none" placeholder:"PREFIX" help:"Permit reading and writing the keys that begin with this. Repeatable."`
 	TokenOnly bool     `help:"Issue no certificate for the Go library, which needs ca.key."`
 }
 

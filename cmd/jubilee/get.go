@@ -19,9 +19,9 @@ type selectionFlags struct {
 	sessionFlags
 	Keys       []string `arg:"" name:"key" sep:"none" help:"Keys to read."`
 	Fields     []string `name:"field" sep:"none" placeholder:"NAME" help:"Read only this field and counter of each key. Repeatable."`
-	Limit      *int     `env:"-" help:"Read only one page of this many fields and counters of each key (default: 1000 with the next two flags)."`
-	StartAfter *string  `env:"-" placeholder:"NAME" help:"Start the page after this name."`
-	Descending bool     `env:"-" help:"Page from the highest name down."`
+	Limit      *int     `help:"Read only one page of this many fields and counters of each key (default: 1000 with the next two flags)."`
+	StartAfter *string  `placeholder:"NAME" help:"Start the page after this name."`
+	Descending bool     `help:"Page from the highest name down."`
 }
 
 func (f *selectionFlags) buildRequest() jubilee.ReadRequest {

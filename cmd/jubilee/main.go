@@ -11,7 +11,6 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"syscall"
 	"unicode/utf8"
 
@@ -61,19 +60,20 @@ func main() {
 	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
 
+func newParser(flags *globalFlags, options ...kong.Option) *kong.Kong {
+	options = append(options,
+		kong.Name("jubilee"), kong.Description(description), kong.DefaultEnvars(variablePrefix), kong.ConfigureHelp(kong.HelpOptions{Compact: true}))
+	for _, newCommand := range commandFactories {
+		options = append(options, newCommand())
+	}
+	return kong.Must(flags, options...)
+}
+
 // runCommandLine executes the command that arguments select and returns the exit code.
 func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	var flags globalFlags
 	hasPrintedHelp := false
-	options := []kong.Option{
-		kong.Name("jubilee"), kong.Description(description), kong.DefaultEnvars(variablePrefix),
-		kong.Writers(stdout, stderr), kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Exit(func(int) { hasPrintedHelp = true }), kong.BindTo(ctx, (*context.Context)(nil)),
-	}
-	for _, newCommand := range commandFactories {
-		options = append(options, newCommand())
-	}
-	parser := kong.Must(&flags, options...)
+	parser := newParser(&flags, kong.Writers(stdout, stderr), kong.Exit(func(int) { hasPrintedHelp = true }), kong.BindTo(ctx, (*context.Context)(nil)))
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
 	}
@@ -95,23 +95,6 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 		env.JSON = env.JSON || slices.Contains(arguments, "--json")
 		return env.reportError(withExitCode(exitUsage, fmt.Errorf("%w (see --help)", err)))
 	}
-	warnAboutUnknownVariables(parser.Model, env.Logger)
+	warnAboutIgnoredVariables(parsed, env.Logger)
 	return env.reportError(parsed.Run(env))
-}
-
-// warnAboutUnknownVariables logs each JUBILEE_* environment variable that no command reads.
-func warnAboutUnknownVariables(model *kong.Application, logger *slog.Logger) {
-	var knownNames []string
-	_ = kong.Visit(model, func(node kong.Visitable, next kong.Next) error {
-		if flag, isFlag := node.(*kong.Flag); isFlag {
-			knownNames = append(knownNames, flag.Envs...)
-		}
-		return next(nil)
-	})
-	for _, variable := range os.Environ() {
-		name, _, _ := strings.Cut(variable, "=")
-		if strings.HasPrefix(name, variablePrefix+"_") && !slices.Contains(knownNames, name) {
-			logger.Warn("unknown environment variable", "name", name)
-		}
-	}
 }

@@ -12,9 +12,9 @@ import (
 
 type nodeMoveLeadersCommand struct {
 	changeFlags
-	FromZone string        `xor:"policy" required:"" env:"-" placeholder:"ZONE" help:"Keep the leaders out of this zone."`
-	ToZone   string        `xor:"policy" required:"" env:"-" placeholder:"ZONE" help:"Keep the leaders in this zone."`
-	Reset    bool          `xor:"policy" required:"" env:"-" help:"Spread the leaders over all zones again."`
+	FromZone string        `xor:"policy" required:"" placeholder:"ZONE" help:"Keep the leaders out of this zone."`
+	ToZone   string        `xor:"policy" required:"" placeholder:"ZONE" help:"Keep the leaders in this zone."`
+	Reset    bool          `xor:"policy" required:"" help:"Spread the leaders over all zones again."`
 	Wait     time.Duration `placeholder:"DURATION" help:"Wait this long until the leaders have moved (default: return at once)."`
 }
 

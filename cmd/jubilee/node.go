@@ -198,7 +198,7 @@ type nodeConfigureCommand struct {
 	changeFlags
 	DeadNodeTimeout *time.Duration `placeholder:"5m" help:"How long a node is out of service before its replicas are rebuilt elsewhere. 0s disables that."`
 	MaxMoves        *uint32        `placeholder:"16" help:"Replicas that move at a time in the cluster. 0 pauses all moves, rebuilds included."`
-	ReplicaCount    *int           `placeholder:"3" enum:"3,5" env:"-" help:"Replicas of each shard: 3 or 5. The shards change in the background, until wait-balanced returns."`
+	ReplicaCount    *int           `placeholder:"3" enum:"3,5" help:"Replicas of each shard: 3 or 5. The shards change in the background, until wait-balanced returns."`
 
 	AssumeNoDiskRollback *bool `help:"Let any intact majority of a shard serve. A restored disk image can then lose saved writes. Disable it with =false."`
 }

@@ -22,18 +22,18 @@ import (
 // offlineExportFlags ignore JUBILEE_SHARDS, which is the shard count of `init`.
 type offlineExportFlags struct {
 	asOfFlag
-	FromBackup      *string  `env:"-" placeholder:"DIRECTORY" help:"Read this backup instead of the cluster. --config is not needed."`
-	Prefix          []string `env:"-" sep:"none" placeholder:"PREFIX" help:"With --from-backup or --from-data-dir: export only the keys that begin with this text. Repeatable."`
-	FromDataDir     []string `env:"-" sep:"none" placeholder:"DIR" help:"Read this data directory of a stopped node, or retained-N, instead of the cluster. It is not modified, and --config is not needed."`
+	FromBackup      *string  `placeholder:"DIRECTORY" help:"Read this backup instead of the cluster. --config is not needed."`
+	Prefix          []string `sep:"none" placeholder:"PREFIX" help:"With --from-backup or --from-data-dir: export only the keys that begin with this text. Repeatable."`
+	FromDataDir     []string `sep:"none" placeholder:"DIR" help:"Read this data directory of a stopped node, or retained-N, instead of the cluster. It is not modified, and --config is not needed."`
 	Shards          []int    `env:"-" placeholder:"SHARD" help:"With --from-data-dir: export only these shards."`
-	AssumeCommitted []string `env:"-" placeholder:"ID/NONCE" help:"With --from-data-dir: apply the writes of these undecided attempts."`
+	AssumeCommitted []string `placeholder:"ID/NONCE[@VERSION]" help:"With --from-data-dir: apply the writes of these undecided attempts, in the order of the versions from 'settle --json'."`
 	MoreDirectories []string `arg:"" optional:"" name:"dir" help:"Further directories for --from-data-dir."`
 }
 
 // BeforeApply makes --config optional beside --from-data-dir and --from-backup.
 func (*exportCommand) BeforeApply(parsed *kong.Context) error { //nolint:unparam // kong requires this signature.
-	isOffline := slices.ContainsFunc(parsed.Path, func(element *kong.Path) bool {
-		return element.Flag != nil && (element.Flag.Name == "from-data-dir" || element.Flag.Name == "from-backup")
+	isOffline := slices.ContainsFunc(parsed.Flags(), func(flag *kong.Flag) bool {
+		return flag.Set && (flag.Name == "from-data-dir" || flag.Name == "from-backup")
 	})
 	for _, flag := range parsed.Flags() {
 		if flag.Name == "config" {
@@ -83,6 +83,9 @@ type offlineExportResult struct {
 }
 
 func (c *exportCommand) exportDirectories(ctx context.Context, env *environment) (err error) {
+	if name := getVariableName("shards"); len(c.Shards) == 0 && os.Getenv(name) != "" {
+		return withExitCode(exitUsage, fmt.Errorf("%s is the shard count of `init`, and selects no shards here: unset it, or pass --shards", name))
+	}
 	startTime, paths := time.Now(), slices.Concat(c.FromDataDir, c.MoreDirectories)
 	for _, directory := range paths {
 		if names, _ := fs.Glob(os.DirFS(directory), "retained-*"); len(names) > 0 {
@@ -112,7 +115,7 @@ func (c *exportCommand) exportDirectories(ctx context.Context, env *environment)
 	if err := env.printResult(result, result.formatText()); err != nil || result.IsComplete() {
 		return err
 	}
-	return withExitCode(exitOutcomeUnknown, errors.New("the export was written, but may lack committed writes: "+
+	return withExitCode(exitOutcomeUnknown, errors.New("the export was written, but may lack or reorder committed writes: "+
 		`see "Exporting abandoned data" in docs/recovery.md`))
 }
 
@@ -128,6 +131,14 @@ func (r *offlineExportResult) formatText() string {
 	for _, name := range slices.Sorted(maps.Keys(r.UndecidedKeys)) {
 		lines = append(lines, fmt.Sprintf(
 			"undecided: %s may have committed, but keys %q are exported without its writes", name, r.UndecidedKeys[name]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.UnorderedKeys)) {
+		lines = append(lines, fmt.Sprintf(
+			"unordered: keys %q may be wrong, because %s has concurrent writes; add @VERSION to it", r.UnorderedKeys[name], name))
+	}
+	if len(r.CopiedDirectories) > 0 {
+		lines = append(lines, fmt.Sprintf(
+			"copied: %q are copies, and lack any write that their nodes have saved after the copy began", r.CopiedDirectories))
 	}
 	if !r.HasIDHorizon {
 		lines = append(lines, "import it with --source=old-export: the directories do not bound the transaction IDs of all shards")

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/storage"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
@@ -54,7 +56,12 @@ func (f *fixture) checkOfflineExport(t *testing.T) {
 	directories, err := filepath.Glob(filepath.Join(f.directory, "storage-*"))
 	require.NoError(t, err)
 	expectedFiles := describeFiles(t, f.directory)
-	output := runOfflineExport(t, exitSuccess, "-", append(directories, "--config", f.configPath)...)
+	expectedExitCode, expectedReport := exitSuccess, ""
+	if storage.IsCopiedDirectory(directories[0]) { // The first releases left no trace of a copy.
+		expectedExitCode, expectedReport = exitOutcomeUnknown, "\ncopied:"
+	}
+	output := runOfflineExport(t, expectedExitCode, "-", append(directories, "--config", f.configPath)...)
+	require.Equal(t, expectedReport, strings.Join(regexp.MustCompile(`\n(missing|unconfirmed|undecided|unordered|copied):`).FindAllString(output.stderr, -1), ""))
 	require.Equal(t, expectedFiles, describeFiles(t, f.directory))
 	expected := decodeExport(t, startUp(t, f.directory).runClient(t, exitSuccess, "", "export", "-").stdout)
 	require.NotEmpty(t, expected)
@@ -70,7 +77,7 @@ func TestOfflineExportReportsWhatTheDirectoriesLack(t *testing.T) {
 	report := decodeObject(t, runOfflineExport(t, exitOutcomeUnknown, path, voter, "--shards=2,1", "--json").stdout)
 	require.Equal(t, []any{1.0, 2.0}, report["unconfirmed_shards"])
 	require.Contains(t, fmt.Sprint(report["undecided_keys"]), f.Transactions[1].ID.String())
-	require.NotContains(t, readTextFile(t, path), "id_horizon")
+	require.NotRegexp(t, `"id_horizon":"(?:[^1]|1[^9])`, readTextFile(t, path), "only the Unix epoch bounds no ID")
 	require.Contains(t, runOfflineExport(t, exitOutcomeUnknown, "-", drained).stderr, "missing: shards")
 
 	foreign := filepath.Join(extractFixture(t, "testdata/cluster-v2.zip", fixtureIDRetention).directory, "storage-1")
@@ -87,6 +94,30 @@ func TestOfflineExportReportsWhatTheDirectoriesLack(t *testing.T) {
 	}
 	output := runBinary(t, exitUsage, "", "export", "-", "--shards=1", "--config", f.configPath)
 	require.Contains(t, output.stderr, "need --from-data-dir")
+}
+
+func TestOfflineExportOfOldCopiesIsNotReportedComplete(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	root, copyRoot := t.TempDir(), t.TempDir()
+	startUp(t, root, "--coordinators=0", "--shards=3").killCluster(t)
+	originals, err := filepath.Glob(filepath.Join(root, "storage-*"))
+	require.NoError(t, err)
+	var copies []string
+	for index, original := range originals {
+		copies = append(copies, filepath.Join(copyRoot, fmt.Sprint(index)))
+		require.NoError(t, exec.Command("cp", "-a", "--sparse=always", original, copies[index]).Run())
+	}
+	if !storage.IsCopiedDirectory(copies[0]) {
+		t.Skip("the file system of TMPDIR has no birth times")
+	}
+	up := startUp(t, root)
+	up.runClient(t, exitSuccess, "", "put", "later", "saved")
+	up.killCluster(t)
+	for _, directories := range [][]string{copies, {copies[0], originals[1]}} {
+		require.Contains(t, runOfflineExport(t, exitOutcomeUnknown, "-", directories...).stderr, fmt.Sprintf("copied: [%q", copies[0]))
+	}
+	require.Contains(t, runOfflineExport(t, exitSuccess, "-", copies[0], originals[1], originals[2]).stdout, `"later"`)
 }
 
 const counterWriterCount = 8

@@ -49,10 +49,11 @@ type archive struct {
 }
 
 func openArchive(ctx context.Context, store objectstore.Store) (*archive, error) {
-	a := &archive{store: store}
-	if err := readJSONObject(ctx, store, continuousManifestName, &a.continuousManifest); err != nil {
+	manifest, _, err := readManifest(ctx, store)
+	if err != nil {
 		return nil, err
 	}
+	a := &archive{manifest, store}
 	switch location := store.GetLocation(continuousManifestName); {
 	case a.FormatVersion != ContinuousFormatVersion:
 		return nil, fmt.Errorf("%w: %s: format version %d is not the supported version %d",

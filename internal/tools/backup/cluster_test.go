@@ -93,11 +93,11 @@ func generateLines(count int) (lines string) {
 	return lines
 }
 
-var idHorizonPattern = regexp.MustCompile(`^(.*),"id_horizon":"[^"]+"`)
+var idHorizonPattern = regexp.MustCompile(`(?m)^(.*),"id_horizon":"[^"]+"}$`)
 
 // sortLines returns the items of an export in key order.
 func sortLines(text string) string {
-	text = idHorizonPattern.ReplaceAllString(text, "$1")
+	text = idHorizonPattern.ReplaceAllString(text, "$1}")
 	return strings.Join(slices.Sorted(strings.Lines(text)), "")
 }
 

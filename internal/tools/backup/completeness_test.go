@@ -72,9 +72,9 @@ func TestLineLimitAdmitsLargestItem(t *testing.T) {
 		for index := range lineBytes {
 			name := strings.Repeat(fmt.Sprintf("%c", index+1), nameBytes)
 			item.Entries = append(item.Entries, &record.Entry{Name: name, HasField: true, HasCounter: true, Counter: -1 << 63})
-			line, err := formatLines([]*record.Item{item}, time.Now())
+			line, err := formatLines([]*record.Item{item})
 			require.NoError(t, err)
-			lineBytes[index] = len(line)
+			lineBytes[index] = len(line) + len(formatLineEnd(time.Now()))
 		}
 		entryCount := min(record.MaxItemEntries, record.MaxItemBytes/(nameBytes+record.CounterBytes))
 		require.Less(t, lineBytes[0]+entryCount*(lineBytes[1]-lineBytes[0]), maxLineBytes, "nameBytes %d", nameBytes)

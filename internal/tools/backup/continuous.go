@@ -45,7 +45,7 @@ type ContinuousOptions struct {
 	Retention time.Duration
 }
 
-// ContinuousBackup is one process of a continuous backup (rules B1 to B8 of docs/internals/protocol/continuous-backup.md).
+// ContinuousBackup is one process of a continuous backup (rules B1 to B9 of docs/internals/protocol/continuous-backup.md).
 // Its tasks communicate only through the store, so any process may stop or run twice at any time.
 type ContinuousBackup struct {
 	*archive
@@ -69,12 +69,10 @@ func (c *Cluster) OpenContinuousBackup(
 	}
 	b := &ContinuousBackup{cluster: c, shards: shards, options: options}
 	b.latestPointTimeMs.Store(time.Now().UnixMilli())
-	if err := b.waitForManifest(ctx, store); err != nil {
+	if err := b.waitForArchive(ctx, store); err != nil {
 		return nil, err
 	}
-	if b.archive, err = openArchive(ctx, store); err != nil {
-		return nil, err
-	}
+	b.store = guardedStore{store, manifestGuard{store, b.continuousManifest, options.Logger}.checkManifest}
 	if b.ClusterID != c.id || b.ShardCount != c.shardCount {
 		return nil, fmt.Errorf("%w: %s is of cluster %s with %d shards, not of cluster %s with %d",
 			ErrInvalidInput, location, b.ClusterID, b.ShardCount, c.id, c.shardCount)
@@ -94,11 +92,35 @@ func (b *ContinuousBackup) waitForPoll(ctx context.Context) error {
 	return wait.ForDuration(ctx, min(b.options.PointInterval/10, time.Second))
 }
 
+// waitForArchive sets b.archive. It outlasts an outage of the storage, and a concurrent start.
+func (b *ContinuousBackup) waitForArchive(ctx context.Context, store objectstore.Store) error {
+	for {
+		err := b.waitForManifest(ctx, store)
+		if err == nil {
+			b.archive, err = openArchive(ctx, store)
+		}
+		isOutage := errors.Is(err, objectstore.ErrRequestFailed) && !errors.Is(err, objectstore.ErrRequestRefused)
+		if !isOutage && !errors.Is(err, objectstore.ErrLocked) {
+			return err
+		}
+		if err := b.waitForRetry(ctx, "open the backup", err); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *ContinuousBackup) waitForRetry(ctx context.Context, stepName string, err error) error {
+	if err != nil && ctx.Err() == nil {
+		b.options.Logger.Warn("a step of the backup failed, and will be repeated", "step", stepName, "error", err)
+	}
+	return wait.ForDuration(ctx, b.options.PointInterval/5)
+}
+
 func (b *ContinuousBackup) waitForManifest(ctx context.Context, store objectstore.Store) error {
 	for pollCount := 0; ; pollCount++ {
 		names, err := listForeignNames(ctx, store, continuousManifestName)
 		switch {
-		case err != nil || slices.Contains(names, continuousManifestName):
+		case err != nil || isContinuousBackup(names):
 			return err
 		case len(names) > 0:
 			return fmt.Errorf("%w: directory %s is not empty, and has no %s", ErrInvalidInput, store.GetLocation(""), continuousManifestName)
@@ -153,10 +175,8 @@ func (b *ContinuousBackup) Run(ctx context.Context) error {
 				err := task(ctx)
 				if errors.Is(err, ErrInvalidInput) {
 					return fmt.Errorf("%s: %w", name, err)
-				} else if err != nil && ctx.Err() == nil {
-					b.options.Logger.Warn("a step of the backup failed, and will be repeated", "step", name, "error", err)
 				}
-				if err := wait.ForDuration(ctx, b.options.PointInterval/5); err != nil {
+				if err := b.waitForRetry(ctx, name, err); err != nil {
 					return err
 				}
 			}

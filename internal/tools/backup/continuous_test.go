@@ -144,7 +144,7 @@ func readPoint(ctx context.Context, path string, asOf *time.Time) (*Directory, s
 			return nil, "", err
 		}
 	}
-	lines, err := formatLines(items, time.Time{})
+	lines, err := formatLines(items)
 	return directory, sortLines(string(lines)), err
 }
 
@@ -202,7 +202,7 @@ func formatReadItems(t *testing.T, read []jubilee.Item) string {
 		}
 		items = append(items, converted)
 	}
-	lines, err := formatLines(items, time.Time{})
+	lines, err := formatLines(items)
 	require.NoError(t, err)
 	return sortLines(string(lines))
 }
@@ -363,7 +363,7 @@ func TestBackupNeedsItsOwnFeedOfAllKeys(t *testing.T) {
 
 		r.commitWrites(jubilee.PutValue("key", nil))
 		stop := r.startProcess(r.getAllShards())
-		asOf := r.waitForPoint()
+		r.waitForPoint()
 		stop()
 		// The cluster was created again with its old ID. Its empty state must not become the latest point.
 		erased := newContinuousRig(startCluster(t, 3))
@@ -376,7 +376,7 @@ func TestBackupNeedsItsOwnFeedOfAllKeys(t *testing.T) {
 		paths := listFiles(t, r.path)
 		require.ErrorIs(t, process.Run(ctx), errFeedDeleted)
 		require.Subset(t, paths, listFiles(t, r.path))
-		r.requirePoint(asOf.Add(time.Hour), r.exportLines())
+		r.requirePoint(r.listPoints()[len(r.listPoints())-1].time, r.exportLines())
 
 		require.ErrorContains(t, r.restoreBackup(t.Context(), r.path, newOptions()), "not empty", "it must not advise to delete the feed")
 

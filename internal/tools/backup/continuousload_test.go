@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -46,10 +45,9 @@ func requireCommand(t *testing.T, arguments ...string) (stdout string) {
 	return stdout
 }
 
-// runExport returns the items in key order. The export of a backup has its id_horizon in the last line.
+// runExport returns the items in key order.
 func runExport(t *testing.T, flags ...string) string {
-	content := requireCommand(t, append([]string{"export", "-"}, flags...)...)
-	return sortLines(regexp.MustCompile(`,"id_horizon":"[^"]+"`).ReplaceAllString(content, ""))
+	return sortLines(requireCommand(t, append([]string{"export", "-"}, flags...)...))
 }
 
 // runWithKills starts the command again after each kill, until ctx ends. The kills end with killCtx.

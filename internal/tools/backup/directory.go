@@ -40,7 +40,7 @@ func OpenDirectory(ctx context.Context, location string, asOf *time.Time) (*Dire
 	switch {
 	case err != nil:
 		return nil, markInvalidInput(err)
-	case slices.Contains(names, continuousManifestName):
+	case isContinuousBackup(names):
 		return openRestorePoint(ctx, store, asOf)
 	case slices.Contains(names, incompleteManifestName) && !slices.Contains(names, manifestName):
 		return nil, fmt.Errorf("%w: the backup in %s is incomplete", ErrInvalidInput, location)
@@ -58,6 +58,9 @@ func openFullBackup(ctx context.Context, store objectstore.Store, asOf *time.Tim
 	}
 	if asOf != nil && asOf.Before(s.Time) {
 		return nil, newTooEarlyError(*asOf, s.Time)
+	}
+	if asOf != nil && asOf.Sub(s.Time) > MaxPointAge {
+		return nil, fmt.Errorf("%w: the backup does not have the state at %s; it is a full backup as of %s", ErrInvalidInput, FormatTime(*asOf), FormatTime(s.Time))
 	}
 	return &Directory{Snapshot: s, AsOf: s.Time, OldestAsOf: s.Time, LatestAsOf: s.Time, base: shardFiles{store: store, snapshot: s}}, nil
 }
@@ -122,6 +125,11 @@ func (d *Directory) Verify(ctx context.Context, concurrency int, logger *slog.Lo
 // NewExport returns the export of the items with prefixes. It reads and verifies the whole backup once.
 func (d *Directory) NewExport(ctx context.Context, prefixes []string, concurrency int, logger *slog.Logger) ItemExport {
 	return ItemExport{Prefixes: prefixes, VisitItems: func(consume func(*record.Item) error) (time.Time, error) {
+		holder, err := d.holdPoint(ctx, "", logger)
+		if err != nil {
+			return time.Time{}, err
+		}
+		defer holder.releaseRun(ctx)
 		_, timeMs, err := d.readShards(ctx, startMeter("export", Options{Logger: logger}), concurrency, consume)
 		return time.UnixMilli(timeMs + 1).UTC(), err
 	}}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -29,8 +30,10 @@ type checkpoint struct {
 	Offset   int64    `json:"offset"`
 	// StartAfter has an element for each shard that is not complete.
 	StartAfter map[int]string `json:"start_after"`
-	// IDHorizon belongs in the first line.
+	// IDHorizon belongs in the first and the last line.
 	IDHorizon time.Time `json:"id_horizon"`
+	// LineEnd follows the item of the latest line. It is empty if there is none, or release 0.5.0 or earlier has written the first.
+	LineEnd string `json:"line_end,omitempty"`
 }
 
 type exporter struct {
@@ -54,7 +57,9 @@ func (c *Cluster) ExportToStream(ctx context.Context, output io.Writer, options 
 	e.output = output
 	err := e.startSnapshot(ctx)
 	if err == nil {
-		if err = e.copyRemainingShards(ctx); err != nil {
+		if err = e.copyRemainingShards(ctx); err == nil {
+			err = e.finishLastLine()
+		} else {
 			e.releaseSnapshot(ctx)
 		}
 	}
@@ -157,6 +162,9 @@ func (e *exporter) writeFile(ctx context.Context, path string, offset int64, pre
 	case mayExist(path):
 		return newExistsError(path)
 	}
+	if err := e.finishLastLine(); err != nil {
+		return markInterrupted(err)
+	}
 	if err := e.file.Publish(); err != nil {
 		return err
 	}
@@ -188,15 +196,12 @@ func (e *exporter) copyRemainingShards(ctx context.Context) error {
 		e.mutex.Unlock()
 		remainingCount := 0
 		err := e.scanShard(ctx, shard, startAfter, func(page *message.SnapshotReply) error {
-			lines, err := formatLines(page.Items, time.Time{})
+			lines, err := formatLines(page.Items)
 			if err != nil {
 				return err
 			}
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
-			if e.writeErr == nil && e.position.Offset == 0 {
-				lines, e.writeErr = formatLines(page.Items, e.position.IDHorizon)
-			}
 			if e.writeErr == nil {
 				e.writeErr = e.writePage(shard, lines, page.NextStartAfter)
 			}
@@ -222,10 +227,9 @@ func (e *exporter) saveCompletedShards(remainingCount int) error {
 }
 
 func (e *exporter) writePage(shard int, lines []byte, nextStartAfter string) error {
-	if _, err := e.output.Write(lines); err != nil {
+	if err := e.writeLines(lines); err != nil {
 		return err
 	}
-	e.position.Offset += int64(len(lines))
 	if e.position.StartAfter[shard] = nextStartAfter; nextStartAfter == "" {
 		delete(e.position.StartAfter, shard)
 	}
@@ -233,6 +237,46 @@ func (e *exporter) writePage(shard int, lines []byte, nextStartAfter string) err
 		return nil
 	}
 	return e.saveCheckpoint()
+}
+
+// writeLines adds id_horizon to the first line. A stream gets the end of its latest line only with the next one, so
+// that finishLastLine can choose it.
+func (e *exporter) writeLines(lines []byte) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	previousEnd, lineEnd := e.position.LineEnd, plainLineEnd
+	if e.position.Offset == 0 {
+		firstEnd := formatLineEnd(tagIDHorizon(e.position.IDHorizon, firstLineNanoseconds))
+		if lines = bytes.Replace(lines, []byte(plainLineEnd), []byte(firstEnd), 1); bytes.HasSuffix(lines, []byte(firstEnd)) {
+			lineEnd = firstEnd
+		}
+	} else if previousEnd == "" {
+		lineEnd = ""
+	}
+	written := lines
+	if e.file == nil {
+		written = append([]byte(previousEnd), lines[:len(lines)-len(lineEnd)]...)
+	}
+	if _, err := e.output.Write(written); err != nil {
+		return err
+	}
+	e.position.Offset, e.position.LineEnd = e.position.Offset+int64(len(lines)), lineEnd
+	return nil
+}
+
+// finishLastLine replaces the end of the last line. A resumption can repeat it, since the file stays at least as long.
+func (e *exporter) finishLastLine() error {
+	if e.position.LineEnd == "" {
+		return nil
+	}
+	lineEnd := formatLineEnd(tagLastLine(e.position.IDHorizon, e.position.LineEnd != plainLineEnd))
+	if e.file == nil {
+		_, err := io.WriteString(e.output, lineEnd)
+		return err
+	}
+	_, err := e.file.WriteAt([]byte(lineEnd), e.position.Offset-int64(len(e.position.LineEnd)))
+	return err
 }
 
 func (e *exporter) saveCheckpoint() error {

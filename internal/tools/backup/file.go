@@ -20,7 +20,7 @@ func openStore(ctx context.Context, location string) (objectstore.Store, error) 
 	return store, markInvalidInput(err)
 }
 
-// markInvalidInput makes a non-nil err match ErrInvalidInput, unless a remote store has failed to answer.
+// markInvalidInput makes a non-nil err match ErrInvalidInput, unless the store has failed to answer.
 func markInvalidInput(err error) error {
 	if err == nil || errors.Is(err, objectstore.ErrRequestFailed) || errors.Is(err, ErrInvalidInput) {
 		return err
@@ -120,23 +120,4 @@ func createUnlinkedFile() (*os.File, error) {
 func mayExist(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// guardedStore creates an object only while checkOwner succeeds, which detects a location that no longer holds the
-// backup of this process.
-type guardedStore struct {
-	objectstore.Store
-	checkOwner func(context.Context) error
-}
-
-func (s guardedStore) CreateObject(ctx context.Context, name string, write func(io.Writer) error) error {
-	if err := s.checkOwner(ctx); err != nil {
-		return err
-	}
-	return s.Store.CreateObject(ctx, name, func(output io.Writer) error {
-		if err := write(output); err != nil {
-			return err
-		}
-		return s.checkOwner(ctx)
-	})
 }

@@ -129,13 +129,19 @@ func (f *importFile) validateLines(ctx context.Context, options Options) (Result
 	}
 	meter := startMeter("validate", Options{Logger: options.Logger})
 	meter.totalSteps.Store(info.Size())
+	openExportCount := 0
 	f.digest, err = f.visitItems(ctx, partitioning{}, func(group *lineGroup) error {
+		openExportCount += group.openExportCount
 		meter.countItems(group.itemCount, int(group.byteCount))
 		f.idHorizonMs = max(f.idHorizonMs, group.idHorizonMs)
 		offset, _ := f.Seek(0, io.SeekCurrent) // Only for the progress report.
 		meter.completedSteps.Store(offset)
 		return nil
 	})
+	//mutation:import.truncatedExport false 2 of 2
+	if err == nil && openExportCount > 0 {
+		err = errExportTruncated
+	}
 	return meter.finishRun(), err
 }
 

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -241,7 +240,7 @@ func TestLinesRoundTripAnyBytes(t *testing.T) {
 				Name: fmt.Sprint(index), HasField: hasField, Field: drawBytes(), HasCounter: !hasField || random.IntN(2) == 0, Counter: int64(random.Uint64()),
 			})
 		}
-		line, err := formatLines([]*record.Item{item}, time.Time{})
+		line, err := formatLines([]*record.Item{item})
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(line), "\n"))
 		actual, err := new(jsonItem).parseLine(line)

@@ -17,7 +17,7 @@ import (
 
 // ItemExport is an export of items that come from no running cluster. It cannot be resumed.
 type ItemExport struct {
-	// IDHorizon belongs in the first line, unless it is zero.
+	// IDHorizon belongs in the first and the last line. It is zero if it is unknown.
 	IDHorizon time.Time
 	// Prefixes, unless empty, select the items whose keys begin with one of them.
 	Prefixes []string
@@ -46,45 +46,44 @@ func (e ItemExport) WriteStream(output io.Writer) (Result, error) {
 	return w.result, err
 }
 
-// lineWriter withholds one item, so that the last line can get the ID horizon. addItem is safe for concurrent use.
+// lineWriter withholds the end of the latest line, so that the last line can get the ID horizon. addItem is safe for concurrent use.
 type lineWriter struct {
-	mutex  sync.Mutex
-	output *bufio.Writer
-	result Result
-	// idHorizon belongs in the line of lastItem.
+	mutex     sync.Mutex
+	output    *bufio.Writer
+	result    Result
 	idHorizon time.Time
-	lastItem  *record.Item
 }
 
 func (w *lineWriter) addItem(item *record.Item) error {
-	w.mutex.Lock()
-	previous, idHorizon := w.lastItem, w.idHorizon
-	if w.lastItem = item; previous != nil {
-		w.idHorizon = time.Time{}
-	}
-	w.mutex.Unlock()
-	return w.writeLine(previous, idHorizon)
-}
-
-func (w *lineWriter) finishOutput(finalIDHorizon time.Time) error {
-	return cmp.Or(w.writeLine(w.lastItem, cmp.Or(finalIDHorizon, w.idHorizon)), w.output.Flush())
-}
-
-// writeLine ignores a nil item.
-func (w *lineWriter) writeLine(item *record.Item, idHorizon time.Time) error {
-	if item == nil {
-		return nil
-	}
-	line, err := formatLines([]*record.Item{item}, idHorizon)
+	line, err := formatLines([]*record.Item{item})
 	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	switch w.result.ItemCount {
+	case 0:
+	case 1:
+		_, _ = w.output.WriteString(formatLineEnd(tagIDHorizon(w.idHorizon, firstLineNanoseconds))) // The next write repeats an error.
+	default:
+		_, _ = w.output.WriteString(plainLineEnd)
+	}
 	w.result.ItemCount++
 	w.result.ByteCount += int64(item.SizeVT())
-	_, err = w.output.Write(line)
+	_, err = w.output.Write(line[:len(line)-len(plainLineEnd)])
 	return err
+}
+
+func (w *lineWriter) finishOutput(finalIDHorizon time.Time) error {
+	if w.result.ItemCount == 0 {
+		return nil
+	}
+	lineEnd := plainLineEnd
+	if idHorizon := tagLastLine(cmp.Or(finalIDHorizon, w.idHorizon), w.result.ItemCount == 1); !idHorizon.IsZero() {
+		lineEnd = formatLineEnd(idHorizon)
+	}
+	_, err := w.output.WriteString(lineEnd)
+	return cmp.Or(err, w.output.Flush())
 }
 
 // WriteFile writes the items to a new file, which appears at path when it is complete.

@@ -27,7 +27,7 @@ type jsonItem struct {
 	Fields       map[string]jsonText    `json:"fields,omitempty"`
 	FieldsBase64 map[string][]byte      `json:"fields_base64,omitempty"`
 	Counters     map[string]jsonCounter `json:"counters,omitempty"`
-	// IDHorizon is in the first line of an export. It is above the time of every transaction ID in the snapshot (S10).
+	// IDHorizon is in the first and the last line of an export, as their last member. It is above the time of every transaction ID in the snapshot (S10).
 	IDHorizon time.Time `json:"id_horizon,omitzero"`
 }
 
@@ -64,15 +64,10 @@ func (c *jsonCounter) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return nil
 }
 
-// formatLines puts idHorizon, unless it is zero, in the first line.
-func formatLines(items []*record.Item, idHorizon time.Time) ([]byte, error) {
+func formatLines(items []*record.Item) ([]byte, error) {
 	var lines bytes.Buffer
-	for index, item := range items {
-		line := newJSONItem(item)
-		if index == 0 {
-			line.IDHorizon = idHorizon
-		}
-		if err := json.MarshalWrite(&lines, line, json.Deterministic(true)); err != nil {
+	for _, item := range items {
+		if err := json.MarshalWrite(&lines, newJSONItem(item), json.Deterministic(true)); err != nil {
 			return nil, fmt.Errorf("encode key %q: %w", item.Key, err)
 		}
 		lines.WriteByte('\n')

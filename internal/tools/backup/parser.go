@@ -40,7 +40,9 @@ type lineGroup struct {
 	byteCount int64
 	// idHorizonMs is the highest id_horizon, or 0.
 	idHorizonMs int64
-	err         error
+	// openExportCount is the sum of countOpenExports.
+	openExportCount int
+	err             error
 }
 
 // parseItems parses the lines of input in parallel, and passes their groups to visit in order. It returns
@@ -145,6 +147,7 @@ func (g *lineGroup) parseLines(partitioning partitioning) {
 		}
 		g.itemCount, g.byteCount = g.itemCount+1, g.byteCount+int64(byteCount)
 		g.idHorizonMs = max(g.idHorizonMs, item.IDHorizon.UnixMilli())
+		g.openExportCount += countOpenExports(item.IDHorizon)
 		if len(g.shares) > 0 {
 			index := partitioning.getPartition(write.Key)
 			g.shares[index] = append(g.shares[index], &loadItem{Write: write, position: lineNumber, byteCount: byteCount})

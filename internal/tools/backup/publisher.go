@@ -28,6 +28,7 @@ type publisher struct {
 	// barrierCount and barrierTime describe the barriers of this process, also those whose mark it could not store.
 	barrierCount int
 	barrierTime  time.Time
+	checker      pointChecker
 }
 
 func (p *publisher) runLoop(ctx context.Context) error {
@@ -58,7 +59,7 @@ func (p *publisher) loadState(ctx context.Context) error {
 		return err
 	}
 	if p.examinedCount = latest.number; latest.number > 0 {
-		if p.base, err = p.readMark(ctx, latest.baseNumber, nil); err != nil {
+		if err := p.loadBase(ctx, latest.baseNumber); err != nil {
 			return err
 		}
 	}
@@ -70,7 +71,7 @@ func (p *publisher) loadState(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if m.number == latest.number {
+		if m.number == latest.number && p.base != nil {
 			p.latestPointTimeMs.Store(m.Time.UnixMilli())
 		}
 	}
@@ -105,6 +106,10 @@ func (p *publisher) publishPoints(ctx context.Context) error {
 		}
 		if p.base == nil && p.nextBase != nil && p.nextBase.number == number {
 			return nil // The points from here on follow once that base is complete.
+		}
+		//mutation:B9.checkPoint replace p.verifyBase(ctx, number) => error(nil)
+		if err := p.verifyBase(ctx, number); err != nil {
+			return err
 		}
 		if p.base != nil {
 			if err := p.publishPoint(ctx, number); err != nil {

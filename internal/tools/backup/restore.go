@@ -38,6 +38,20 @@ func (c *Cluster) Restore(
 	if err := shards.checkBounds(source.ShardCount); err != nil {
 		return result, err
 	}
+	holder, err := source.holdPoint(ctx, c.id, options.Logger)
+	if err != nil {
+		return result, err
+	}
+	defer func() {
+		switch {
+		case errors.Is(err, ErrInterrupted) || err == nil && result.MissingShardCount > 0: // Another run must read this point.
+			holder.stopRenewal()
+		case err == nil:
+			holder.releaseAllRuns(ctx)
+		default:
+			holder.releaseRun(ctx)
+		}
+	}()
 	selected := shards.listShards()
 	if err := visitShards(ctx, selected, options.Concurrency, source.base.checkShardEnds); err != nil {
 		return result, err

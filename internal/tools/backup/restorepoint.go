@@ -17,6 +17,7 @@ import (
 // changeSet leads from a base to one restore point (B7).
 type changeSet struct {
 	*archive
+	point point
 	// mutex guards blocks until the changeSet is loaded.
 	mutex sync.Mutex
 	// blocks and decidedIDs are indexed by shard. The blocks have no order.
@@ -44,7 +45,7 @@ func openRestorePoint(ctx context.Context, store objectstore.Store, asOf *time.T
 	}
 	d := &Directory{AsOf: selected.time, OldestAsOf: points[0].time, LatestAsOf: points[len(points)-1].time}
 	d.changes = &changeSet{
-		archive: a, blocks: make([][]logBlock, a.ShardCount), decidedIDs: make([][]*record.DecidedId, a.ShardCount),
+		archive: a, point: selected, blocks: make([][]logBlock, a.ShardCount), decidedIDs: make([][]*record.DecidedId, a.ShardCount),
 		sortPermits: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxSortCount))), sortBufferBytes: sortBufferBytes,
 	}
 	base, end, err := d.changes.loadIntervals(ctx, selected)
@@ -55,7 +56,7 @@ func openRestorePoint(ctx context.Context, store objectstore.Store, asOf *time.T
 	return d, nil
 }
 
-// selectPoint refuses an asOf for which the backup may have lost a later point than the one that it has.
+// selectPoint refuses an asOf whose state the backup does not have (B7).
 func (a *archive) selectPoint(ctx context.Context, points []point, asOf *time.Time) (point, error) {
 	if len(points) == 0 {
 		return point{}, fmt.Errorf("%w: the continuous backup in %s has no restore point yet; its first base is incomplete",
@@ -69,16 +70,38 @@ func (a *archive) selectPoint(ctx context.Context, points []point, asOf *time.Ti
 		return point{}, newTooEarlyError(*asOf, points[0].time)
 	}
 	selected := points[index]
-	if index == len(points)-1 || asOf.Equal(selected.time) || points[index+1].number <= selected.number+1 {
+	if asOf == nil || asOf.Equal(selected.time) {
 		return selected, nil
 	}
-	skipped, err := a.readMark(ctx, selected.number+1, nil)
-	//mutation:B7.skippedPoint false 2 of 2
-	if err == nil && !skipped.AdvanceTime.After(*asOf) {
-		err = fmt.Errorf("%w: the backup has a gap at %s; choose the restore point before it, %s, or the one after it, %s",
-			ErrInvalidInput, FormatTime(*asOf), FormatTime(selected.time), FormatTime(points[index+1].time))
+	isInGap, err := a.isInGap(ctx, points[index:], *asOf)
+	if err != nil || !isInGap {
+		return selected, markInvalidInput(err)
 	}
-	return selected, err
+	err = fmt.Errorf("%w: the backup has a gap at %s; choose the restore point before it, %s", ErrInvalidInput, FormatTime(*asOf), FormatTime(selected.time))
+	if index < len(points)-1 {
+		return selected, fmt.Errorf("%w, or the one after it, %s", err, FormatTime(points[index+1].time))
+	}
+	return selected, fmt.Errorf("%w, which is the latest", err)
+}
+
+// isInGap reports whether points[0], the last point before asOf, cannot stand for that time.
+func (a *archive) isInGap(ctx context.Context, points []point, asOf time.Time) (bool, error) {
+	//mutation:B7.oldPoint false
+	if asOf.Sub(points[0].time) > MaxPointAge {
+		return true, nil
+	}
+	nextNumber := points[0].number + 1
+	covered, err := a.readCoverage(ctx, nextNumber)
+	//mutation:B7.nextGap false 2 of 2
+	if err != nil || covered.hasGap() {
+		return true, err
+	}
+	if len(points) == 1 || points[1].number <= nextNumber {
+		return false, nil
+	}
+	skipped, err := a.readMark(ctx, nextNumber, nil)
+	//mutation:B7.skippedPoint replace !skipped.AdvanceTime.After(asOf) => skipped == nil
+	return err == nil && !skipped.AdvanceTime.After(asOf), err
 }
 
 func (s *changeSet) loadIntervals(ctx context.Context, selected point) (base, end *mark, err error) {
@@ -120,26 +143,37 @@ func (s *changeSet) loadIntervals(ctx context.Context, selected point) (base, en
 }
 
 // loadInterval adds the blocks of one log of each shard, and returns the header that they all have.
-func (s *changeSet) loadInterval(ctx context.Context, number int) (common logHeader, err error) {
-	indexes, err := s.readLogIndexes(ctx, number, ShardRange{Last: s.ShardCount - 1})
+func (s *changeSet) loadInterval(ctx context.Context, number int) (logHeader, error) {
+	indexes, err := s.readInterval(ctx, number)
 	if err != nil {
-		return common, err
+		return logHeader{}, err
 	}
-	location := s.store.GetLocation(getIntervalDirectory(number))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for shard := range s.ShardCount {
-		index := indexes[shard]
-		if index == nil {
-			return common, fmt.Errorf("%w: the backup has a gap: %s has no log of shard %d", ErrInvalidInput, location, shard)
-		}
-		//mutation:B7.sameInterval false
-		if index.logHeader != indexes[0].logHeader {
-			return common, fmt.Errorf("%w: the logs in %s are of different intervals", ErrInvalidInput, location)
-		}
+	for shard, index := range indexes {
 		s.blocks[shard] = append(s.blocks[shard], index.blocks[shard]...)
 	}
 	return indexes[0].logHeader, nil
+}
+
+// readInterval is readLogIndexes for all shards, and requires that each has a log between the same marks.
+func (a *archive) readInterval(ctx context.Context, number int) (map[int]*logIndex, error) {
+	indexes, err := a.readLogIndexes(ctx, number, ShardRange{Last: a.ShardCount - 1})
+	if err != nil {
+		return nil, err
+	}
+	location := a.store.GetLocation(getIntervalDirectory(number))
+	for shard := range a.ShardCount {
+		index := indexes[shard]
+		if index == nil {
+			return nil, fmt.Errorf("%w: the backup has a gap: %s has no log of shard %d", ErrInvalidInput, location, shard)
+		}
+		//mutation:B7.sameInterval false
+		if index.logHeader != indexes[0].logHeader {
+			return nil, fmt.Errorf("%w: the logs in %s are of different intervals", ErrInvalidInput, location)
+		}
+	}
+	return indexes, nil
 }
 
 // visitIDs passes the bound of the point and the IDs of shard to visit (B4).

@@ -22,21 +22,12 @@ func (b *ContinuousBackup) applyRetention(ctx context.Context) error {
 
 // deleteExpiredObjects deletes points before what they need, so that an interruption leaves every point whole.
 func (a *archive) deleteExpiredObjects(ctx context.Context, retention time.Duration) error {
-	points, err := a.listPoints(ctx)
+	points, err := a.deleteExpiredPoints(ctx, retention)
 	if err != nil {
 		return err
-	}
-	expiredCount, err := a.countExpiredPoints(ctx, points, retention)
-	if err != nil {
-		return err
-	}
-	for _, expired := range points[:expiredCount] {
-		if err := a.store.DeleteObjects(ctx, pointsDirectory+expired.getName()); err != nil {
-			return err
-		}
 	}
 	firstNeeded := 0
-	if points = points[expiredCount:]; len(points) > 0 {
+	if len(points) > 0 {
 		//mutation:B8.neededBase after firstNeeded = points[0].number
 		firstNeeded = slices.MinFunc(points, compareBaseNumbers).baseNumber
 	}
@@ -48,14 +39,45 @@ func (a *archive) deleteExpiredObjects(ctx context.Context, retention time.Durat
 		}))
 }
 
+// deleteExpiredPoints returns the points that remain. It keeps a held point and all later ones.
+func (a *archive) deleteExpiredPoints(ctx context.Context, retention time.Duration) ([]point, error) {
+	points, err := a.listPoints(ctx)
+	if err != nil || len(points) == 0 {
+		return nil, err
+	}
+	expiredCount, err := a.countExpiredPoints(ctx, points, retention)
+	if err != nil {
+		return nil, err
+	}
+	oldCount, err := a.countExpiredPoints(ctx, points, holdDuration)
+	if err != nil {
+		return nil, err
+	}
+	holds, err := a.deleteHolds(ctx, func(h hold) bool { return oldCount > 0 && h.renewalNumber < points[oldCount].number })
+	isKept := func(p point) bool {
+		//mutation:B8.hold replace h.number <= p.number => h.number < 0
+		return slices.ContainsFunc(holds, func(h hold) bool { return h.number <= p.number })
+	}
+	deletedCount := 0
+	for ; err == nil && deletedCount < expiredCount && !isKept(points[deletedCount]); deletedCount++ {
+		err = a.store.DeleteObjects(ctx, pointsDirectory+points[deletedCount].getName())
+	}
+	if err == nil { // A reader may have found its point between the first listing and the deletion.
+		//mutation:B8.lateHold skip
+		holds, err = a.listHolds(ctx)
+	}
+	for err == nil && deletedCount > 0 && isKept(points[deletedCount-1]) {
+		deletedCount--
+		err = createEmptyObject(ctx, a.store, pointsDirectory+points[deletedCount].getName())
+	}
+	return points[deletedCount:], err
+}
+
 func compareBaseNumbers(x, y point) int { return x.baseNumber - y.baseNumber }
 
 // countExpiredPoints keeps the last point that is older than retention, since it is the state at that time. A point
 // must be that old by the wall time and by the timestamps, so that a wrong clock deletes nothing.
 func (a *archive) countExpiredPoints(ctx context.Context, points []point, retention time.Duration) (int, error) {
-	if len(points) == 0 {
-		return 0, nil
-	}
 	latest, err := a.readMark(ctx, points[len(points)-1].number, nil)
 	oldCount := sort.Search(len(points), func(index int) bool {
 		if err != nil || latest.AdvanceTime.Sub(points[index].time) < retention {
@@ -72,7 +94,7 @@ func (a *archive) countExpiredPoints(ctx context.Context, points []point, retent
 
 // deleteUnusedBases deletes the bases below firstNeeded, and the shard files of abandoned ones.
 func (a *archive) deleteUnusedBases(ctx context.Context, firstNeeded int) error {
-	for _, suffix := range []string{baseStartSuffix, "/", baseOutcomeSuffix} {
+	for _, suffix := range []string{baseStartSuffix, "/", baseOutcomeSuffix, baseDamageSuffix} {
 		numbers, err := a.listNumbers(ctx, basesDirectory, suffix)
 		if err != nil {
 			return err

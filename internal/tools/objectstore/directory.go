@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"jubilee.example/jubilee/internal/base/atomicfile"
 )
@@ -54,21 +56,38 @@ func checkAbsent(path string) error {
 func (s directoryStore) OpenRange(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	file, err := os.Open(s.GetLocation(name))
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	if length == ToEnd {
 		length = math.MaxInt64 - offset
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, length), file}, nil
+	return fileRange{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+type fileRange struct {
+	section io.Reader
+	io.Closer
+}
+
+func (r fileRange) Read(buffer []byte) (int, error) {
+	byteCount, err := r.section.Read(buffer)
+	return byteCount, classifyReadError(err)
+}
+
+// classifyReadError marks the errors of the file system itself, such as EIO and ESTALE, which say nothing about the path.
+func classifyReadError(err error) error {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	pathErrors := []syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.ENAMETOOLONG, syscall.ELOOP, syscall.EINVAL, syscall.EACCES, syscall.EPERM}
+	if !isErrno || slices.Contains(pathErrors, errno) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrRequestFailed, err)
 }
 
 func (s directoryStore) GetSize(_ context.Context, name string) (int64, error) {
 	info, err := os.Stat(s.GetLocation(name))
 	if err != nil {
-		return 0, err
+		return 0, classifyReadError(err)
 	}
 	return info.Size(), nil
 }
@@ -76,7 +95,7 @@ func (s directoryStore) GetSize(_ context.Context, name string) (int64, error) {
 func (s directoryStore) ListDirectory(_ context.Context, directory string) (names []string, err error) {
 	entries, err := os.ReadDir(s.GetLocation(directory))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	for _, entry := range entries {
 		name := entry.Name()

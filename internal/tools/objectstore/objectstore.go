@@ -19,8 +19,10 @@ import (
 const ToEnd = -1
 
 var (
-	// ErrRequestFailed matches the errors of a remote store that say nothing about the content of an object.
+	// ErrRequestFailed matches the errors of a server or file system that say nothing about the content of an object.
 	ErrRequestFailed = errors.New("request failed")
+	// ErrRequestRefused matches those of ErrRequestFailed that name a wrong bucket, credential or permission.
+	ErrRequestRefused = fmt.Errorf("%w", ErrRequestFailed)
 	// ErrLocked means that another process is writing the file.
 	ErrLocked = errors.New("another process is writing")
 	// ErrReplaced means that an unfinished output is no longer the one that this process has started.

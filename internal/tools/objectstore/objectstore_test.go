@@ -9,9 +9,11 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -117,6 +119,27 @@ func TestDirectoryStore(t *testing.T) {
 	checkConcurrentCreation(t, store, 50)
 }
 
+func TestFailureOfTheStorageIsNotAnAbsentObject(t *testing.T) {
+	for errno, isFailure := range map[syscall.Errno]bool{syscall.EIO: true, syscall.ESTALE: true, syscall.ENOENT: false, syscall.ENOTDIR: false} {
+		require.Equal(t, isFailure, errors.Is(classifyReadError(&fs.PathError{Err: errno}), ErrRequestFailed), errno)
+	}
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL": proxy.URL, "AWS_ACCESS_KEY_ID": "key", "AWS_SECRET_ACCESS_KEY": "secret", "AWS_EC2_METADATA_DISABLED": "true",
+	} {
+		t.Setenv(name, value)
+	}
+	store := openStore(t, "s3://bucket/prefix")
+	_, sizeErr := store.GetSize(t.Context(), "object")
+	_, readErr := store.OpenRange(t.Context(), "object", 0, ToEnd)
+	for _, err := range []error{sizeErr, readErr} {
+		require.ErrorIs(t, err, ErrRequestFailed)
+		require.NotErrorIs(t, err, ErrRequestRefused)
+		require.NotErrorIs(t, err, fs.ErrNotExist)
+	}
+}
+
 func TestInvalidLocationsAreRefused(t *testing.T) {
 	for _, location := range []string{"", "s3://", "s3:///prefix", "gs://bucket", "s3://key:secret@bucket/a", "s3://host:9000/bucket"} {
 		_, err := Open(t.Context(), location)
@@ -182,6 +205,7 @@ func TestBucketStore(t *testing.T) {
 		for location, secretKey := range map[string]string{"s3://absent": server.Password, server.URL: strings.ToLower(server.Password)} {
 			t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
 			_, err := openStore(t, location).OpenRange(t.Context(), "ready", 0, ToEnd)
+			require.ErrorIs(t, err, ErrRequestRefused)
 			require.ErrorIs(t, err, ErrRequestFailed)
 			require.NotErrorIs(t, err, fs.ErrNotExist)
 		}

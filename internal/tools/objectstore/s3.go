@@ -40,6 +40,8 @@ const (
 	uploadIDKey = "jubilee-upload"
 )
 
+var refusalCodes = []string{"NoSuchBucket", "AccessDenied", "Forbidden", "InvalidAccessKeyId", "SignatureDoesNotMatch", "PermanentRedirect", "AuthorizationHeaderMalformed"}
+
 var bucketPattern = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
 
 // bucketStore gets its endpoint, region and credentials from the usual AWS variables and files.
@@ -92,8 +94,10 @@ func (s *bucketStore) wrapError(ctx context.Context, operation, name string, err
 	switch code := getErrorCode(err); {
 	case ctx.Err() != nil:
 		cause = fmt.Errorf("%w: %w", ErrRequestFailed, context.Cause(ctx))
-	case code == "NoSuchKey" || code == "NotFound":
+	case code == "NoSuchKey": // The SDK reports any other 404, such as that of a proxy, as NotFound.
 		cause = fs.ErrNotExist
+	case slices.Contains(refusalCodes, code):
+		cause = fmt.Errorf("%w: %s", ErrRequestRefused, err.Error())
 	case code == "PreconditionFailed":
 		cause = fs.ErrExist
 	}
@@ -143,6 +147,14 @@ func (s *bucketStore) readMetadata(ctx context.Context, name string) (*s3.HeadOb
 
 func (s *bucketStore) GetSize(ctx context.Context, name string) (int64, error) {
 	head, err := s.readMetadata(ctx, name)
+	if getErrorCode(err) == "NotFound" { // The response to HEAD has no body, so only GET tells who has sent it.
+		input, openErr := s.OpenRange(ctx, name, 0, 1)
+		if openErr != nil {
+			return 0, openErr
+		}
+		_ = input.Close()
+		head, err = s.readMetadata(ctx, name)
+	}
 	if err != nil {
 		return 0, s.wrapError(ctx, "stat", name, err)
 	}

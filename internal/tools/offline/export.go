@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -23,11 +22,15 @@ type Report struct {
 	UnconfirmedShards []int `json:"unconfirmed_shards,omitempty"`
 	// UndecidedKeys maps each attempt whose outcome is unknown, as ID/NONCE, to the keys that lack its write.
 	UndecidedKeys map[string][]string `json:"undecided_keys,omitempty"`
+	// UnorderedKeys maps each attempt that is assumed without its version to the keys whose content depends on that version.
+	UnorderedKeys map[string][]string `json:"unordered_keys,omitempty"`
+	// CopiedDirectories are copies of files, without which a shard is unconfirmed. It lacks what their originals have saved since.
+	CopiedDirectories []string `json:"copied_directories,omitempty"`
 }
 
-// IsComplete reports whether the items have every committed write of the selected shards.
+// IsComplete reports whether the items have every committed write of the selected shards, in order.
 func (r *Report) IsComplete() bool {
-	return len(r.MissingShards)+len(r.UnconfirmedShards)+len(r.UndecidedKeys) == 0
+	return len(r.MissingShards)+len(r.UnconfirmedShards)+len(r.UndecidedKeys)+len(r.UnorderedKeys)+len(r.CopiedDirectories) == 0
 }
 
 // FindIDHorizon returns a time above that of every committed ID (S10). It is zero unless all shards are complete,
@@ -54,7 +57,7 @@ func (s *Source) FindIDHorizon(ctx context.Context) (time.Time, error) {
 // VisitItems passes each item of the selected shards to consume. It applies a tentative write
 // only if a status record shows it as committed, or its attempt is assumed.
 func (s *Source) VisitItems(ctx context.Context, consume func(*record.Item) error) (Report, error) {
-	report := Report{Shards: []int{}, UndecidedKeys: map[string][]string{}}
+	report := Report{Shards: []int{}, UndecidedKeys: map[string][]string{}, UnorderedKeys: map[string][]string{}}
 	for _, shard := range s.selectedShards {
 		r := s.shards[shard]
 		switch {
@@ -64,7 +67,7 @@ func (s *Source) VisitItems(ctx context.Context, consume func(*record.Item) erro
 		case !r.isComplete:
 			report.UnconfirmedShards = append(report.UnconfirmedShards, shard)
 		}
-		report.Shards = append(report.Shards, shard)
+		report.Shards, r.isUsed = append(report.Shards, shard), true
 		err := r.visitRange(ctx, record.DataKeyPrefix, record.DataKeyEnd, func(entry kv.Entry) error {
 			key := entry.Key[len(record.DataKeyPrefix):]
 			state, err := s.resolveItem(r, key, entry.Value, &report)
@@ -79,22 +82,17 @@ func (s *Source) VisitItems(ctx context.Context, consume func(*record.Item) erro
 			return report, fmt.Errorf("export shard %d of %s: %w", shard, r.path, err)
 		}
 	}
+	report.CopiedDirectories = s.listRequiredCopies()
 	return report, report.removeAssumedAttempts(s.assumedAttempts)
 }
 
-func (r *Report) removeAssumedAttempts(names []string) error {
-	isAssumed := map[string]bool{}
-	for _, name := range names {
-		id, _, _ := strings.Cut(name, "/")
-		if isAssumed[id] {
-			return fmt.Errorf("--assume-committed names transaction %s twice, but at most one attempt commits", id)
-		} else if r.UndecidedKeys[name] == nil {
-			return fmt.Errorf("--assume-committed names %q, which is not the ID/NONCE of an undecided attempt", name)
+func (s *Source) listRequiredCopies() (paths []string) {
+	for _, r := range s.shards {
+		if r != nil && r.isUsed {
+			paths = append(paths, r.requiredCopies...)
 		}
-		isAssumed[id] = true
-		delete(r.UndecidedKeys, name)
 	}
-	return nil
+	return slices.Compact(slices.Sorted(slices.Values(paths)))
 }
 
 func formatAttempt(attempt record.Attempt) string {
@@ -107,32 +105,32 @@ func (s *Source) resolveItem(r *shardReader, key string, encoded []byte, report 
 	if err := record.Decode(encoded, &data); err != nil {
 		return nil, err
 	}
-	var writes []item.Write
+	var writes []*boundedWrite
 	for _, version := range data.Versions {
-		write, isDecided, err := item.NewWrite(version.Operations), false, error(nil)
-		if write.CommitTs, isDecided, err = s.findOutcome(r, key, version); err != nil {
-			return nil, err
-		}
-		if !isDecided {
+		write := &boundedWrite{Write: item.NewWrite(version.Operations)}
+		commitTs, isDecided, err := s.findOutcome(r, key, version)
+		if write.CommitTs, write.maxCommitTs = commitTs, commitTs; err == nil && !isDecided {
 			name := formatAttempt(version.Attempt.Decode())
 			report.UndecidedKeys[name] = append(report.UndecidedKeys[name], key)
-			if slices.Contains(s.assumedAttempts, name) {
-				write.CommitTs = version.PrepareTs
-			}
+			err = s.assumeVersion(name, version, write)
+		}
+		if err != nil {
+			return nil, err
 		}
 		if write.CommitTs != 0 {
 			writes = append(writes, write)
 		}
 	}
+	report.addUnorderedKey(key, writes)
 	state, err := r.readBase(key, &data)
 	if err != nil {
 		return nil, err
 	}
 	base := item.NewBase(state, data.BaseTs, 0)
 	//mutation:offline.order skip
-	slices.SortStableFunc(writes, func(a, b item.Write) int { return cmp.Compare(a.CommitTs, b.CommitTs) })
-	for index := range writes {
-		base.Fold(&writes[index], 0)
+	slices.SortStableFunc(writes, func(a, b *boundedWrite) int { return cmp.Compare(a.CommitTs, b.CommitTs) })
+	for _, write := range writes {
+		base.Fold(&write.Write, 0)
 	}
 	return base.GetItem(), nil
 }
@@ -148,6 +146,7 @@ func (s *Source) findOutcome(r *shardReader, key string, version *record.Version
 	if statusShard == nil {
 		return 0, false, nil
 	}
+	statusShard.isUsed = true
 	var status record.Status
 	exists, err := statusShard.readRecord(record.GetStatusKey(attempt.ID), &status)
 	switch {

@@ -104,7 +104,11 @@ func TestAssumedAttemptAppliesOnlyIfItIsUndecided(t *testing.T) {
 	var value string
 	exportAssumed := func(statusShard *shardReader, names ...string) (Report, error) {
 		shards := []*shardReader{newCardShard(t, nil, newPutVersion("after", 0), retry), statusShard}
-		source := &Source{shards: shards, selectedShards: []int{0}, assumedAttempts: names}
+		attempts, err := parseAssumedAttempts(names)
+		if err != nil {
+			return Report{}, err
+		}
+		source := &Source{shards: shards, selectedShards: []int{0}, assumedAttempts: attempts}
 		return source.VisitItems(t.Context(), func(item *record.Item) error {
 			value = string(item.Value)
 			return nil
@@ -119,6 +123,43 @@ func TestAssumedAttemptAppliesOnlyIfItIsUndecided(t *testing.T) {
 	require.ErrorContains(t, err, "at most one attempt commits")
 	_, err = exportAssumed(newTestShard(t, true, nil), name)
 	require.ErrorContains(t, err, "not the ID/NONCE of an undecided attempt")
+}
+
+func TestAssumedAttemptIsOrderedByItsVersionOrReported(t *testing.T) {
+	name, put := formatAttempt(testAttempt), newPutVersion("", 0).Operations
+	addition := []*record.Operation{{Kind: record.Operation_ADD_COUNTER, Name: "n", Delta: 1}}
+	field := []*record.Operation{{Kind: record.Operation_SET_FIELD, Name: "m"}}
+	for _, test := range []struct {
+		assumed, other    []*record.Operation
+		otherTs           uint64
+		version, expected string
+		isOrdered         bool
+	}{
+		{nil, nil, 20, "@000000000000001e", "assumed", true},
+		{nil, nil, 20, "@000000000000000f", "other", true},
+		{nil, nil, 5, "", "assumed", true},
+		{nil, nil, 20, "", "other", false},
+		{addition, put, 20, "", "", false},
+		{field, field, 20, "", "before", false},
+		{addition, addition, 20, "", "before", true},
+		{addition, field, 20, "", "before", true},
+	} {
+		assumed, other := newPutVersion("assumed", 0), newPutVersion("other", test.otherTs)
+		if test.assumed != nil {
+			assumed.Operations, other.Operations = test.assumed, test.other
+		}
+		attempts, err := parseAssumedAttempts([]string{name + test.version})
+		require.NoError(t, err)
+		source := &Source{shards: []*shardReader{newCardShard(t, nil, assumed, other), nil}, selectedShards: []int{0}, assumedAttempts: attempts}
+		report, err := source.VisitItems(t.Context(), func(item *record.Item) error {
+			require.Equal(t, test.expected, string(item.Value), "%v", test)
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, test.isOrdered, report.IsComplete(), "%v", test)
+	}
+	_, err := parseAssumedAttempts([]string{name + "@30"})
+	require.ErrorContains(t, err, "does not end in a version")
 }
 
 func TestVersionsApplyInCommitOrder(t *testing.T) {

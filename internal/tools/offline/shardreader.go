@@ -19,6 +19,10 @@ type shardReader struct {
 	// isComplete means that the shard has every write that its history has committed.
 	isComplete  bool
 	shardRecord record.Shard
+	// requiredCopies are the copied directories with the shard, unless the others suffice for isComplete.
+	requiredCopies []string
+	// isUsed is set once the export depends on the shard.
+	isUsed bool
 }
 
 func newShardReader(path string, scan func(kv.ScanRequest) (kv.ScanResult, error), isComplete bool) (*shardReader, error) {

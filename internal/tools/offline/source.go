@@ -14,6 +14,7 @@ import (
 
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/storage"
 )
 
@@ -23,9 +24,11 @@ type Source struct {
 	shards []*shardReader
 	// selectedShards lists the shards to export, in ascending order.
 	selectedShards  []int
-	assumedAttempts []string
-	directories     []*storage.OfflineDirectory
-	scratchPath     string
+	assumedAttempts map[string]hlc.Timestamp
+	// copiedPaths lists the directories whose files are copies.
+	copiedPaths []string
+	directories []*storage.OfflineDirectory
+	scratchPath string
 }
 
 // Options selects the data of a Source.
@@ -34,7 +37,7 @@ type Options struct {
 	Paths []string
 	// Shards selects all shards if it is empty.
 	Shards []int
-	// AssumedAttempts names the attempts of Report.UndecidedKeys to apply as if they had committed.
+	// AssumedAttempts names the attempts of Report.UndecidedKeys to apply as if they had committed, each as ID/NONCE[@VERSION].
 	AssumedAttempts []string
 	// ConfigPath names a cluster.yaml. It is read only if no directory has a placement table, as in the first release.
 	ConfigPath string
@@ -42,11 +45,15 @@ type Options struct {
 
 // Open opens the data directories. It needs temporary space for their logs.
 func Open(ctx context.Context, options Options) (*Source, error) {
+	assumedAttempts, err := parseAssumedAttempts(options.AssumedAttempts)
+	if err != nil {
+		return nil, err
+	}
 	scratchPath, err := os.MkdirTemp("", "jubilee-export-")
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{scratchPath: scratchPath, assumedAttempts: options.AssumedAttempts}
+	s := &Source{scratchPath: scratchPath, assumedAttempts: assumedAttempts}
 	s.selectedShards = slices.Compact(slices.Sorted(slices.Values(options.Shards)))
 	if err := s.openShards(ctx, options); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -63,6 +70,9 @@ func (s *Source) openShards(ctx context.Context, options Options) error {
 		}
 		if s.directories = append(s.directories, directory); directory.ClusterID != s.directories[0].ClusterID {
 			return fmt.Errorf("%s and %s belong to different clusters", options.Paths[0], path)
+		}
+		if storage.IsCopiedDirectory(path) {
+			s.copiedPaths = append(s.copiedPaths, path)
 		}
 		for _, replica := range directory.Replicas {
 			replicasByShard[replica.Shard] = append(replicasByShard[replica.Shard], replica)
@@ -121,8 +131,27 @@ func (s *Source) openShard(ctx context.Context, shard int, replicas []*storage.O
 	if err != nil {
 		return fmt.Errorf("replay the log of %s: %w", selected.Path, err)
 	}
-	s.shards[shard], err = newShardReader(selected.Path, scan, isComplete)
+	if s.shards[shard], err = newShardReader(selected.Path, scan, isComplete); err == nil && isComplete {
+		s.shards[shard].requiredCopies = s.findRequiredCopies(replicas)
+	}
 	return err
+}
+
+func (s *Source) findRequiredCopies(replicas []*storage.OfflineReplica) (paths []string) {
+	var originals []*storage.OfflineReplica
+	for _, replica := range replicas {
+		if slices.Contains(s.copiedPaths, replica.Path) {
+			paths = append(paths, replica.Path)
+		} else {
+			originals = append(originals, replica)
+		}
+	}
+	if len(originals) > 0 {
+		if _, isComplete := storage.SelectOfflineReplica(originals); isComplete {
+			return nil
+		}
+	}
+	return paths
 }
 
 // Close releases the directories, and deletes the temporary files.

@@ -8,6 +8,7 @@ var offlineMutations = []mutation{
 	{name: "offline.collected", detector: "TestTentativeWriteFollowsItsStatusRecord", testPackage: offlinePackage},
 	{name: "offline.delayedCAS", detector: "TestVersionBelowResolvedTsAppliesOnlyIfItIsListed", testPackage: offlinePackage},
 	{name: "offline.order", detector: "TestVersionsApplyInCommitOrder", testPackage: offlinePackage},
+	{name: "offline.assumedOrder", detector: "TestAssumedAttemptIsOrderedByItsVersionOrReported", testPackage: offlinePackage},
 	{name: "offline.idHorizon", detector: "TestIDHorizonRequiresAllShardsToBeComplete", testPackage: offlinePackage},
 	{name: "offline.lostData", detector: "TestOfflineSelectionIsCompleteOnlyWithAnIntactVoterOfEveryQuorum", testPackage: storagePackage},
 	{name: "offline.formerVoter", detector: "TestOfflineSelectionIsCompleteOnlyWithAnIntactVoterOfEveryQuorum", testPackage: storagePackage},

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee"
+)
+
+func TestDamageOfTheLatestPointStartsANewBase(t *testing.T) {
+	truncateFile := func(path string) error { return os.Truncate(path, 30) }
+	logPath := getIntervalDirectory(3) + logName{ShardRange: ShardRange{1, 2}}.formatName()
+	for name, test := range map[string]struct {
+		name       string
+		damageFile func(string) error
+	}{
+		"deleted shard file":   {getBaseName(2, "/shard-0001.items"), os.Remove},
+		"truncated shard file": {getBaseName(2, "/shard-0001.items"), truncateFile},
+		"deleted mark":         {getMarkName(2), os.Remove},
+		"deleted log":          {logPath, os.Remove},
+		"truncated log":        {logPath, truncateFile},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRig(t, func(t *testing.T, r *continuousRig) {
+				r.importLines(generateLines(20))
+				s := r.startSteps()
+				s.copyBase()
+				s.addInterval()
+				s.addInterval()
+				path := filepath.Join(s.path, test.name)
+				content, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.NoError(t, test.damageFile(path))
+				s.addInterval()
+				require.Len(t, s.listPoints(), 3)
+				require.GreaterOrEqual(t, s.leader.GetPointAge(), MaxPointAge)
+
+				require.NoError(t, os.WriteFile(path, content, 0o600)) // The decision must not depend on a further check.
+				s.addInterval()
+				s.copyBase()
+				s.requirePoints("2/2", "3/2", "4/2", "6/6")
+				require.Less(t, s.leader.GetPointAge(), MaxPointAge)
+			})
+		})
+	}
+}
+
+func TestChecksReachEveryObject(t *testing.T) {
+	t.Parallel()
+	const count = 3*checkedObjectCount - 1
+	next, isSelected := 0, map[int]bool{}
+	for range 3 {
+		for _, index := range selectIndexes(&next, count) {
+			require.Less(t, index, count)
+			isSelected[index] = true
+		}
+	}
+	require.Len(t, isSelected, count)
+}
+
+func TestBackupOutlastsTheDeletionOfItsManifest(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		r.importLines(generateLines(20))
+		stop, path := r.startProcess(r.getAllShards()), filepath.Join(r.path, continuousManifestName)
+		r.waitForPoint()
+		require.NoError(t, os.Remove(path))
+		asOf := r.waitForPoint()
+		require.FileExists(t, path)
+
+		stop()
+		require.NoError(t, os.Remove(path))
+		r.requirePoint(asOf, generateLines(20))
+		r.startProcess(r.getAllShards())
+		r.requirePoint(r.waitForPoint(), generateLines(20))
+		require.FileExists(t, path)
+	})
+}
+
+func TestBackupWaitsWhileItsVolumeIsUnmounted(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		volume := filepath.Join(t.TempDir(), "volume")
+		r.startProcess(ShardRange{0, 0})
+		r.startProcess(ShardRange{1, 2})
+		for phase := range 5 {
+			r.waitForPoint()
+			time.Sleep(time.Duration(phase)*70*time.Millisecond + time.Microsecond)
+			require.NoError(t, os.Rename(r.path, volume))
+			require.NoError(t, os.Mkdir(r.path, 0o700))
+			r.commitWrites(jubilee.AddCounter("key", "n", 1))
+			time.Sleep(3 * time.Second)
+			require.Empty(t, listFiles(t, r.path))
+			require.NoError(t, syscall.Rename(volume, r.path))
+		}
+		r.requirePoint(r.waitForPoint(), r.exportLines())
+		points := r.listPoints()
+		require.Equal(t, points[0].baseNumber, points[len(points)-1].baseNumber)
+	})
+}
+
+func TestBackupEndsWhenItsLocationHoldsAnotherBackup(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		first, err := r.openProcess(t.Context(), r.getAllShards())
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(r.path))
+		_, err = r.openProcess(t.Context(), r.getAllShards())
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.ErrorIs(t, first.Run(ctx), errBackupReplaced)
+		require.Len(t, listFiles(t, r.path), 1)
+	})
+}
