@@ -94,7 +94,9 @@ type mark struct {
 	AdvanceTime time.Time `json:"advance_time"`
 	// HistoryIDs has that of each shard before the barrier.
 	HistoryIDs []uint64 `json:"history_ids"`
-	number     int
+	// Positions has that of each shard after the barrier. Release 0.5.0 stored none.
+	Positions []shardPosition `json:"positions,omitempty"`
+	number    int
 }
 
 // createMark stores m in JSON as the first block, which idBlocks follow.

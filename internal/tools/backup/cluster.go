@@ -138,16 +138,19 @@ func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard 
 	return nil, c.explainTimeout(shard, timeout, failure)
 }
 
+func (c *Cluster) getUnmarkedRouter() router.Router {
+	if marked, isMarked := c.router.(*markedRouter); isMarked {
+		return marked.Router
+	}
+	return c.router
+}
+
 func (c *Cluster) explainTimeout(shard int, timeout time.Duration, lastFailure *message.Failure) error {
 	err := fmt.Errorf("shard %d gave no result within %s", shard, timeout)
 	if lastFailure.GetKey() != "" {
 		return fmt.Errorf("%w: key %q waits for shard %d", err, lastFailure.Key, lastFailure.BlockingShard)
 	}
-	unmarked := c.router
-	if marked, isMarked := unmarked.(*markedRouter); isMarked {
-		unmarked = marked.Router
-	}
-	if client, isClient := unmarked.(*router.Client); isClient {
+	if client, isClient := c.getUnmarkedRouter().(*router.Client); isClient {
 		return errors.Join(err, client.GetConnectionError(shard))
 	}
 	return err

@@ -45,7 +45,7 @@ type ContinuousOptions struct {
 	Retention time.Duration
 }
 
-// ContinuousBackup is one process of a continuous backup (rules B1 to B9 of docs/internals/protocol/continuous-backup.md).
+// ContinuousBackup is one process of a continuous backup (rules B1 to B10 of docs/internals/protocol/continuous-backup.md).
 // Its tasks communicate only through the store, so any process may stop or run twice at any time.
 type ContinuousBackup struct {
 	*archive

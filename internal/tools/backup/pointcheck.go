@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// baseDamageSuffix ends the name of an empty object that keeps later points from using a base.
-	baseDamageSuffix = ".damaged"
+	// baseClosedSuffix ends the name of an empty object that keeps later points from using a base.
+	baseClosedSuffix = ".closed"
 	// checkedObjectCount is the number of intervals, and of shard files, that one check of a point opens.
 	checkedObjectCount = 16
 )
@@ -89,15 +89,25 @@ func (p *publisher) storeManifestCopy(ctx context.Context) error {
 	return ignoreExisting(createJSONObject(ctx, p.store, name, p.continuousManifest))
 }
 
-// discardBase makes the next point wait for a new base.
+// discardBase closes a base whose points cannot all be restored.
 func (p *publisher) discardBase(ctx context.Context, number int, damage error) error {
-	if err := createEmptyObject(ctx, p.store, getBaseName(number, baseDamageSuffix)); err != nil {
-		return err
-	}
 	p.options.Logger.Error("a file of the backup is missing or damaged, so the latest restore points cannot be restored; the next one needs a new base",
 		"base", number, "error", damage)
+	return p.closeBase(ctx, number)
+}
+
+// closeBase makes the next point wait for a new base, also after a restart.
+func (p *publisher) closeBase(ctx context.Context, number int) error {
 	p.clearBase()
-	return nil
+	return createEmptyObject(ctx, p.store, getBaseName(number, baseClosedSuffix))
+}
+
+func (a *archive) isBaseClosed(ctx context.Context, number int) (bool, error) {
+	_, err := a.store.GetSize(ctx, getBaseName(number, baseClosedSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // clearBase also raises the reported age of the latest point above that of a healthy backup.
@@ -106,14 +116,13 @@ func (p *publisher) clearBase() {
 	p.latestPointTimeMs.Store(min(p.latestPointTimeMs.Load(), time.Now().Add(-MaxPointAge).UnixMilli()))
 }
 
-// loadBase sets p.base, unless that base is damaged.
+// loadBase sets p.base, unless that base is closed.
 func (p *publisher) loadBase(ctx context.Context, number int) error {
-	switch _, err := p.store.GetSize(ctx, getBaseName(number, baseDamageSuffix)); {
-	case err == nil:
+	if isClosed, err := p.isBaseClosed(ctx, number); err != nil {
+		return err
+	} else if isClosed {
 		p.clearBase()
 		return nil
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
 	}
 	base, err := p.readMark(ctx, number, nil)
 	if p.base = base; errors.Is(err, ErrInvalidInput) {

@@ -84,6 +84,9 @@ func (p *publisher) loadState(ctx context.Context) error {
 			return err
 		}
 	}
+	if isClosed, err := p.isBaseClosed(ctx, number); err != nil || isClosed {
+		return err
+	}
 	p.nextBase, err = p.readMark(ctx, number, nil)
 	return err
 }
@@ -100,6 +103,9 @@ func (p *publisher) publishPoints(ctx context.Context) error {
 		//mutation:B6.gap false
 		if covered.hasGap() {
 			p.base = nil
+		}
+		if err := p.verifyInterval(ctx, number); err != nil {
+			return err
 		}
 		if err := p.examineNextBase(ctx, number); err != nil {
 			return err
@@ -183,8 +189,7 @@ func (p *publisher) publishPoint(ctx context.Context, number int) error {
 func (p *publisher) addMark(ctx context.Context) error {
 	probes := make([]*message.Message, p.ShardCount)
 	err := visitShards(ctx, listShards(0, p.ShardCount), p.ShardCount, func(ctx context.Context, shard int) (err error) {
-		probe := &message.Message{Body: &message.Message_Snapshot{Snapshot: &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE}}}
-		probes[shard], err = p.cluster.sendRequest(ctx, p.options.Timeout, shard, probe)
+		probes[shard], err = p.cluster.sendRequest(ctx, p.options.Timeout, shard, newProbe())
 		return err
 	})
 	if err != nil {
@@ -253,7 +258,7 @@ func (p *publisher) createBarrier(ctx context.Context, m *mark, isBase bool) (er
 		return err
 	}
 	p.barrierCount, p.barrierTime = p.barrierCount+1, time.Now()
-	m.Snapshot, m.AdvanceTime = reader.snapshot, reader.advanceTime
+	m.Snapshot, m.AdvanceTime, m.Positions = reader.snapshot, reader.advanceTime, p.cluster.getPositions()
 	m.FormatVersion = ContinuousFormatVersion
 	idBlocks, err := reader.collectIDs(ctx)
 	if err != nil || !isBase {

@@ -42,7 +42,7 @@ func TestTimeAfterAMarkWithoutAPointIsRefused(t *testing.T) {
 	runWithRig(t, func(t *testing.T, r *continuousRig) {
 		s := r.startSteps()
 		s.copyBase()
-		require.NoError(t, createEmptyObject(t.Context(), s.leader.store, getBaseName(2, baseDamageSuffix)))
+		require.NoError(t, createEmptyObject(t.Context(), s.leader.store, getBaseName(2, baseClosedSuffix)))
 		s.addInterval()
 		s.addInterval()
 		s.copyBase()

@@ -94,7 +94,7 @@ func (a *archive) countExpiredPoints(ctx context.Context, points []point, retent
 
 // deleteUnusedBases deletes the bases below firstNeeded, and the shard files of abandoned ones.
 func (a *archive) deleteUnusedBases(ctx context.Context, firstNeeded int) error {
-	for _, suffix := range []string{baseStartSuffix, "/", baseOutcomeSuffix, baseDamageSuffix} {
+	for _, suffix := range []string{baseStartSuffix, "/", baseOutcomeSuffix, baseClosedSuffix} {
 		numbers, err := a.listNumbers(ctx, basesDirectory, suffix)
 		if err != nil {
 			return err

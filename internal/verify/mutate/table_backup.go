@@ -35,5 +35,9 @@ var continuousBackupMutations = []mutation{
 	{name: "B8.lateHold", detector: "TestHoldDuringTheRetentionKeepsItsPointUntilItExpires", testPackage: backupPackage},
 	{name: "B9.checkPoint", detector: "TestDamageOfTheLatestPointStartsANewBase", testPackage: backupPackage},
 	{name: "B9.otherBackup", detector: "TestBackupEndsWhenItsLocationHoldsAnotherBackup", testPackage: backupPackage},
+	{name: "B10.history", detector: "TestLossBeforeThePublicationOfAPointIsAGap", testPackage: backupPackage},
+	{name: "B10.position", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
+	{name: "B10.previousMark", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
+	{name: "B10.currentMark", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
 	{name: "import.truncatedExport", detector: "TestExportThatEndsBetweenTwoLinesIsRefused", testPackage: backupPackage},
 }

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"jubilee.example/jubilee/internal/base/continuity"
+	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+// staleReplyTimeout is how long a shard must contradict a mark, since a leader that is being replaced may have answered.
+const staleReplyTimeout = 5 * time.Second
+
+// positionTracker is the part of a router.Client that detects a return to old disks. A router without stored shards lacks it.
+type positionTracker interface {
+	GetEvidence(shard int) continuity.Evidence
+	VerifyPosition(continuity.Evidence) error
+}
+
+// shardPosition is the stored form of a continuity.Position.
+type shardPosition struct {
+	Generation  uint64 `json:"generation"`
+	Term        uint64 `json:"term"`
+	LeaderID    uint32 `json:"leader_id"`
+	CommitIndex uint64 `json:"commit_index"`
+}
+
+// getPositions returns the latest position in the replies of each shard, or nil.
+func (c *Cluster) getPositions() (positions []shardPosition) {
+	tracker, isTracker := c.getUnmarkedRouter().(positionTracker)
+	for shard := 0; isTracker && shard < c.shardCount; shard++ {
+		latest := tracker.GetEvidence(shard)
+		positions = append(positions, shardPosition{latest.Generation, latest.Term, latest.LeaderID, latest.CommitIndex})
+	}
+	return positions
+}
+
+// checkContinuity returns an error that matches errGap unless every shard now continues its state at each of marks (B10).
+func (c *Cluster) checkContinuity(ctx context.Context, timeout time.Duration, marks ...*mark) error {
+	return visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) error {
+		var deadline time.Time
+		for {
+			reply, err := c.sendRequest(ctx, timeout, shard, newProbe())
+			if err != nil {
+				return err
+			}
+			if deadline.IsZero() {
+				deadline = time.Now().Add(staleReplyTimeout)
+			}
+			for _, m := range marks {
+				//mutation:B10.history false
+				if reply.HistoryId != m.HistoryIDs[shard] {
+					return fmt.Errorf("%w: an operator has accepted a loss of writes on shard %d", errGap, shard)
+				}
+				err = errors.Join(err, c.verifyPosition(m, shard))
+			}
+			if err == nil {
+				return nil
+			} else if time.Now().After(deadline) && !errors.Is(err, router.ErrLookupPending) {
+				return fmt.Errorf("%w: %w", errRolledBack, err)
+			}
+			if err := wait.ForDuration(ctx, 4*retryDelay); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// verifyPosition accepts a mark of release 0.5.0, which has no positions.
+func (c *Cluster) verifyPosition(m *mark, shard int) error {
+	tracker, isTracker := c.getUnmarkedRouter().(positionTracker)
+	//mutation:B10.position true 1 of 2
+	if !isTracker || shard >= len(m.Positions) {
+		return nil
+	}
+	stored := m.Positions[shard]
+	return tracker.VerifyPosition(continuity.Evidence{Shard: uint32(shard), Position: continuity.Position{
+		HistoryID: m.HistoryIDs[shard], Generation: stored.Generation, Term: stored.Term, LeaderID: stored.LeaderID, CommitIndex: stored.CommitIndex,
+	}})
+}
+
+func newProbe() *message.Message {
+	return &message.Message{Body: &message.Message_Snapshot{Snapshot: &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE}}}
+}
+
+// verifyInterval discards p.base unless the logs of interval number, which all exist, are of one history with both of its marks.
+func (p *publisher) verifyInterval(ctx context.Context, number int) error {
+	if p.base == nil {
+		return nil
+	}
+	previous, previousErr := p.readMark(ctx, number-1, nil)
+	current, err := p.readMark(ctx, number, nil)
+	if err = errors.Join(previousErr, err); errors.Is(err, ErrInvalidInput) {
+		return p.discardBase(ctx, p.base.number, err)
+	} else if err == nil {
+		//mutation:B10.previousMark before previous = current
+		//mutation:B10.currentMark before current = previous
+		err = p.cluster.checkContinuity(ctx, p.options.Timeout, previous, current)
+	}
+	if errors.Is(err, errGap) {
+		p.options.Logger.Warn("the next restore point needs a new base", "interval", number, "error", err)
+		return p.closeBase(ctx, p.base.number)
+	}
+	return err
+}
