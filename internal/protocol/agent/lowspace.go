@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -19,6 +20,8 @@ const (
 	maxRefusalGap = 20 * time.Second
 	// stalledWriteRetries is the time, in units of RetryInterval, after which a failing write is stalled.
 	stalledWriteRetries = 5
+	// minSerializedWriteBytes is the size from which the delayed writes of one key start one at a time.
+	minSerializedWriteBytes = 4 << 10
 )
 
 // lowSpaceState lets the agent free space in a store that takes only deletions and the shard record (S6), and bounds the
@@ -94,6 +97,31 @@ func (q *storeQueue) waitForStalledWrites(t *task) bool {
 	}
 	q.wakeTaskAt(t, q.now+q.config.RetryInterval)
 	return false
+}
+
+// waitForStore implements O8. A Prepare with only conditions stores nothing.
+func (r *prepareRequest) waitForStore() bool {
+	a := r.agent
+	hasWrite := func(key *message.KeyPrepare) bool { return len(key.Operations) > 0 }
+	if r.body.Begin == nil && !slices.ContainsFunc(r.body.Keys, hasWrite) {
+		return true
+	}
+	if !a.waitForStalledWrites(&r.task) {
+		r.hasWaitedForStore = true
+		return false
+	}
+	// Each CAS repeats all undecided versions of its key. If the waiting Prepares started together, they would need more
+	// space than the same load otherwise does, and could keep the store full.
+	isBusy := func(key *message.KeyPrepare) bool {
+		k := a.findKey(key.Key)
+		return k != nil && k.pinCount+len(k.undecided) > 0 && key.SizeVT() >= minSerializedWriteBytes
+	}
+	//mutation:O8.serialized false
+	if r.hasWaitedForStore && slices.ContainsFunc(r.body.Keys, isBusy) {
+		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
+		return false
+	}
+	return true
 }
 
 // assessSpace runs in each CollectInterval. isRefusing reports that a write was refused in it, and isFull that the store

@@ -193,3 +193,17 @@ func TestFullStoreKeepsTheLastMinuteOfAFeedOnlyIfACursorNeedsIt(t *testing.T) {
 		require.Equal(t, expectedCount, h.countSegments(), "hasConsumer %v", hasConsumer)
 	}
 }
+
+func TestDelayedLargeWritesOfOneKeyStartOneAtATime(t *testing.T) {
+	h, isFull := newHarness(nil), true
+	h.agent.config.IsStoreFull = func() bool { return isFull }
+	for _, sender := range []transaction{t1, t2} {
+		sender.sendPrepare(&record.Operation{Kind: record.Operation_PUT, Value: make([]byte, minSerializedWriteBytes)}).run(h)
+	}
+	isFull = false
+	h.advanceTime(300 * time.Millisecond)
+	require.Equal(t, []transaction{t1}, h.listReceivers("prepared"))
+	t1.sendCommit().run(h)
+	h.advanceTime(200 * time.Millisecond)
+	require.Equal(t, []transaction{t1, t2}, h.listReceivers("prepared"))
+}

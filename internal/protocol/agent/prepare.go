@@ -33,6 +33,8 @@ type prepareRequest struct {
 	sequence uint64
 	// isCheckedByWrite reports that the ownership check of a CAS covers the request.
 	isCheckedByWrite bool
+	// hasWaitedForStore belongs to O8.
+	hasWaitedForStore bool
 	// originTs is that of the reply (V4), and executedTs the clock when the Prepare executed (V5).
 	originTs   hlc.Timestamp
 	executedTs hlc.Timestamp
@@ -116,12 +118,6 @@ func (r *prepareRequest) makeProgress() {
 	if r.phase == prepareConfirming {
 		r.confirmReply()
 	}
-}
-
-// waitForStore implements O8. A Prepare with only conditions stores nothing.
-func (r *prepareRequest) waitForStore() bool {
-	hasWrite := func(key *message.KeyPrepare) bool { return len(key.Operations) > 0 }
-	return r.body.Begin == nil && !slices.ContainsFunc(r.body.Keys, hasWrite) || r.agent.waitForStalledWrites(&r.task)
 }
 
 func (r *prepareRequest) pinKeys() bool {

@@ -35,6 +35,7 @@ var snapshotMutations = []mutation{
 	{name: "O8.executedBatch", detector: "TestRefusedIncrementDoesNotDenyAnExecutedBatch", testPackage: "./internal/cluster/lease"},
 	{name: "O8.fullStore", detector: "TestPrepareWaitsWhileTheStoreReportsThatItIsFull", testPackage: agentPackage},
 	{name: "B1.refusedBase", detector: "TestRestorePointsContinueWhileExportsHaveAllPins", testPackage: backupPackage},
+	{name: "O8.serialized", detector: "TestDelayedLargeWritesOfOneKeyStartOneAtATime", testPackage: agentPackage},
 	{name: "S6.yield", detector: "TestPinYieldsToPutOnKeyWhoseStatusShardIsCutOff"},
 	{name: "S6.keepPinned", detector: "snapshots"},
 	{name: "S6.lateWrites", detector: "snapshots"},
