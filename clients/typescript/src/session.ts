@@ -147,6 +147,13 @@ export class Session {
    * If the closure throws, nothing is written, and the call throws that error. The session's unknown commits are settled first.
    */
   async runTransaction<Result>(closure: (transaction: Transaction) => Result | Promise<Result>, options: CallOptions = {}): Promise<TransactionResult<Result>> {
+    return this.#unknownCommits.collectReportedAborts((abortedCommits) => this.#repeatClosure(closure, options, abortedCommits));
+  }
+
+  /** `abortedCommits` grows while the closure runs. Its writes may rely on them, although another call has reported them. */
+  async #repeatClosure<Result>(
+    closure: (transaction: Transaction) => Result | Promise<Result>, options: CallOptions, abortedCommits: readonly UnknownCommit[],
+  ): Promise<TransactionResult<Result>> {
     const context = await this.#runCommitCall("", true, async (call) => {
       const newContext = this.#pool.newContext(options);
       await this.#settlePredecessors(call, [], newContext);
@@ -165,7 +172,7 @@ export class Session {
       if (run.writes.length === 0) return { ...outcome, commit: undefined };
       const request = { conditions: run.getConditions(), writes: run.writes };
       try {
-        return { ...outcome, commit: await this.#runCommitCall(reservedId, true, (call) => this.#commitRequest(call, request, context)) };
+        return { ...outcome, commit: await this.#runCommitCall(reservedId, true, (call) => this.#commitRequest(call, request, context), abortedCommits) };
       } catch (error) {
         if (!isCommitConflict(error)) throw error;
       }
@@ -181,9 +188,11 @@ export class Session {
   }
 
   /** Gives each `JubileeError` of `operation` the class of its outcome. */
-  async #runCommitCall<T>(transactionId: string, isGenerated: boolean, operation: (call: CommitCall) => Promise<T>): Promise<T> {
+  async #runCommitCall<T>(
+    transactionId: string, isGenerated: boolean, operation: (call: CommitCall) => Promise<T>, abortedCommits: readonly UnknownCommit[] = [],
+  ): Promise<T> {
     const call: CommitCall = {
-      transactionId, isGenerated, predecessors: this.#unknownCommits.listPredecessors(transactionId),
+      transactionId, isGenerated, predecessors: [...abortedCommits, ...this.#unknownCommits.listPredecessors(transactionId)],
       isAttempted: false, mayBeCommitted: false, isAborted: false,
     };
     try {
@@ -257,7 +266,8 @@ export class Session {
   #classifyFailure(error: JubileeError, call: CommitCall): JubileeError {
     const { transactionId } = call;
     if (call.isAborted || finalCodes.includes(error.code)) {
-      this.#unknownCommits.removeId(transactionId);
+      if (error.code === "already_exists") this.#unknownCommits.removeId(transactionId);
+      else this.#unknownCommits.reportAbort(transactionId);
       return new NotCommittedError(transactionId, this.#addRetainedAborts(transactionId, error));
     }
     if (call.mayBeCommitted || error.code === "out_of_range" || (call.isAttempted && !refusalCodes.includes(error.code))) this.#unknownCommits.addId(transactionId, call.predecessors);
@@ -290,7 +300,7 @@ export class Session {
     const index = afterTransactionIds.findIndex((id) => abortedIds.includes(id.toLowerCase()));
     const afterTransactionId = afterTransactionIds[index]?.toLowerCase();
     const reportedIds = afterTransactionId === undefined ? abortedIds : [afterTransactionId];
-    for (const id of reportedIds) this.#unknownCommits.removeId(id);
+    for (const id of reportedIds) this.#unknownCommits.reportAbort(id);
     const message = `commit: each listed earlier transaction of the session, whose outcome was unknown, is aborted: ${reportedIds.join(", ")}`;
     if (afterTransactionId === undefined) throw new JubileeError("predecessor_aborted", message, { abortedTransactionIds: abortedIds });
     const otherIds = abortedIds.filter((id) => id !== afterTransactionId);
@@ -300,7 +310,8 @@ export class Session {
 
   async #queryOutcome(method: "settle" | "getOutcome", transactionId: string, context: CallContext): Promise<OutcomeResult> {
     const result = await this.#tokens.runRequest(context, (token, requestContext) => this.#fetchOutcome(method, transactionId, token, requestContext));
-    if (result.outcome === "committed" || result.outcome === "aborted") this.waiveUnknownCommit(transactionId);
+    if (result.outcome === "committed") this.waiveUnknownCommit(transactionId);
+    if (result.outcome === "aborted") this.#unknownCommits.reportAbort(transactionId.toLowerCase());
     return result;
   }
 

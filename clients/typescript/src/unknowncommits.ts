@@ -30,6 +30,8 @@ export class UnknownCommits {
   /** The aborted predecessors of removed commits, oldest first. They only extend the error of a retry. */
   readonly #retainedAborts = new Map<string, readonly string[]>();
   #retainedAbortCount = 0;
+  /** One list per call of `collectReportedAborts` in progress. */
+  readonly #reportedAbortLists = new Set<UnknownCommit[]>();
 
   /** `sendSettle` throws `out_of_range` for an ID that has expired or is from the future. */
   constructor(private readonly sendSettle: (transactionId: string, context: CallContext) => Promise<FinalOutcome>) {}
@@ -51,6 +53,22 @@ export class UnknownCommits {
     if (commit) this.#retainAborts(commit);
     if (commit) commit.predecessors = []; // Otherwise successive commits could form an unbounded chain.
     this.#commits.delete(transactionId);
+  }
+
+  /** Is `removeId` for a commit whose abort the result of a call states. */
+  reportAbort(transactionId: string): void {
+    const commit = this.#commits.get(transactionId);
+    if (commit === undefined) return;
+    commit.outcome = "aborted";
+    for (const list of this.#reportedAbortLists) list.push(commit);
+    this.removeId(transactionId);
+  }
+
+  /** Runs `operation` with a list that receives each commit whose abort is reported meanwhile. */
+  async collectReportedAborts<Result>(operation: (abortedCommits: readonly UnknownCommit[]) => Promise<Result>): Promise<Result> {
+    const list: UnknownCommit[] = [];
+    this.#reportedAbortLists.add(list);
+    return operation(list).finally(() => this.#reportedAbortLists.delete(list));
   }
 
   /** Returns the aborted predecessors that `transactionId` had when it was removed. */

@@ -109,3 +109,21 @@ test("the retry of an ID that another commit has settled names its aborted prede
   await assert.rejects(session.commit({ ...request, transactionId: postId }), { name: "NotCommittedError", code: "aborted", abortedTransactionIds: [removalId] });
   assert.deepEqual(session.getUnknownCommits(), []);
 });
+
+for (const reporter of ["commit", "settle"] as const) {
+  test(`a closure fails if a ${reporter} reports the abort of a predecessor while it runs`, async (t) => {
+    const transactionId = generateUuidV7();
+    const { url } = await startMockCoordinator(t, (call) => {
+      if (call.case === "settle") return newOutcome(Outcome.ABORTED);
+      return call.case === "commit" && call.value.transactionId === transactionId ? newError("unauthenticated") : { case: "commit", value: { version: "1" } };
+    });
+    const session = new Client({ urls: [url], apiToken: "token", timeoutMs: 60_000 }).newSession();
+    await assert.rejects(session.runTransaction(async (transaction) => {
+      await assert.rejects(session.commit({ ...request, transactionId }), OutcomeUnknownError);
+      if (reporter === "commit") await assert.rejects(session.commit(request), { code: "predecessor_aborted" });
+      else await session.settle(transactionId);
+      transaction.addWrites(...request.writes);
+    }), { name: "NotCommittedError", code: "predecessor_aborted", abortedTransactionIds: [transactionId] });
+    await session.runTransaction((transaction) => transaction.addWrites(...request.writes));
+  });
+}

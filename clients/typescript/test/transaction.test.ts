@@ -205,3 +205,17 @@ test("an aborted signal fails the next read, and the call", async () => {
     await transaction.getItem("other");
   }, { signal: controller.signal }), { name: "NotCommittedError", code: "canceled" });
 });
+
+test("a closure runs again if a counter bound fails for a limit that it has read before a change", { timeout: 120_000 }, async () => {
+  for (let index = 0; index < 20; index++) {
+    const [plan, team] = [`stale-plan/${index}`, `stale-team/${index}`];
+    await commitWrites(jubilee.putValue(plan, "5"), jubilee.addCounter(team, "seats", 2n));
+    const { result } = await client.newSession().runTransaction(async (transaction) => {
+      const limit = decodeNumber(await transaction.getItem(plan));
+      if (limit === 5) await commitWrites(jubilee.putValue(plan, "10"), jubilee.addCounter(team, "seats", 5n));
+      transaction.addWrites(jubilee.addCounterWithin(team, "seats", 1n, 0n, BigInt(limit)));
+      return limit;
+    });
+    assert.equal(result, 10);
+  }
+});

@@ -86,7 +86,7 @@ func (c *counterChanges) getStoredRange(name string, bounds CounterBounds) (lowe
 func (c *Commit) handleFailedCondition(failure *ConditionError) {
 	t := c.transaction
 	//mutation:C10.closureSnapshot true
-	if t == nil || !slices.ContainsFunc(t.snapshot.lookups, func(s lookup) bool { return s.isExposed }) {
+	if t == nil || !t.snapshot.hasExposedLookup() {
 		c.shouldAbortID = true
 		c.failFirstRound(failure)
 		return

@@ -29,8 +29,10 @@ func (w *Writer) assertInvariants() {
 		assertTrue(liveCount == t.liveCount, "liveCount counts the live requests", t.operation)
 		read, _ := t.operation.(*Read)
 		awaitsRefresh := w.watermarkRefresh != nil && slices.Contains(w.watermarkRefresh.waiters, read)
-		assertTrue(liveCount > 0 || t.wakeAt != Never || awaitsResume || awaitsRefresh, "a task awaits a reply, Resume or watermarks, or sleeps", t.operation)
-		if c, isCommit := t.operation.(*Commit); isCommit {
+		c, isCommit := t.operation.(*Commit)
+		awaitsRead := isCommit && c.refusalCheck != nil && !c.refusalCheck.isDone
+		assertTrue(liveCount > 0 || t.wakeAt != Never || awaitsResume || awaitsRefresh || awaitsRead, "a task awaits a reply, Resume, watermarks or a read, or sleeps", t.operation)
+		if isCommit {
 			c.assertInvariants()
 		}
 	}

@@ -39,6 +39,8 @@ type Read struct {
 	lastSyncRound int
 	// synchronizesAllShards means that the first round is a synchronized one of all shards (V3).
 	synchronizesAllShards bool
+	// repeatsReads means that the first round is that of sendRepeatedReads.
+	repeatsReads bool
 	// isFetching means that no lookup of the current round had a state.
 	isFetching bool
 	// isCheckingToken means that the current round is that of sendTokenCheck.
@@ -136,6 +138,10 @@ func (r *Read) addConditionLookups(shardCount int) {
 
 func (r *Read) startOperation() {
 	r.startedAt = r.writer.now
+	if r.repeatsReads {
+		r.sendRepeatedReads()
+		return
+	}
 	if err := r.checkOverload(); err != nil {
 		r.finishOperation(err)
 		return
@@ -455,8 +461,8 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		return
 	}
 	r.writer.countPath("R4 restart: snapshot too old")
-	//mutation:R5.tooOld false predicate
-	if slices.ContainsFunc(r.snapshot.lookups, func(candidate lookup) bool { return candidate.isExposed }) {
+	//mutation:R5.tooOld false
+	if r.snapshot.hasExposedLookup() {
 		r.finishOperation(ErrRestart)
 		return
 	}

@@ -69,11 +69,13 @@ func (r *Read) addReferencedLookups() error {
 		return nil
 	}
 	previousCount := len(s.lookups)
+	r.setReferencesRequested(false)
 	for index := range r.indexReads {
 		if err := r.followIndex(&r.indexReads[index]); err != nil {
 			return err
 		}
 	}
+	r.setReferencesRequested(true)
 	if len(s.lookups) == previousCount {
 		return nil
 	}
@@ -83,6 +85,24 @@ func (r *Read) addReferencedLookups() error {
 	}
 	_, byteCount := s.measureRequestedLookups()
 	return checkRequestLimits(0, byteCount)
+}
+
+// setReferencesRequested lets the limits of a closure count only the keys to which the current states of its indexes refer.
+// The lookups of earlier states then count as prefetched.
+func (r *Read) setReferencesRequested(isRequested bool) {
+	//mutation:R8.earlierReferences true
+	if r.transaction == nil {
+		return
+	}
+	for _, read := range r.indexReads {
+		for _, index := range read.lookupIndexes {
+			referenced := &r.snapshot.lookups[index]
+			referenced.isRequested = isRequested || referenced.isExposed
+		}
+	}
+	for _, index := range r.keyLookups {
+		r.snapshot.lookups[index].isRequested = true
+	}
 }
 
 func (r *Read) followIndex(read *indexRead) (err error) {

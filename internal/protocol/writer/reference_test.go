@@ -96,3 +96,19 @@ func TestReferencesAreSynchronizedOnlyAfterAReadOfABusyItem(t *testing.T) {
 	}
 	h.requireIdle()
 }
+
+func TestClosureCountsOnlyTheCurrentReferences(t *testing.T) {
+	h := newHarness(t)
+	transaction, err := NewTransaction(testShardCount, h.session, TransactionOptions{IsReadOnly: true})
+	require.NoError(t, err)
+	read, err := transaction.NewRead(newSelections(0), true)
+	require.NoError(t, err)
+	h.startOperation(read, read.FollowReferences(0, Reference{Prefix: findKey(0)[:1], UsesValue: true}))
+	h.replyIndex(h.expectMessages("Read 0")[0], 5, 10, 1)
+	h.replyRead(h.expectMessages("Read 1")[0], 30, 40)
+	h.replyIndex(h.expectMessages("ReadAt 0")[0], 20, 30, 2)
+	h.replyRead(h.expectMessages("Read 2")[0], 20, 50)
+	require.NoError(t, read.Err)
+	readCount, _ := transaction.snapshot.measureRequestedLookups()
+	require.Equal(t, 2, readCount)
+}

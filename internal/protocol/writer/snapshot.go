@@ -121,6 +121,10 @@ func (s *snapshot) hasUnreadLookup() bool {
 	return slices.ContainsFunc(s.lookups, func(candidate lookup) bool { return candidate.state == nil })
 }
 
+func (s *snapshot) hasExposedLookup() bool {
+	return slices.ContainsFunc(s.lookups, func(candidate lookup) bool { return candidate.isExposed })
+}
+
 // measureRequestedLookups returns their number, and the bytes that they add to a request.
 func (s *snapshot) measureRequestedLookups() (lookupCount, byteCount int) {
 	for index := range s.lookups {
