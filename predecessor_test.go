@@ -3,6 +3,7 @@ package jubilee_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -297,4 +298,27 @@ func TestExpiredAfterIDAlsoListsTheAbortedPredecessors(t *testing.T) {
 	_, err := session.Commit(t.Context(), post)
 	require.ErrorIs(t, err, jubilee.ErrConditionFailed)
 	requirePredecessorAborted(t, err, removalID)
+}
+
+func TestCommitThatWaitsForItsShardFailsAfterAReportedAbort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		session, accessList, card := cluster.Client.NewSession(), findKey(cluster, "acl", 0), findKey(cluster, "card", 1)
+		id := generateID(t, cluster, accessList)
+		cluster.SetShardReachable(1, false)
+		postResult := make(chan error)
+		go func() {
+			_, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue(card, nil)}})
+			postResult <- err
+		}()
+		time.Sleep(faultTimeout)
+		cluster.InjectUnknownOutcome(false)
+		_, err := session.Commit(t.Context(), jubilee.CommitRequest{ID: id, Writes: []jubilee.Write{jubilee.DeleteField(accessList, "carl")}})
+		require.ErrorIs(t, err, jubilee.ErrOutcomeUnknown)
+		outcome, err := session.Settle(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, jubilee.OutcomeAborted, outcome.Outcome)
+		cluster.SetShardReachable(1, true)
+		require.ErrorIs(t, <-postResult, jubilee.ErrPredecessorAborted)
+	})
 }

@@ -17,7 +17,7 @@ const defaultPageSize = 1000
 // before the call. To authorize the read, put the check in request.Conditions: a separate, earlier
 // Read of the access list has another snapshot.
 func (s *Session) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
-	result, err := s.readStates(ctx, request, false)
+	result, err := s.getReader().readStates(ctx, request, false)
 	if err != nil {
 		return ReadResult{}, s.wrapError("read", err)
 	}
@@ -58,7 +58,7 @@ func (s *Session) ScanEntries(ctx context.Context, key string, pages FieldRange,
 	return func(yield func(Entry, error) bool) {
 		page := pages
 		for hasMore := true; hasMore; {
-			result, err := s.readStates(ctx, ReadRequest{Keys: []KeyRead{{Key: key, FieldRange: &page}}, Conditions: conditions}, true)
+			result, err := s.getReader().readStates(ctx, ReadRequest{Keys: []KeyRead{{Key: key, FieldRange: &page}}, Conditions: conditions}, true)
 			if err != nil {
 				yield(Entry{}, s.wrapError("scan entries", err))
 				return

@@ -16,7 +16,8 @@ import (
 // session had read or written before. It is safe for concurrent use.
 //
 // Its history belongs to one cluster. Once the client has switched to another, such as a restored one that
-// may lack the session's commits, every call fails with [ErrInvalidToken].
+// may lack the session's commits, every call fails with [ErrInvalidToken]. Only its reads
+// continue, once a watch of the session has reported the switch.
 type Session struct {
 	client   *Client
 	state    writer.Session

@@ -3,6 +3,7 @@ package jubilee
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/token"
@@ -16,6 +17,8 @@ type sessionCluster struct {
 	tokens *token.Codec
 	// callCount counts the calls in progress, which may still add to the history.
 	callCount int
+	// successor is nil, or makes the reads of the session since a watch has reported that another cluster refuses it.
+	successor atomic.Pointer[Session]
 }
 
 // belongsToOtherCluster is false for a session without a history. The caller holds the mutex of s.cluster.
@@ -52,4 +55,18 @@ func (s *Session) formatToken(host *writerhost.Host) string {
 		return s.cluster.tokens.Format(s.state.GetToken())
 	}
 	return host.FormatToken(&s.state)
+}
+
+// getReader returns the session that makes the reads of s. It has no part in its commits or its token.
+func (s *Session) getReader() *Session {
+	if successor := s.cluster.successor.Load(); successor != nil {
+		return successor.getReader()
+	}
+	return s
+}
+
+// detachReads lets the reads of s continue without its history, and returns their session.
+func (s *Session) detachReads() *Session {
+	s.cluster.successor.CompareAndSwap(nil, s.client.NewSession())
+	return s.getReader()
 }

@@ -75,7 +75,7 @@ func TestWatchReportsAnotherClusterAndLeavesItsTimestampBehind(t *testing.T) {
 		session, err := client.ResumeSession(jubilee.Token(original.Tokens.Format(advancedTs)))
 		require.NoError(t, err)
 		commitWrites(t, session, jubilee.PutValue("card", nil))
-		results := startWatch(t.Context(), client, jubilee.ReadRequest{Keys: jubilee.SelectKeys("card")})
+		results := startSessionWatch(t.Context(), session, jubilee.ReadRequest{Keys: jubilee.SelectKeys("card")})
 		require.True(t, receiveItem(t, results).Exists)
 
 		// A call in progress keeps the previous configuration open.
@@ -86,6 +86,9 @@ func TestWatchReportsAnotherClusterAndLeavesItsTimestampBehind(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.False(t, receiveItem(t, results).Exists)
+		require.False(t, readItem(t, session, "card").Exists)
+		_, err = session.Commit(t.Context(), newIncrement(jubilee.TransactionID{}, "card"))
+		require.ErrorIs(t, err, jubilee.ErrInvalidToken)
 		require.Less(t, commitWrites(t, client.NewSession(), jubilee.PutValue("card", nil)).Version, jubilee.Version(advancedTs))
 		require.True(t, receiveItem(t, results).Exists)
 	})

@@ -49,6 +49,7 @@ type TransactionOptions struct {
 // no external side effects. If the session's other calls have seen such a change, those that see
 // further changes of its keys return only when the next run has ended.
 func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context, *Snapshot) error) (result ReadOnlyResult, err error) {
+	s = s.getReader()
 	ctx, span := s.startSpan(ctx, "RunReadOnly")
 	if span != nil {
 		defer func() { endSpan(span, err, roundCountKey.Int(result.RoundCount)) }()

@@ -21,7 +21,8 @@ const minWatchBackoff, maxWatchBackoff = 20 * time.Millisecond, 2 * time.Second
 
 // ErrWatchInterrupted is the only error after which [Session.WatchItems] continues. The latest snapshot may be stale.
 // The error comes within 10 s of the start of an outage, and again after each Options.DefaultTimeout. It also matches its cause.
-// If that is [ErrInvalidToken], the client has switched to another cluster, whose snapshots follow, and which refuses the session.
+// If that is [ErrInvalidToken], the client has switched to another cluster, whose snapshots follow. The session's reads
+// continue there too, but its commits and its token are refused.
 var ErrWatchInterrupted = errors.New("watch is interrupted")
 
 // WatchItems yields the result of [Session.Read], and then a new one whenever the selected data changes. It may skip
@@ -81,7 +82,7 @@ type Watch struct {
 // returned nil, the next is due once notify has been called since that poll began. notify runs under a lock of the
 // client, so it must neither block nor call the library. request must not be modified.
 func (s *Session) OpenWatch(request ReadRequest, notify func()) *Watch {
-	return &Watch{session: s, request: request, notify: notify, seed: maphash.MakeSeed()}
+	return &Watch{session: s.getReader(), request: request, notify: notify, seed: maphash.MakeSeed()}
 }
 
 // PollSnapshot returns what WatchItems would yield next, or nil and no error if nothing is due.
@@ -124,7 +125,7 @@ func (w *Watch) readWithRetries(ctx context.Context) (*writer.ReadResult, error)
 		case errors.Is(err, ErrClosed) && host != w.session.client.getHost():
 			continue
 		case errors.Is(err, ErrInvalidToken) && w.hasHadSnapshot:
-			w.session = w.session.client.NewSession()
+			w.session = w.session.detachReads()
 			return nil, fmt.Errorf("%w: %w", ErrWatchInterrupted, err)
 		case errors.Is(err, watch.ErrDelayed) && !w.hasDigest:
 			return nil, nil // The caller knows of an interruption.

@@ -27,10 +27,14 @@ type watchResult struct {
 
 // startWatch returns the results of a watch. The channel is closed when that ends.
 func startWatch(ctx context.Context, client *jubilee.Client, request jubilee.ReadRequest) <-chan watchResult {
+	return startSessionWatch(ctx, client.NewSession(), request)
+}
+
+func startSessionWatch(ctx context.Context, session *jubilee.Session, request jubilee.ReadRequest) <-chan watchResult {
 	results := make(chan watchResult, 100)
 	go func() {
 		defer close(results)
-		for result, err := range client.NewSession().WatchItems(ctx, request) {
+		for result, err := range session.WatchItems(ctx, request) {
 			results <- watchResult{result.Items, err}
 		}
 	}()

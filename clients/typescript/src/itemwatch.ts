@@ -3,7 +3,7 @@ import type * as api from "./generated/jubilee/v1/transaction_pb.js";
 import type { CallContext } from "./pool.js";
 import { StreamRetries } from "./streamretries.js";
 import { isInvalidTokenError, type TokenSet } from "./token.js";
-import type { StreamListener, WatchOptions, WatchPool } from "./watch.js";
+import type { WatchOptions, WatchPool } from "./watch.js";
 
 interface Snapshot {
   readonly response: api.ReadResponse;
@@ -24,8 +24,6 @@ export class ItemWatch {
   #hasDiscardedSnapshot = false;
   #failure: { readonly error: unknown } | undefined;
   #snapshotCount = 0;
-  /** The session's token, if that was refused after a snapshot: the cluster was replaced, or the token's key is retired. */
-  #refusedToken: string | undefined;
 
   constructor(
     private readonly pool: WatchPool, private readonly request: api.ReadRequest, private readonly options: WatchOptions,
@@ -50,7 +48,7 @@ export class ItemWatch {
       for (; ; next = this.#waitForSnapshot()) {
         const snapshot = await next;
         if (snapshot === undefined) throw this.#failure?.error;
-        if (snapshot.isRequested || this.#isDetached || this.tokens.isCoveredBy(snapshot.response.sessionToken)) yield snapshot.response.items;
+        if (snapshot.isRequested || this.tokens.getReadTokens().isCoveredBy(snapshot.response.sessionToken)) yield snapshot.response.items;
         else this.#hasDiscardedSnapshot = true;
       }
     } finally {
@@ -58,11 +56,6 @@ export class ItemWatch {
       signal?.removeEventListener("abort", cancelWatch);
       removeCloseListener();
     }
-  }
-
-  /** A detached watch neither sends nor extends the session's token. So the session stays refused by a restored cluster. */
-  get #isDetached(): boolean {
-    return this.#refusedToken !== undefined && this.#refusedToken === this.tokens.exportToken();
   }
 
   /** Returns undefined once the watch has failed. */
@@ -85,14 +78,15 @@ export class ItemWatch {
     const { signal } = this.#controller;
     const retries = new StreamRetries(this.pool.credentialSource);
     for (let urlIndex = this.pool.drawUrlIndex(); !signal.aborted; ) {
-      const [controller, previousSnapshotCount] = [new AbortController(), this.#snapshotCount];
+      const [controller, previousSnapshotCount, tokens] = [new AbortController(), this.#snapshotCount, this.tokens.getReadTokens()];
       this.#streamController = controller;
-      const error = await this.#receiveStream(urlIndex, controller.signal);
+      const error = await this.#receiveStream(urlIndex, tokens, controller.signal);
       if (this.#snapshotCount > previousSnapshotCount) retries.recordProgress();
       if (controller.signal.aborted) continue;
       urlIndex++;
       if (error === undefined) continue;
-      if (isInvalidTokenError(error) && this.#snapshotCount > 0 && !this.#isDetached) this.#refusedToken = this.tokens.exportToken();
+      // The cluster was replaced, or the key of the token is retired.
+      if (isInvalidTokenError(error) && this.#snapshotCount > 0) tokens.detachReads();
       else if (!retries.isTransientError(error)) throw error;
       this.options.onInterruption?.(error);
       await retries.waitForBackoff(signal);
@@ -101,17 +95,15 @@ export class ItemWatch {
   }
 
   /** Returns the error that has ended the stream, or undefined if its connection was retired. */
-  async #receiveStream(urlIndex: number, signal: AbortSignal): Promise<JubileeError | undefined> {
+  async #receiveStream(urlIndex: number, tokens: TokenSet, signal: AbortSignal): Promise<JubileeError | undefined> {
     let isRequested = this.#wakeLoop !== undefined;
     const onSnapshot = (response: api.ReadResponse): void => {
       this.#handleSnapshot({ response, isRequested });
       isRequested = false;
     };
-    const callWatch = (sessionToken: string, onToken: StreamListener["onToken"]): Promise<void> =>
-      this.pool.receiveStream(urlIndex, { ...this.request, sessionToken }, { signal, onToken, onSnapshot, onInterruption: this.options.onInterruption });
     try {
-      if (this.#isDetached) await callWatch("", undefined);
-      else await this.tokens.runRequest(this.newContext(signal), (sessionToken, { onToken }) => callWatch(sessionToken, onToken));
+      await tokens.runRequest(this.newContext(signal), (sessionToken, { onToken }) =>
+        this.pool.receiveStream(urlIndex, { ...this.request, sessionToken }, { signal, onToken, onSnapshot, onInterruption: this.options.onInterruption }));
       return undefined;
     } catch (error) {
       if (error instanceof JubileeError) return error;

@@ -8,7 +8,7 @@ import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest
 import { TokenSet } from "./token.js";
 import { isCommitConflict, type Transaction, TransactionRun } from "./transaction.js";
 import type { TransactionIdSource } from "./transactionid.js";
-import { type UnknownCommit, UnknownCommits } from "./unknowncommits.js";
+import { type AbortReport, listAbortedIds, listReportedAborts, type UnknownCommit, UnknownCommits } from "./unknowncommits.js";
 import type { WatchOptions, WatchPool } from "./watch.js";
 
 export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[]> {
@@ -60,8 +60,10 @@ interface CommitCall {
   mayBeCommitted: boolean;
   /** Set once the call has aborted its own ID. */
   isAborted: boolean;
-  /** The session's other unknown commits at the start of the call. */
-  readonly predecessors: readonly UnknownCommit[];
+  /** The session's other unknown commits at the start of the call, and later those of `firstAbortReport`. */
+  predecessors: readonly UnknownCommit[];
+  /** The call fails if another reports an abort before its first attempt, since its caller could not know of that. */
+  readonly firstAbortReport: AbortReport;
 }
 
 /** Whoever sees a session's commit also sees all that the session had read or written before. Its calls may overlap. */
@@ -101,15 +103,15 @@ export class Session {
   /** Returns one item per key, from one snapshot. Put the access check in `conditions`: another read has another snapshot. */
   async read<const Keys extends readonly KeyRead[]>(request: ReadRequest<Keys>, options: CallOptions = {}): Promise<{ -readonly [Index in keyof Keys]: Item }> {
     checkProperties("read request", request, ["conditions", "keys", "reserveForTransactionId"]);
-    return (await this.#readItems(request, this.#pool.newContext(options))) as { -readonly [Index in keyof Keys]: Item };
+    return (await this.#readItems(request, this.#pool.newContext(options), this.#tokens.getReadTokens())) as { -readonly [Index in keyof Keys]: Item };
   }
 
-  async #readItems(request: ReadRequest, callContext: CallContext): Promise<Item[]> {
+  async #readItems(request: ReadRequest, callContext: CallContext, tokens = this.#tokens): Promise<Item[]> {
     const keys = request.keys.map(convertKeyRead);
     const encoded = encodeRequest(api.ReadRequestSchema, {
       conditions: [...(request.conditions ?? [])], keys, reserveForTransactionId: request.reserveForTransactionId ?? "",
     });
-    const { items } = await this.#tokens.runRequest(callContext, (sessionToken, context) =>
+    const { items } = await tokens.runRequest(callContext, (sessionToken, context) =>
       this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
     return convertItems(items, keys);
   }
@@ -147,16 +149,11 @@ export class Session {
    * If the closure throws, nothing is written, and the call throws that error. The session's unknown commits are settled first.
    */
   async runTransaction<Result>(closure: (transaction: Transaction) => Result | Promise<Result>, options: CallOptions = {}): Promise<TransactionResult<Result>> {
-    return this.#unknownCommits.collectReportedAborts((abortedCommits) => this.#repeatClosure(closure, options, abortedCommits));
-  }
-
-  /** `abortedCommits` grows while the closure runs. Its writes may rely on them, although another call has reported them. */
-  async #repeatClosure<Result>(
-    closure: (transaction: Transaction) => Result | Promise<Result>, options: CallOptions, abortedCommits: readonly UnknownCommit[],
-  ): Promise<TransactionResult<Result>> {
+    const firstAbortReport = this.#unknownCommits.getNextAbortReport();
     const context = await this.#runCommitCall("", true, async (call) => {
       const newContext = this.#pool.newContext(options);
-      await this.#settlePredecessors(call, [], newContext);
+      await this.#unknownCommits.settlePredecessors(call.predecessors, newContext);
+      await this.#checkPredecessors(call, [], newContext);
       return newContext;
     });
     for (let hasConflicted = false; ; hasConflicted = true) {
@@ -172,7 +169,7 @@ export class Session {
       if (run.writes.length === 0) return { ...outcome, commit: undefined };
       const request = { conditions: run.getConditions(), writes: run.writes };
       try {
-        return { ...outcome, commit: await this.#runCommitCall(reservedId, true, (call) => this.#commitRequest(call, request, context), abortedCommits) };
+        return { ...outcome, commit: await this.#runCommitCall(reservedId, true, (call) => this.#commitRequest(call, request, context), firstAbortReport) };
       } catch (error) {
         if (!isCommitConflict(error)) throw error;
       }
@@ -189,10 +186,10 @@ export class Session {
 
   /** Gives each `JubileeError` of `operation` the class of its outcome. */
   async #runCommitCall<T>(
-    transactionId: string, isGenerated: boolean, operation: (call: CommitCall) => Promise<T>, abortedCommits: readonly UnknownCommit[] = [],
+    transactionId: string, isGenerated: boolean, operation: (call: CommitCall) => Promise<T>, firstAbortReport = this.#unknownCommits.getNextAbortReport(),
   ): Promise<T> {
     const call: CommitCall = {
-      transactionId, isGenerated, predecessors: [...abortedCommits, ...this.#unknownCommits.listPredecessors(transactionId)],
+      transactionId, isGenerated, firstAbortReport, predecessors: this.#unknownCommits.listPredecessors(transactionId),
       isAttempted: false, mayBeCommitted: false, isAborted: false,
     };
     try {
@@ -206,14 +203,19 @@ export class Session {
     const afterTransactionIds = [...(request.afterTransactionIds ?? [])];
     const content = encodeRequest(api.CommitRequestSchema, { afterTransactionIds, conditions: [...(request.conditions ?? [])], writes: [...(request.writes ?? [])] });
     const homeKey = (request.writes?.[0] ?? request.conditions?.[0])?.key ?? "";
-    await this.#settlePredecessors(call, afterTransactionIds, context);
-    const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, homeKey, context) : this.#sendCommit(call, content, context));
+    const abortedIds = await this.#unknownCommits.settlePredecessors(call.predecessors, context);
+    if (call.isGenerated && abortedIds.length === 0) call.transactionId ||= await this.#idSource.generateId(homeKey, context);
+    await this.#checkPredecessors(call, afterTransactionIds, context);
+    const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, context) : this.#sendCommit(call, content, context));
     this.#unknownCommits.removeId(call.transactionId);
     return { transactionId: call.transactionId, version };
   }
 
-  async #settlePredecessors(call: CommitCall, afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
-    const abortedIds = await this.#unknownCommits.settlePredecessors(call.predecessors, context);
+  /** Fails `call` if one of its settled predecessors is aborted, or another call has reported an abort since its start. */
+  async #checkPredecessors(call: CommitCall, afterTransactionIds: readonly string[], context: CallContext): Promise<void> {
+    const reported = listReportedAborts(call.firstAbortReport, call.transactionId);
+    if (reported.length > 0) call.predecessors = [...new Set([...call.predecessors, ...reported])];
+    const abortedIds = listAbortedIds(call.predecessors);
     if (abortedIds.length > 0) await this.#abortAfterPredecessor(call, abortedIds, afterTransactionIds, context);
   }
 
@@ -238,8 +240,7 @@ export class Session {
   }
 
   /** It never replaces the ID: an earlier copy may have committed an expired one, and a delayed copy may commit one from the future. */
-  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, homeKey: string, context: CallContext): Promise<string> {
-    call.transactionId ||= await this.#idSource.generateId(homeKey, context);
+  async #commitWithGeneratedId(call: CommitCall, content: Uint8Array, context: CallContext): Promise<string> {
     try {
       return await this.#sendCommit(call, content, context);
     } catch (error) {

@@ -38,6 +38,8 @@ export class TokenSet {
   /** The first has the highest timestamp. */
   #entries: TokenEntry[] = [];
   #mergeCount = 0;
+  /** It replaces this set in reads for as long as that exports `refusedToken`. */
+  #successor: { readonly refusedToken: string; readonly tokens: TokenSet } | undefined;
 
   /** `verifyToken` sends a request that has no effect. */
   constructor(private readonly verifyToken: (sessionToken: string, context: CallContext) => Promise<unknown>) {}
@@ -45,6 +47,16 @@ export class TokenSet {
   /** Unlike a comma, its separator needs no escaping in a cookie or URL. */
   exportToken(): string {
     return joinTokens(this.#entries.slice(0, maxExportedCount), ".");
+  }
+
+  /** Returns the set for a read or watch. */
+  getReadTokens(): TokenSet {
+    return this.#successor !== undefined && this.#successor.refusedToken === this.exportToken() ? this.#successor.tokens.getReadTokens() : this;
+  }
+
+  /** Lets reads continue without these tokens, after a watch has reported that the cluster refuses them. Commits still send them. */
+  detachReads(): void {
+    if (this.getReadTokens() === this) this.#successor = { refusedToken: this.exportToken(), tokens: new TokenSet(this.verifyToken) };
   }
 
   /** Reports whether the snapshot of a read that has returned `replyToken` has everything that the session has read or written. */

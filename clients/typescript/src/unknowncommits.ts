@@ -19,7 +19,19 @@ export interface UnknownCommit {
   settlement?: Promise<void> | undefined;
 }
 
-function listAbortedIds(commits: readonly UnknownCommit[]): string[] {
+export interface AbortReport {
+  commit?: UnknownCommit;
+  next?: AbortReport;
+}
+
+/** Returns the commits of `first` and all later reports, except that of `ownId`. */
+export function listReportedAborts(first: AbortReport, ownId: string): UnknownCommit[] {
+  const commits: UnknownCommit[] = [];
+  for (let report: AbortReport | undefined = first; report?.commit; report = report.next) commits.push(report.commit);
+  return commits.filter((commit) => commit.transactionId !== ownId);
+}
+
+export function listAbortedIds(commits: readonly UnknownCommit[]): string[] {
   return commits.filter((commit) => commit.outcome === "aborted").map((commit) => commit.transactionId);
 }
 
@@ -30,8 +42,8 @@ export class UnknownCommits {
   /** The aborted predecessors of removed commits, oldest first. They only extend the error of a retry. */
   readonly #retainedAborts = new Map<string, readonly string[]>();
   #retainedAbortCount = 0;
-  /** One list per call of `collectReportedAborts` in progress. */
-  readonly #reportedAbortLists = new Set<UnknownCommit[]>();
+  /** The empty last element of the list of reported aborts. Only the calls in progress refer to earlier ones. */
+  #nextAbortReport: AbortReport = {};
 
   /** `sendSettle` throws `out_of_range` for an ID that has expired or is from the future. */
   constructor(private readonly sendSettle: (transactionId: string, context: CallContext) => Promise<FinalOutcome>) {}
@@ -60,15 +72,14 @@ export class UnknownCommits {
     const commit = this.#commits.get(transactionId);
     if (commit === undefined) return;
     commit.outcome = "aborted";
-    for (const list of this.#reportedAbortLists) list.push(commit);
+    const [report, next] = [this.#nextAbortReport, {}];
+    [report.commit, report.next, this.#nextAbortReport] = [commit, next, next];
     this.removeId(transactionId);
   }
 
-  /** Runs `operation` with a list that receives each commit whose abort is reported meanwhile. */
-  async collectReportedAborts<Result>(operation: (abortedCommits: readonly UnknownCommit[]) => Promise<Result>): Promise<Result> {
-    const list: UnknownCommit[] = [];
-    this.#reportedAbortLists.add(list);
-    return operation(list).finally(() => this.#reportedAbortLists.delete(list));
+  /** Returns the element that the next `reportAbort` fills. */
+  getNextAbortReport(): AbortReport {
+    return this.#nextAbortReport;
   }
 
   /** Returns the aborted predecessors that `transactionId` had when it was removed. */

@@ -17,7 +17,7 @@ export interface WatchOptions {
   readonly onInterruption?: ((error: JubileeError) => void) | undefined;
 }
 
-export interface StreamListener extends WatchOptions {
+interface StreamListener extends WatchOptions {
   readonly signal: AbortSignal;
   readonly onToken: ((token: string) => void) | undefined;
   readonly onSnapshot: (snapshot: api.ReadResponse) => void;

@@ -134,6 +134,7 @@ test("a watch and a feed scan notice a silent coordinator behind a proxy that an
   const healthyOptions = { onInterruption: (error: JubileeError) => assert.fail(error) };
   const idle = client.newSession().watchItems({ keys: ["idle"] }, healthyOptions);
   const slow = client.scanChanges({ feed: "silent", follow: true }, healthyOptions);
+  t.after(() => Promise.all([scan.return(), slow.return()]));
   await Promise.all([idle.next(), slow.next(), sleep(3000)]);
   const { version } = await newClient(t).newSession().commit({ writes: [putValue("silent", "new")] });
   const waitForTransaction = async (batches: typeof scan): Promise<void> => {
@@ -146,7 +147,7 @@ test("a watch and a feed scan notice a silent coordinator behind a proxy that an
   await waitForVersion(idle, (await client.newSession().commit({ writes: [putValue("idle", "new")] })).version);
 });
 
-test("a watch reports a switch to another cluster and continues, while its session is refused", { timeout: 120_000 }, async (t) => {
+test("a watch reports a switch to another cluster and continues, while the commits of its session are refused", { timeout: 120_000 }, async (t) => {
   const restored = await startCluster("--shards=2");
   t.after(() => restored.stop());
   const proxy = await startStreamProxy(t, cluster.urls[0]);
@@ -162,5 +163,6 @@ test("a watch reports a switch to another cluster and continues, while its sessi
   assert.equal((await watch.next()).value?.[0].exists, false);
   assert.ok(codes.has("invalid_argument"));
   await waitForVersion(watch, (await client.newSession().commit({ writes: [putValue("switch", "new")] })).version);
+  assert.equal((await session.read({ keys: ["switch"] }))[0].value.toString(), "new");
   await assert.rejects(session.commit({ writes: [putValue("switch", "confidential")] }), { code: "invalid_argument" });
 });

@@ -13,6 +13,7 @@ var timestampMutations = []mutation{
 	{name: "T2.blank", detector: "TestRaceFailedConditionOnBlankKeyRaisesToken"},
 	{name: "T2.settle", detector: "all"},
 	{name: "T2.expiredUnknown", detector: "all"},
+	{name: "T2.waitingCommit", detector: "TestCommitThatWaitsForItsShardFailsAfterAReportedAbort", testPackage: "."},
 	{name: "T2.abortedUnknown", detector: "all"},
 	{name: "T2.afterIDs", detector: "all"},
 	{name: "T3.statusKey", detector: "all"},
