@@ -53,8 +53,9 @@ type incarnation struct {
 	space             *space.Allocator
 	// hasUnverifiedFiles means that the start has skipped table files, and that the first scrub has not ended.
 	hasUnverifiedFiles atomic.Bool
-	// syncRecords belongs to the log writer.
-	syncRecords *syncRecordFile
+	// syncRecords and durableRecords belong to the log writer.
+	syncRecords    *syncRecordFile
+	durableRecords durableRecordFiles
 	// lifetime ends with the first disk failure as its cause, or with context.Canceled.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -161,7 +162,7 @@ func (inc *incarnation) openDisk() error {
 	inc.markRetainedReplicas()
 	//mutation:knownCommit.file skip
 	inc.loadKnownCommits()
-	return errors.Join(inc.loadSyncRecords(), inc.loadLostMarkers(), inc.findDataTraces())
+	return errors.Join(inc.loadDurableRecords(), inc.loadSyncRecords(), inc.loadLostMarkers(), inc.findDataTraces())
 }
 
 // closeDisk ignores errors: nothing depends on closing, and the next incarnation verifies the files.
@@ -180,6 +181,7 @@ func (inc *incarnation) closeDisk() {
 	if inc.syncRecords != nil {
 		inc.syncRecords.closeFile()
 	}
+	inc.durableRecords.closeFiles()
 }
 
 // startWorker runs work in a goroutine that ends before the disk is closed. An error ends the incarnation.

@@ -89,6 +89,7 @@ func (inc *incarnation) loadReplica(hosted *hostedShard, known *configuration, c
 	if err != nil {
 		return nil, nil, err
 	}
+	r.disks = diskRegistry{replica: r, storedID: metadata.DiskId, claims: metadata.DiskClaims, syncedClaims: metadata.DiskClaims}
 	r.recovery.State = recovery.DecodeState(metadata, r.configuration.HistoryId)
 	applied := state.Applied.DecodePosition()
 	if r.log, err = openReplicaLog(inc.log, group, applied); err != nil {

@@ -124,6 +124,7 @@ func (m *membershipDriver) recordProposedConfiguration(update *raftlog.Update) {
 func (r *replica) encodeMetadata() []byte {
 	metadata := r.recovery.EncodeMetadata(r.describeLog())
 	metadata.Proposed, metadata.AuthoredTerm, metadata.TruncatedSample = r.membership.proposed, r.conflicts.authoredTerm, r.log.truncatedSample
+	metadata.DiskId, metadata.DiskClaims = r.disks.storedID, r.disks.claims
 	return encodeMessage(metadata)
 }
 

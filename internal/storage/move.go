@@ -22,6 +22,7 @@ func (m *movePlanner) advanceMove() {
 	if next == nil {
 		return
 	}
+	next.Members = r.disks.listMembers(next)
 	p := l.newProposal(r.log.last.Index)
 	next.Position = storagepb.EncodePosition(position{Index: p.index, Term: l.term})
 	if r.raft.Propose(encodeConfiguration(next)) == nil {

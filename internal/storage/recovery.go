@@ -71,6 +71,7 @@ func (d *recoveryDriver) newLocalReport() *recovery.Report {
 	r := d.replica
 	report := d.NewReport(r.describeLog())
 	report.Incarnations, report.IsDamaged = d.listIncarnations(), r.incarnation.hasDamagedState && !d.IsCaughtUp
+	report.Applied = storagepb.EncodePosition(r.log.applied)
 	return report
 }
 
@@ -117,9 +118,10 @@ func (d *recoveryDriver) listUnconsultedNodes() []NodeID {
 
 func (d *recoveryDriver) requestReport(s *peerSession) {
 	r := d.replica
+	r.disks.claimUnlessIntact()
 	request := &storagepb.ConfigurationNotice{
 		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: d.listIncarnations(),
-		CommitIndex: r.getCommitIndex(), LastSample: r.conflicts.newSample(r.log.last),
+		CommitIndex: r.getCommitIndex(), LastSample: r.conflicts.newSample(r.log.last), ClaimedDiskId: r.disks.claimedID,
 	}
 	if missing := d.collectInput().ListMissingReports(); r.raft == nil && !r.isVoter && len(missing) == 1 {
 		request.AwaitedNode = missing[0]
@@ -156,9 +158,10 @@ func (d *recoveryDriver) sendReport(peer *replicaPeer, request *storagepb.Config
 	requested := position{Index: max(request.CommitIndex, r.log.truncated.Index)}
 	requested.Term, _ = r.log.Term(requested.Index) // It is 0 beyond the log.
 	report.Shard, report.ProposedVoters = r.shard, r.membership.getProposedConfiguration().GetVoters()
-	report.Applied, report.AnnouncedCommit = storagepb.EncodePosition(r.log.applied), storagepb.EncodePosition(d.announcedCommit)
+	report.AnnouncedCommit = storagepb.EncodePosition(d.announcedCommit)
 	report.RequestedEntry = storagepb.EncodePosition(requested)
 	r.conflicts.completeReport(report, request)
+	r.disks.completeReport(report, peer, request)
 	frame := peer.session.getFrame(messageOverheadBytes)
 	frame.Reports = append(frame.Reports, report)
 }
@@ -188,7 +191,7 @@ func (d *recoveryDriver) handleReport(from NodeID, report *recovery.Report) {
 		if !slices.Contains(d.consultedNodes, from) {
 			d.consultedNodes = append(d.consultedNodes, from)
 		}
-	case peer.isLost || (r.raft != nil && d.collectInput().IsReportUsable(d.getReport(peer))):
+	case peer.isLost || (r.raft != nil && d.collectInput().IsReportUsable(d.getReport(peer))) || !r.disks.verifyReport(peer, report):
 		return
 	default:
 		peer.report = report
@@ -297,7 +300,9 @@ func (d *recoveryDriver) updateCaughtUp() {
 		return
 	}
 	d.IsCaughtUp, r.handovers.stableSinceTick = true, r.incarnation.tickCount
-	if d.CopiedHistoryID != nil {
+	r.disks.storedID = cmp.Or(r.disks.claimedID, r.disks.storedID)
+	//mutation:claim.stored false 2 of 2
+	if d.CopiedHistoryID != nil || r.disks.claimedID != 0 { // The write also completes the durable sync record.
 		d.CopiedHistoryID = nil
 		r.writeMetadata()
 	}

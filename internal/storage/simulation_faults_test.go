@@ -78,7 +78,7 @@ func (s *simulation) runUntilNextFault() {
 
 func (s *simulation) copyDisks() {
 	for _, node := range s.nodes {
-		node.images = append(node.images, node.disk.TakeImage())
+		node.images, node.recordImages = append(node.images, node.disk.TakeImage()), append(node.recordImages, node.recordDisk.TakeImage())
 	}
 }
 
@@ -143,12 +143,16 @@ func (s *simulation) replaceDisk(node *simulatedNode, imageIndex int) {
 	node.startProcess()
 }
 
-// loseOneDisk stays within what the store tolerates without an operator: one node at a time lacks data that it had synced.
-func (s *simulation) loseOneDisk(nodes []*simulatedNode) {
+// selectDataLossNode stays within what the store tolerates without an operator: one node at a time lacks data that it had synced.
+func (s *simulation) selectDataLossNode(nodes []*simulatedNode) *simulatedNode {
 	if s.dataLossNode == nil || s.hasRecovered(s.dataLossNode) {
 		s.dataLossNode = nodes[0]
 	}
-	imageCount := len(s.dataLossNode.images)
+	return s.dataLossNode
+}
+
+func (s *simulation) loseOneDisk(nodes []*simulatedNode) {
+	imageCount := len(s.selectDataLossNode(nodes).images)
 	s.replaceDisk(s.dataLossNode, []int{-1, s.random.IntN(imageCount), imageCount - 2}[s.random.IntN(3)])
 }
 

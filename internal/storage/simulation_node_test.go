@@ -23,6 +23,12 @@ type simulatedNode struct {
 	id         NodeID
 	disk       *faultfs.Disk
 	images     []faultfs.Image
+	// recordDisk holds the record directory, and recordImages are its copies from the times of images.
+	recordDisk    *faultfs.Disk
+	recordImages  []faultfs.Image
+	formerMachine *machineImage
+	// mayBeCorrupt means that a fault has damaged the disk, or one of its images.
+	mayBeCorrupt bool
 	// dataDirectory replaces the default path, unless it is empty.
 	dataDirectory string
 	// memory is the file system of the runtime directory. It outlasts the process, and is nil after a reboot.
@@ -64,6 +70,7 @@ func (n *simulatedNode) startProcess() {
 		// The engine draws the flush threshold and the purge time from the global source, so neither may be reached.
 		KeyCacheBytes: 16 << 20, PurgeInterval: 1e6 * time.Hour,
 		wrapWorker: n.delayWorker, mergesDuringRecovery: true, Loop: loop, RuntimeDirectory: "/", RuntimeFS: n.memory,
+		RecordDirectory: "/", RecordFS: n.recordDisk.GetFS(),
 	}
 	s.adjustConfig(&config)
 	node, err := newNode(config)
@@ -74,7 +81,10 @@ func (n *simulatedNode) startProcess() {
 func (n *simulatedNode) startIncarnation(node *Node) {
 	s := n.simulation
 	var err error
-	n.incarnation, err = openIncarnation(node)
+	if n.incarnation, err = openIncarnation(node); n.mayBeCorrupt && isCorruption(err) {
+		require.NoError(s.t, node.directory.quarantineState())
+		n.incarnation, err = openIncarnation(node)
+	}
 	require.NoError(s.t, err)
 	n.incarnation.id = s.random.Uint64() | 1
 	for _, p := range n.incarnation.partitions {
@@ -115,7 +125,7 @@ func (n *simulatedNode) crashProcess() {
 		return
 	}
 	n.incarnation, n.applier = nil, nil
-	require.NoError(n.simulation.t, n.disk.Crash(faultfs.DropUnsynced, nil))
+	require.NoError(n.simulation.t, errors.Join(n.disk.Crash(faultfs.DropUnsynced, nil), n.recordDisk.Crash(faultfs.DropUnsynced, nil)))
 	inc.stop(nil)
 	inc.workers.Wait()
 	inc.closeDisk()

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/storage/storagepb"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -79,6 +80,8 @@ type simulation struct {
 	adjustConfig      func(*Config)
 	placement         Placement
 	network           simulatedNetwork
+	// editFrame, unless it is nil, modifies each frame.
+	editFrame func(*storagepb.Frame)
 	// frameDigest covers every frame, with its send time.
 	frameDigest *xxhash.Digest
 	register    registerOracle
@@ -114,7 +117,7 @@ func runSimulationWithVoters(t *testing.T, seed uint64, voters []NodeID, adjustC
 			initialVoters: voters, minReplicaCount: len(voters),
 		}
 		for index := range uint64(len(voters)) + []uint64{0, 0, 1, 2}[seed%4] {
-			s.nodes = append(s.nodes, &simulatedNode{simulation: s, id: index + 1, disk: faultfs.NewDisk(seed)})
+			s.nodes = append(s.nodes, &simulatedNode{simulation: s, id: index + 1, disk: faultfs.NewDisk(seed), recordDisk: faultfs.NewDisk(seed)})
 		}
 		defer func() {
 			if cause := recover(); cause != nil {
@@ -185,6 +188,12 @@ func (s *simulation) describeNodes() string {
 }
 
 func (s *simulation) sendMessage(sender, recipient *simulatedNode, message []byte) {
+	if s.editFrame != nil {
+		frame, err := decodeFrame(message)
+		require.NoError(s.t, err)
+		s.editFrame(frame)
+		message = encodeFrame(nil, frame)
+	}
 	fmt.Fprint(s.frameDigest, time.Now().UnixNano(), recipient.id)
 	_, _ = s.frameDigest.Write(message)
 	copyCount := 1

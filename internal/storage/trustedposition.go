@@ -11,14 +11,21 @@ import (
 // NoDiskRollbackFeature gates Placement.AssumesNoDiskRollback.
 var NoDiskRollbackFeature = version.Feature{Name: "--assume-no-disk-rollback", Version: 5}
 
-// planTrustedPosition returns the configuration that applies the table's setting, or nil if the current one does.
+// planTrustedPosition returns the configuration that applies the table's setting and the disk claims, or nil if the current one does.
 func (m *movePlanner) planTrustedPosition() *configuration {
 	r, table, current := m.replica, m.replica.incarnation.placement, m.replica.configuration.TrustedPosition
 	isEnabled := table != nil && table.AssumesNoDiskRollback && len(r.peers) > 0
 	//mutation:intact.revocation false
 	isRevoked := current != nil && current.DecodePosition() == r.leadership.revokedPosition
-	//mutation:intact.version false 3 of 3
-	if (isEnabled == (current != nil) && !isRevoked) || !r.incarnation.config.VersionGate.PermitsFeature(NoDiskRollbackFeature) {
+	//mutation:intact.version false
+	if !r.incarnation.config.VersionGate.PermitsFeature(NoDiskRollbackFeature) {
+		return nil
+	}
+	if isEnabled == (current != nil) && !isRevoked {
+		//mutation:claim.publication false
+		if r.disks.hasUnpublishedClaim() {
+			return newSuccessor(r.configuration)
+		}
 		return nil
 	}
 	next := newSuccessor(r.configuration)
@@ -30,9 +37,9 @@ func (m *movePlanner) planTrustedPosition() *configuration {
 }
 
 // recordRejection ends the trust in the former disk of a voter that rejects an append because its log is empty. That
-// disk may merely be unmounted, and is old by the time at which it returns.
+// disk may merely be unmounted, and is old by the time at which it returns. Only a voter of release 0.5.0 needs this, since it claims no disk.
 func (l *leadership) recordRejection(peer *replicaPeer, rejection *storagepb.RaftMessage, c *configuration) {
-	if l != nil && peer.isVoter && rejection.RejectHint == 0 && !peer.hasEmptyLog {
+	if l != nil && peer.isVoter && rejection.RejectHint == 0 && !peer.hasEmptyLog && !peer.hasClaimedDisk {
 		peer.hasEmptyLog, l.revokedPosition = true, c.TrustedPosition.DecodePosition()
 	}
 }

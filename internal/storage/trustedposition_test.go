@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/version"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // intactMajorityTimeout is the promised time until an intact majority serves.
@@ -41,13 +40,15 @@ func runWithoutDiskRollback(t *testing.T, seed uint64, scenario func(*simulation
 	})
 }
 
-// listFaultsWithoutRollback replaces the faults that restore disk images.
+// listFaultsWithoutRollback replaces the faults that restore more than one disk image.
 func listFaultsWithoutRollback() []simulatedFault {
 	faults := slices.DeleteFunc(slices.Clone(simulatedFaults), func(fault simulatedFault) bool {
 		return strings.HasPrefix(fault.name, "lose ") || strings.HasPrefix(fault.name, "roll back ")
 	})
 	return append(faults,
 		simulatedFault{"erase one disk", 5, (*simulation).eraseOneDisk},
+		simulatedFault{"reboot with a wrong or damaged disk", 6, (*simulation).rebootWithWrongDisk},
+		simulatedFault{"leave a lagging replica and a wrong or damaged disk", 3, (*simulation).leaveLaggingReplicaAndWrongDisk},
 		simulatedFault{"leave an intact majority", 5, (*simulation).leaveIntactMajority},
 		simulatedFault{"restore an image while the setting is off", 2, (*simulation).restoreImageBetweenSwitches})
 }
@@ -61,10 +62,31 @@ func TestSimulationWithoutDiskRollback(t *testing.T) {
 }
 
 func (s *simulation) eraseOneDisk(nodes []*simulatedNode) {
-	if s.dataLossNode == nil || s.hasRecovered(s.dataLossNode) {
-		s.dataLossNode = nodes[0]
+	s.replaceDisk(s.selectDataLossNode(nodes), -1)
+}
+
+// rebootWithWrongDisk keeps the record directory, unless it replaces the whole machine.
+func (s *simulation) rebootWithWrongDisk(nodes []*simulatedNode) {
+	node := s.selectDataLossNode(nodes)
+	s.crashNodes(node)
+	switch node.memory = nil; s.random.IntN(3) {
+	case 0:
+		s.replaceDisk(node, s.random.IntN(len(node.images)))
+	case 1:
+		s.swapMachine(node)
+	default:
+		node.damageLogTail()
+		node.startProcess()
 	}
-	s.replaceDisk(s.dataLossNode, -1)
+}
+
+func (s *simulation) leaveLaggingReplicaAndWrongDisk(nodes []*simulatedNode) {
+	voters := s.selectConvergedVoters(nodes)
+	s.partitionNodes(voters[2:], s.nodes)
+	s.waitForWrite(progressTimeout)
+	s.partitionNodes(voters[1:2], s.nodes)
+	s.rebootWithWrongDisk(voters)
+	s.runForDuration(s.drawDuration(intactMajorityTimeout))
 }
 
 // leaveIntactMajority takes two minorities out of service without a gap, and reboots any of the other voters.
@@ -116,7 +138,7 @@ func TestReturnedReplicaVotesWithoutALeader(t *testing.T) {
 	})
 }
 
-// Node 2 misses the trusted position that follows the rebuild of node 3.
+// Node 2 misses the configuration that follows the rebuild of node 3.
 func TestIntactMajorityServesAfterAPartitionDuringARebuild(t *testing.T) {
 	runWithoutDiskRollback(t, 0, func(s *simulation) {
 		s.runUntil("node 1 leads", progressTimeout, s.nodes[0].getReplica().isReadyLeader)
@@ -129,12 +151,7 @@ func TestIntactMajorityServesAfterAPartitionDuringARebuild(t *testing.T) {
 
 		s.partitionNodes(s.nodes[:1], s.nodes)
 		s.rebootNodes(s.nodes[1])
-		startedCount := s.register.startedWriteCount
-		s.runForDuration(intactMajorityTimeout)
-		knownbug.ExpectFailure(s.t, "absent-voter-misses-trusted-position", func(t require.TestingT) {
-			require.Greater(t, s.register.lastAcknowledgedID, startedCount)
-		})
-		s.waitUntilConverged()
+		s.waitForWrite(intactMajorityTimeout)
 	})
 }
 
@@ -170,13 +187,15 @@ func TestIntactReplicasDropTheFloorOfAFailedNode(t *testing.T) {
 	})
 }
 
-// requireImageIsDistrusted commits a write on nodes 1 and 2, and then leaves only node 3 and the first image of node 2.
+// requireImageIsDistrusted commits a write on nodes 1 and 2, and then leaves only node 3 and the first image of both disks of node 2.
 func (s *simulation) requireImageIsDistrusted() {
 	s.waitUntilConverged()
 	s.partitionNodes(s.nodes[2:], s.nodes)
 	s.waitForWrite(progressTimeout)
 	s.partitionNodes(s.nodes[:1], s.nodes)
+	s.crashNodes(s.nodes[1])
 	s.nodes[1].memory = nil
+	s.nodes[1].recordDisk.Restore(s.nodes[1].recordImages[0])
 	s.replaceDisk(s.nodes[1], 0)
 	for range 2 { // The second start finds the configuration of node 3 on the disk.
 		s.runForDuration(2 * time.Second)
@@ -189,6 +208,15 @@ func TestImageFromBeforeTheSettingIsNotTrusted(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation) {
 		s.waitUntilConverged()
 		s.copyDisks()
+		s.switchAssumption(true)
+		s.requireImageIsDistrusted()
+	})
+}
+
+func TestImageFromAnEarlierPeriodOfTheSettingIsNotTrusted(t *testing.T) {
+	runWithoutClaims(t, 0, func(s *simulation) {
+		s.copyDisks()
+		s.switchAssumption(false)
 		s.switchAssumption(true)
 		s.requireImageIsDistrusted()
 	})

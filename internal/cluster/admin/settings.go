@@ -70,7 +70,7 @@ func checkRollbackSetting(current *topology.Placement, reports []NodeReport, exp
 		}
 		isPending := func(replica *adminpb.ReplicaStatus) bool { return replica.AssumesNoDiskRollback != expected }
 		if index := slices.IndexFunc(report.Status.Replicas, isPending); index >= 0 {
-			return fmt.Errorf("the replica of shard %d on node %d has not stored it", report.Status.Replicas[index].Shard, report.ID)
+			return fmt.Errorf("the replica of shard %d on node %d has not stored it: check that the node's --record-dir is writable", report.Status.Replicas[index].Shard, report.ID)
 		}
 	}
 	if len(silentNodes) > 0 && (!expected || len(silentNodes) == len(reports)) {

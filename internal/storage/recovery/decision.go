@@ -76,8 +76,9 @@ func DecideRecovery(in *Input) Decision {
 	hasData := d.Floor.Index > 0 || hasEntries(in.Local)
 	isAnyDamaged := in.Local.IsDamaged || in.hasOtherVoter((*Report).GetIsDamaged)
 	switch {
-	//mutation:decision.lostCommit false 1 of 3
-	case d.LostCommit != Position{} || (hasData && in.mayHaveLostCommit(d.Term)):
+	//mutation:decision.lostCommit false 1 of 4
+	//mutation:copies.differentTimes false 4 of 4
+	case d.LostCommit != Position{} || (hasData && in.mayHaveLostCommit(d.Term)) || in.hasCopiesOfDifferentTimes():
 		d.Action = HaltLostQuorum
 		d.AcceptsBootstrap = !isAnyDamaged && !hasEntries(in.Local) && !in.hasPeer(hasEntries) && !in.mayHaveMovedAway()
 	case in.mayHaveMovedAway():

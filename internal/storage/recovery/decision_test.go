@@ -63,3 +63,21 @@ func TestEmptyVoterWaitsForEveryPossibleLeader(t *testing.T) {
 	s.configuration.TrustedPosition = s.configuration.Position
 	require.Equal(t, Wait, DecideRecovery(s.newInput()).Action)
 }
+
+// A current copy has applied entry 3, which the old copies lack. An old image looks like a replica that merely lags.
+func TestQuorumOfCopiesWithoutAnAppliedEntryHalts(t *testing.T) {
+	for _, test := range []struct {
+		faults             []fault
+		configurationIndex uint64
+		expected           Action
+	}{
+		{[]fault{oldCopy, oldCopy, currentCopy}, 1, HaltLostQuorum}, {[]fault{currentCopy, oldCopy, oldCopy}, 1, HaltLostQuorum},
+		{[]fault{oldCopy, currentCopy, currentCopy}, 1, Join}, {[]fault{oldCopy, oldImage, currentCopy}, 1, Join},
+		{[]fault{oldCopy, oldCopy, currentCopy}, 3, Join},
+	} {
+		s := newScenario([]uint64{1, 2, 3}, test.faults...)
+		s.configuration.Position = storagepb.EncodePosition(newPosition(test.configurationIndex))
+		s.members[slices.Index(test.faults, currentCopy)].report.Applied = storagepb.EncodePosition(newPosition(3))
+		require.Equal(t, test.expected, DecideRecovery(s.newInput()).Action, "%+v", test)
+	}
+}

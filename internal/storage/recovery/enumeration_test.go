@@ -59,9 +59,11 @@ func newMemberFacts(c *storagepb.Configuration, node uint64, memberFault fault, 
 	log := Log{Configuration: c, IsVoter: c.IsVoter(node), Term: lastIndex, Last: newPosition(lastIndex)}
 	switch memberFault {
 	case currentCopy, oldCopy:
-		state.CopiedHistoryID = &c.HistoryId
+		state.CopiedHistoryID, state.IsDiskVerified = &c.HistoryId, true
 	case partialDisk:
-		state.RebuildFloor = newPosition(index)
+		state.RebuildFloor, state.IsDiskVerified = newPosition(index), true
+	case restart, oldImage: // The image includes the record directory.
+		state.VerifyDisk(log, SyncRecord{Generation: c.Generation, Term: lastIndex, Last: log.Last, IsDetectionOnly: true})
 	case recordedLoss:
 		state.VerifyDisk(log, SyncRecord{Generation: c.Generation, Term: index, Last: newPosition(index)})
 	}

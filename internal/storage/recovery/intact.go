@@ -1,19 +1,26 @@
 package recovery
 
+import "jubilee.example/jubilee/internal/storage/storagepb"
+
 // A silent voter may be a leader or candidate that still counts an acknowledgment or vote of an earlier incarnation.
 // That is harmless in two cases: the replica has forgotten none, or it is a learner, whose answers count for nothing.
 // journal/assume-no-disk-rollback.md has the argument.
 
-// isAssumedIntact reports whether the operator's assumption covers the sender's disk. An entry from after the
-// assumption began excludes an earlier restore.
 func (in *Input) isAssumedIntact(report *Report) bool {
-	trusted := in.Configuration.TrustedPosition
-	//mutation:intact.setting true 2 of 5
-	//mutation:intact.position true 3 of 5
-	//mutation:intact.knownLoss true 4 of 5
-	//mutation:intact.copy true 5 of 5
+	return IsAssumedIntact(in.Configuration, report)
+}
+
+// IsAssumedIntact reports whether the operator's assumption covers the sender's disk. An entry from after the
+// assumption began excludes an earlier restore of its machine, and a sync record excludes damage and other directories.
+func IsAssumedIntact(c *storagepb.Configuration, report *Report) bool {
+	trusted := c.TrustedPosition
+	//mutation:intact.setting true 2 of 6
+	//mutation:intact.position true 3 of 6
+	//mutation:intact.knownLoss true 4 of 6
+	//mutation:intact.copy true 5 of 6
+	//mutation:intact.record true 6 of 6
 	return report != nil && trusted != nil && !report.Last.DecodePosition().IsBefore(trusted.DecodePosition()) &&
-		!hasLostEntries(report, Position{}) && !report.IsUnconfirmedCopy
+		!hasLostEntries(report, Position{}) && !report.IsUnconfirmedCopy && !report.IsDiskUnverified
 }
 
 // canIgnoreSilentPeers requires a quorum of intact voters, which intersects every other quorum.

@@ -14,6 +14,8 @@ type State struct {
 	IsCaughtUp bool
 	// IsDiskCurrent means that a SyncRecord has proved that the disk has everything that the replica has acknowledged.
 	IsDiskCurrent bool
+	// IsDiskVerified means the same for the acknowledgments of this machine, provided that the record has not been restored.
+	IsDiskVerified bool
 	// RebuildFloor is the floor of a replica that had lost its data. It is stored before the first entry of the
 	// rebuild, so that a restart does not take a partial log for a complete one.
 	RebuildFloor Position
@@ -49,7 +51,7 @@ func (s *State) NewReport(log Log) *Report {
 	rollbackFloor, lostCommitIndex := s.getRollback(log)
 	return &Report{
 		Generation: log.Configuration.Generation, Term: log.Term, Last: storagepb.EncodePosition(log.Last),
-		IsCaughtUp: s.IsCaughtUp, IsDiskCurrent: s.IsDiskCurrent,
+		IsCaughtUp: s.IsCaughtUp, IsDiskCurrent: s.IsDiskCurrent, IsDiskUnverified: !s.IsDiskVerified,
 		IsIncomplete: s.IsIncomplete(log), IsUnconfirmedCopy: s.IsUnconfirmedCopy(log),
 		RollbackFloor: storagepb.EncodePosition(rollbackFloor), LostCommitIndex: lostCommitIndex,
 	}
@@ -137,7 +139,7 @@ func (s *State) NewSyncRecord(log Log, commitIndex uint64, hasJoined bool) SyncR
 	isComplete := s.IsCaughtUp || s.IsDiskCurrent || (hasJoined && !log.Last.IsBefore(s.Floor))
 	return SyncRecord{
 		Generation: log.Configuration.Generation, Term: log.Term, Last: cmp.Or(rollbackFloor, log.Last),
-		CommitIndex: max(commitIndex, lostCommitIndex), IsIncomplete: !isComplete,
+		CommitIndex: max(commitIndex, lostCommitIndex), IsIncomplete: !isComplete && !s.IsDiskVerified,
 		IsDetectionOnly: !isComplete || !log.IsVoter || !log.Configuration.HasTwoVoters(),
 	}
 }
@@ -149,7 +151,11 @@ func (s *State) VerifyDisk(log Log, record SyncRecord) {
 	case !log.Last.IsBefore(record.Last):
 		// One of two voters records its vote before any entry of that term. So a later entry was written on another machine.
 		isRecordCurrent := !record.IsDetectionOnly && record.Generation >= c.HistoryId && log.Last.Term <= record.Term
-		s.IsDiskCurrent = isRecordCurrent && c.Generation >= record.Generation && log.Term >= record.Term
+		hasRecordedState := c.Generation >= record.Generation && log.Term >= record.Term
+		s.IsDiskCurrent = isRecordCurrent && hasRecordedState
+		//mutation:durable.incomplete true 2 of 3
+		//mutation:durable.vote true 3 of 3
+		s.IsDiskVerified = s.IsDiskVerified || (!record.IsIncomplete && hasRecordedState)
 		if log.Last == record.Last && c.Generation == record.Generation {
 			s.PreviousCommitIndex = min(record.CommitIndex, record.Last.Index)
 		}

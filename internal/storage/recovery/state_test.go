@@ -29,3 +29,15 @@ func TestAbandonedLogAddsNoCommitToTheRecordOfALaterHistory(t *testing.T) {
 		require.Equal(t, expected, state.NewSyncRecord(log, 400, false).CommitIndex, "recorded term %d", recordedTerm)
 	}
 }
+
+func TestOnlyACompleteRecordThatTheDiskReachesVerifiesIt(t *testing.T) {
+	last := Position{Term: 3, Index: 10}
+	for record, expected := range map[SyncRecord]bool{
+		{Term: 3, Last: last}: true, {Term: 2, Last: Position{Term: 2, Index: 9}}: true, {}: false,
+		{Term: 4, Last: last}: false, {Term: 3, Last: last, IsIncomplete: true}: false, {Term: 3, Last: Position{Term: 3, Index: 11}}: false,
+	} {
+		var state State
+		state.VerifyDisk(Log{Configuration: &storagepb.Configuration{}, Term: 3, Last: last}, record)
+		require.Equal(t, expected, state.IsDiskVerified, "record %+v", record)
+	}
+}
