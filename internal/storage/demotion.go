@@ -9,8 +9,8 @@ import (
 	"jubilee.example/jubilee/internal/storage/storagepb"
 )
 
-// A restarted replica needs the reports of all other voters. So a leader demotes a voter whose node is down,
-// and the others can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
+// A restarted replica needs the reports of all other voters. So a leader demotes a voter whose node is down or receives
+// nothing, and the others can restart without it. journal/storage-lost-replicas.md has the argument and the costs.
 
 const (
 	// contactTicks is the time within which a running node answers a replica that has just started or been elected.
@@ -29,7 +29,9 @@ func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
 	if peer == nil || r.configuration.TrustedPosition != nil { // A trusted voter restarts without the silent one.
 		return false
 	}
-	raftTick, nodeTick := max(peer.receiveTick, peer.startTick, r.leadership.startTick), max(peer.session.receiveTick, peer.indirectReceiveTick)
+	raftTick := max(min(peer.receiveTick, peer.session.contactTick), peer.startTick, r.leadership.startTick)
+	//mutation:demotion.oneWay replace peer.session.contactTick => peer.session.receiveTick
+	nodeTick := max(peer.session.contactTick, peer.indirectReceiveTick)
 	expiryTick := max(raftTick+contactTicks, nodeTick+uint64(config.DemotionTimeout/config.TickInterval))
 	if isLeaving {
 		expiryTick = min(expiryTick, raftTick+leavingTimeoutTicks)
@@ -50,7 +52,9 @@ func (m *movePlanner) canDemote(id NodeID, isLeaving bool) bool {
 // cut, that voter must keep its vote, to elect a successor should the leader fail.
 func (m *movePlanner) reportLiveCandidate(candidate *replicaPeer) {
 	r := m.replica
-	if leader := r.findPeer(r.leader); leader != nil && leader != candidate {
+	hasContact := r.incarnation.tickCount <= candidate.session.contactTick+contactTicks
+	//mutation:demotion.oneWayCandidate true 3 of 3
+	if leader := r.findPeer(r.leader); leader != nil && leader != candidate && hasContact {
 		frame := leader.session.getFrame(messageOverheadBytes)
 		frame.Notices = append(frame.Notices, &storagepb.ConfigurationNotice{Shard: r.shard, Configuration: r.configuration, LiveNode: candidate.session.peer})
 	}

@@ -270,3 +270,22 @@ func TestMoveDemotesALeavingVoterThatSendsNoRaftMessages(t *testing.T) {
 		s.runUntil("node 4 votes", progressTimeout, func() bool { return slices.Equal(s.history.latest.Voters, []NodeID{1, 2, 4}) })
 	})
 }
+
+func TestNodeThatReceivesNothingIsDemoted(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilFirstNodeLeads()
+		s.blockLinks(s.nodes, s.nodes[2:])
+		s.runForDuration(10 * time.Second)
+		s.restartNodes(s.nodes[1])
+		s.waitForWrite(5 * time.Second)
+	})
+}
+
+func TestNodeThatReceivesOnlyFromTheOtherFollowerKeepsItsVote(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation) {
+		s.waitUntilFirstNodeLeads()
+		s.blockLinks(s.nodes[:1], s.nodes[2:])
+		s.runForDuration(20 * time.Second)
+		require.Zero(s.t, s.history.latest.Generation)
+	})
+}

@@ -11,12 +11,15 @@ import (
 
 	"jubilee.example/jubilee/internal/base/filelimit"
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 )
 
 // The table files bypass the page cache once they exceed minDirectDataRatio times the memory budget.
 const minDirectDataRatio = 6
+
+var lateLogWriteFeature = version.Feature{Name: "log writes that outlive their process", Version: 5}
 
 // openFiles opens the log and the engine. The engine deletes nothing until both have been verified,
 // because a damaged directory may hold the last copy of a write.
@@ -38,7 +41,7 @@ func (inc *incarnation) openFiles() (err error) {
 	verification.Go(inc.verifyTables)
 	inc.log, err = raftlog.Open(raftlog.Options{
 		FS: config.FS, Directory: directory.getPath(stateName, "log"), SegmentBytes: config.LogSegmentBytes, IsSpaceLow: inc.isSpaceLow,
-		MayBypassFS: config.isDefaultFS,
+		MayBypassFS: config.isDefaultFS, MayOutliveProcess: func() bool { return config.VersionGate.PermitsFeature(lateLogWriteFeature) },
 		AfterReplay: func(log *raftlog.Log) error {
 			if err := verification.Wait(); err != nil {
 				return err

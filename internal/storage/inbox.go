@@ -128,6 +128,9 @@ func (s *peerSession) observeHeader(frame *receivedFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peerEpoch, s.receiveTick = max(s.peerEpoch, frame.Sender.Epoch), s.incarnation.tickCount
+	if frame.ReceivedNumber > s.confirmedNumber {
+		s.contactTick, s.confirmedNumber = s.receiveTick, frame.ReceivedNumber
+	}
 	s.observeLoad(frame.Frame)
 	s.advanceWindow(frame)
 }

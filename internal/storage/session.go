@@ -63,6 +63,8 @@ type peerSession struct {
 	link             linkquality.Link
 	// receiveTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.
 	receiveTick, refusalTick uint64
+	// contactTick is the last tick at which a frame has shown that the peer has received a new one, with confirmedNumber.
+	contactTick, confirmedNumber uint64
 	// frame collects the output of the current loop iteration. It is nil if there is none.
 	frame       *storagepb.Frame
 	frameBytes  int
@@ -191,6 +193,7 @@ func (s *peerSession) acceptFrame(frame *storagepb.Frame) bool {
 		s.resetFragments()
 		s.link.ForgetStalls()
 		s.epoch++
+		s.contactTick, s.confirmedNumber = inc.tickCount, 0
 		s.peerIncarnation, s.peerEpoch = frame.Sender.Incarnation, frame.Sender.Epoch
 		s.counter = inc.memoryMonitor.ReplaceCounter(s.peer, s.peerIncarnation)
 		s.getFrame(0) // Lets the peer accept this incarnation.

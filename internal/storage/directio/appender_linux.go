@@ -1,6 +1,7 @@
 package directio
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 
@@ -22,7 +23,9 @@ type asyncWriter interface {
 // Appender writes and syncs with one system call, which does not wait for the device. It has at most one append in
 // progress, and is not safe for concurrent use.
 type Appender struct {
-	writer asyncWriter
+	// ring is nil without io_uring. It becomes writer once mayOutliveProcess returns true. Until then writer may be nil.
+	writer, ring      asyncWriter
+	mayOutliveProcess func() bool
 	// directory is locked while a write may be in progress.
 	directory *os.File
 	// buffer starts with the bytes between the last page boundary and offset.
@@ -36,29 +39,43 @@ type Appender struct {
 }
 
 // NewAppender returns an Appender for the files in directoryPath, or nil if the kernel refuses asynchronous I/O. It first
-// waits until the earlier ones are closed, or their processes and writes have ended.
-func NewAppender(directoryPath string) *Appender {
+// waits until the earlier ones are closed, or their processes and writes have ended. No write outlasts the process until
+// mayOutliveProcess returns true, which requires that every later user of the directory waits in the same way.
+func NewAppender(directoryPath string, mayOutliveProcess func() bool) *Appender {
 	directory, err := os.Open(directoryPath)
 	if err != nil {
 		return nil
 	}
-	var writer asyncWriter
+	a := &Appender{directory: directory, mayOutliveProcess: mayOutliveProcess}
 	//mutation:appender.lock replace unix.LOCK_EX => unix.LOCK_SH
-	if err = unix.Flock(int(directory.Fd()), unix.LOCK_EX); err == nil {
-		writer, err = newRingWriter(int32(directory.Fd()))
+	if unix.Flock(int(directory.Fd()), unix.LOCK_EX) == nil {
+		a.ring, _ = newRingWriter(int32(directory.Fd()))
 	}
-	if err != nil {
-		writer, err = newContextWriter()
+	if a.selectRing(); a.writer == nil {
+		a.writer, _ = newContextWriter(a.ring)
 	}
-	if err != nil {
+	if a.writer == nil && a.ring == nil {
 		_ = directory.Close()
 		return nil
 	}
-	return &Appender{writer: writer, directory: directory, buffer: allocateAligned(MaxAppendBytes)}
+	a.buffer = allocateAligned(MaxAppendBytes)
+	return a
+}
+
+// selectRing requires that no append is in progress.
+func (a *Appender) selectRing() {
+	//mutation:appender.earlierRelease false 3 of 3
+	if a.ring == nil || a.writer == a.ring || !a.mayOutliveProcess() {
+		return
+	}
+	if a.writer != nil {
+		go a.writer.closeWriter() // That takes two RCU grace periods.
+	}
+	a.writer = a.ring
 }
 
 // GetDescriptor returns a descriptor that has an edge-triggered input event at the end of each append.
-func (a *Appender) GetDescriptor() int { return a.writer.getDescriptor() }
+func (a *Appender) GetDescriptor() int { return cmp.Or(a.ring, a.writer).getDescriptor() }
 
 // SetFile opens file a second time, for the appends that follow SetPosition.
 func (a *Appender) SetFile(file vfs.File) {
@@ -81,7 +98,7 @@ func (a *Appender) SetPosition(offset, size int64) error {
 // would wait for that.
 func (a *Appender) StartAppend(data []byte) bool {
 	start, end := alignDown(a.offset), alignUp(a.offset+int64(len(data)))
-	if a.file == nil || end > a.size || end-start > MaxAppendBytes {
+	if a.selectRing(); a.writer == nil || a.file == nil || end > a.size || end-start > MaxAppendBytes {
 		return false
 	}
 	rest := a.buffer[a.offset-start : end-start]
@@ -126,7 +143,12 @@ func (a *Appender) Close() {
 	if a.pendingPageBytes > 0 {
 		_, _ = a.FinishAppend(true) // Nothing has been acknowledged that depends on it.
 	}
-	a.writer.closeWriter()
+	if a.writer != nil && a.writer != a.ring {
+		a.writer.closeWriter()
+	}
+	if a.ring != nil {
+		a.ring.closeWriter()
+	}
 	a.closeFile()
 	_ = unix.Flock(int(a.directory.Fd()), unix.LOCK_UN) // A closed ring would keep the lock for tens of milliseconds.
 	_ = a.directory.Close()

@@ -16,13 +16,19 @@ const appendedFileBytes = 8 * alignmentBytes
 
 // newTestAppender returns an Appender that follows prefix in a file of appendedFileBytes.
 func newTestAppender(t *testing.T, prefix []byte) (appender *Appender, path string) {
+	return newGatedAppender(t, prefix, permitRing)
+}
+
+func permitRing() bool { return true }
+
+func newGatedAppender(t *testing.T, prefix []byte, mayOutliveProcess func() bool) (appender *Appender, path string) {
 	path = filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(path, append(prefix, make([]byte, appendedFileBytes-len(prefix))...), 0o600))
 	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, file.Close()) })
 	require.NoError(t, file.Sync())
-	appender = NewAppender(filepath.Dir(path))
+	appender = NewAppender(filepath.Dir(path), mayOutliveProcess)
 	if appender == nil {
 		t.Skip("the kernel refuses asynchronous I/O")
 	}
@@ -39,12 +45,12 @@ func TestAppendsKeepEarlierBytesAndFileSize(t *testing.T) {
 	t.Run("default", func(t *testing.T) { checkAppends(t, func(*Appender) {}) })
 	t.Run("io_submit", func(t *testing.T) {
 		checkAppends(t, func(appender *Appender) {
-			writer, err := newContextWriter()
+			writer, err := newContextWriter(nil)
 			if err != nil {
 				t.Skip("the kernel refuses io_setup")
 			}
 			appender.writer.closeWriter()
-			appender.writer = writer
+			appender.writer, appender.ring = writer, nil
 		})
 	})
 }
@@ -91,7 +97,7 @@ func TestShortAppendIsNotDurable(t *testing.T) {
 // The end of a process closes its descriptor of the directory, while the ring may still have a write in progress.
 func TestDirectoryStaysLockedUntilTheRingIsDestroyed(t *testing.T) {
 	path := t.TempDir()
-	appender := NewAppender(path)
+	appender := NewAppender(path, permitRing)
 	if appender == nil {
 		t.Skip("the kernel refuses asynchronous I/O")
 	}
@@ -105,5 +111,25 @@ func TestDirectoryStaysLockedUntilTheRingIsDestroyed(t *testing.T) {
 	defer directory.Close()
 	require.ErrorIs(t, unix.Flock(int(directory.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 	appender.writer.closeWriter()
-	NewAppender(path).Close()
+	NewAppender(path, permitRing).Close()
+}
+
+func TestRingIsUsedOnlyOnceAWriteMayOutliveTheProcess(t *testing.T) {
+	mayOutliveProcess := false
+	appender, path := newGatedAppender(t, nil, func() bool { return mayOutliveProcess })
+	if appender.ring == nil || appender.writer == nil {
+		t.Skip("the kernel refuses io_uring or io_setup")
+	}
+	descriptor := appender.GetDescriptor()
+	for _, mayOutliveProcess = range []bool{false, true} {
+		require.True(t, appender.StartAppend([]byte("ab")))
+		require.Equal(t, mayOutliveProcess, appender.writer == appender.ring)
+		_, err := unix.Read(descriptor, make([]byte, 8)) // It waits for the completion.
+		require.NoError(t, err)
+		_, err = appender.FinishAppend(true)
+		require.NoError(t, err)
+	}
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "abab", string(content[:4]))
 }

@@ -17,8 +17,15 @@ type contextWriter struct {
 	block       controlBlock
 }
 
-func newContextWriter() (asyncWriter, error) {
-	completions, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+// newContextWriter signals the descriptor of ring too, unless that is nil.
+func newContextWriter(ring asyncWriter) (asyncWriter, error) {
+	var completions int
+	var err error
+	if ring != nil {
+		completions, err = unix.FcntlInt(uintptr(ring.getDescriptor()), unix.F_DUPFD_CLOEXEC, 0)
+	} else {
+		completions, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	}
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}

@@ -10,7 +10,7 @@ import (
 
 // openAsyncLog returns a log whose active segment has unused space.
 func openAsyncLog(t *testing.T, options Options) *Log {
-	options.MayBypassFS = true
+	options.MayBypassFS, options.MayOutliveProcess = true, func() bool { return true }
 	log := openWithOptions(t, options)
 	require.NoError(t, log.Write([]Update{{Group: 9, Remove: true}}, true))
 	if !log.StartWrite([]Update{{Group: 9, Metadata: []byte{1}}}) {

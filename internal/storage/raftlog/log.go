@@ -25,6 +25,9 @@ type Options struct {
 	FS vfs.FS
 	// MayBypassFS enables StartWrite, which writes to the descriptors of the files of FS.
 	MayBypassFS bool
+	// MayOutliveProcess lets such a write end after a killed process, which then ends sooner. It must return false while a
+	// release before 0.5.0 may open the log next, since that does not wait for the write. It is required with MayBypassFS.
+	MayOutliveProcess func() bool
 	// Directory holds the log. Open creates it. The caller must make its parent durable, and must
 	// exclude other users of it, for example with a file lock.
 	Directory string
@@ -97,7 +100,7 @@ func (l *Log) recoverState() (err error) {
 		return err
 	}
 	if l.options.MayBypassFS { // This waits for the last write of a killed process, so it precedes the replay.
-		l.appender = directio.NewAppender(l.options.Directory)
+		l.appender = directio.NewAppender(l.options.Directory, l.options.MayOutliveProcess)
 	}
 	if err := l.replaySegments(); err != nil {
 		return err

@@ -30,4 +30,7 @@ var diskMutations = []mutation{
 	{name: "copies.differentTimes", detector: "TestQuorumOfCopiesWithoutAnAppliedEntryHalts", testPackage: recoveryPackage},
 	{name: "copies.original", detector: "TestQuorumOfCopiesWithoutAnAppliedEntryHalts", testPackage: recoveryPackage},
 	{name: "copies.earlierVoters", detector: "TestQuorumOfCopiesWithoutAnAppliedEntryHalts", testPackage: recoveryPackage},
+	{name: "demotion.oneWay", detector: "TestNodeThatReceivesNothingIsDemoted", testPackage: storagePackage},
+	{name: "demotion.oneWayCandidate", detector: "TestNodeThatReceivesNothingIsDemoted", testPackage: storagePackage},
+	{name: "appender.earlierRelease", detector: "TestRingIsUsedOnlyOnceAWriteMayOutliveTheProcess", testPackage: directIOPackage},
 }
