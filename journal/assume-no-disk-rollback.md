@@ -50,9 +50,10 @@ while another node is down and not yet replaced. The default has demoted that no
 Enabling is safe while nodes are down: their logs end before the position. Disabling cannot be complete without them. A replica that missed it and an image of a second one are in exactly the state
 in which they had to serve. So the command fails until every node's replicas have synced the change.
 
-## What remains
+## What 0.5.1 has changed
 
-Damage confined to the last synced frames of a log looks like a torn write. The sync record exposes it, except after a reboot. Distrusting every torn tail would stop the shards after each power loss under load.
+These rules trusted a log with a damaged end, an earlier directory, and images from the time of the setting. An intact replica now also needs a [durable sync record](bug-damaged-log-tail-loses-write.md),
+and [disk IDs](bug-unmounted-volume-loses-write.md) have replaced the last rule of the table.
 
 ## Evidence
 

@@ -1,6 +1,6 @@
 # A voter that misses a new trusted position does not count as intact
 
-State: open.
+State: fixed, once the empty voter runs 0.5.1.
 
 [The final check](final-check-of-0.5.md) found it with `TestSimulationOfFiveReplicas -simulation-first-seed 4600083 -simulation-seeds 2`. That seed fails at b4a4112a too.
 
@@ -8,5 +8,5 @@ State: open.
 - **Cause.** A leader [advances the trusted position](assume-no-disk-rollback.md#rules) when a voter rejects an append with an empty log. Another voter that is cut off at that moment has a log that ends
   before the new position. After a restart it looks like the former disk of the empty voter, and needs every report.
 - **Window.** The empty voter needs that node's report first, so the node must be cut off between its report and the new position. In the seed, the position followed the last report by 0.15 s.
-- **Possible fix.** The configuration could name the revoked voter, and keep the earlier position for the others. That changes a rule of recovery, and was not tried.
-- **Test.** `TestIntactMajorityServesAfterAPartitionDuringARebuild`, with three replicas.
+- **Fix.** The empty voter [claims a new disk ID](bug-unmounted-volume-loses-write.md), which revokes only its own former disk. The trusted position stays.
+- **Test.** `TestIntactMajorityServesAfterAPartitionDuringARebuild`, with three replicas. It was an expected failure.

@@ -2,7 +2,7 @@
 
 State: impossible. The fixes that [a review](impossibility-review.md) listed are built.
 
-What remains needs an image of the disk, and that neither a surviving sync record nor [a reachable node](#second-attempt-gossip-the-commits) knows the commit.
+What remains needs an image of the disk or an earlier directory after a reboot, and that neither a surviving sync record nor [a reachable node](#second-attempt-gossip-the-commits) knows the commit.
 
 A model found it among the manual's limits, and showed it on three processes: node 3 is down, nodes 1 and 2 commit, node 1 returns with an old copy and node 2 with an empty disk. Release 1217076 served the old values.
 
