@@ -1,6 +1,6 @@
 # A voter that misses a new trusted position does not count as intact
 
-State: fixed, once the empty voter runs 0.5.1.
+State: fixed. The empty voter must run 0.5.1.
 
 [The final check](final-check-of-0.5.md) found it with `TestSimulationOfFiveReplicas -simulation-first-seed 4600083 -simulation-seeds 2`. That seed fails at b4a4112a too.
 

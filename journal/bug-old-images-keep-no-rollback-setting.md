@@ -1,6 +1,6 @@
 # Images from the time of `--assume-no-disk-rollback` served after it was turned off
 
-State: fixed for images of data volumes. An image that includes the record directory needs a step of the operator.
+State: fixed. An image that includes the record directory needs a step of the operator.
 
 Found by a model testing the bundled store of 0.5.0, on five processes.
 

@@ -1,6 +1,6 @@
 # A rollback to the copies of a rolling upgrade served parts of transactions
 
-State: fixed for this executable, and in the procedure. It is impossible for copies that only 0.4.0 opens.
+State: open for copies that only 0.4.0 opens. This executable refuses them, and the manual's procedure uses it or a backup.
 
 Found by a model testing upgrades from 0.4.0 to 0.5.0, on six processes in three zones.
 
@@ -37,4 +37,4 @@ With the earlier procedure, only 0.4.0 runs after the restore, on files that onl
 
 Each makes every upgrade less safe, for a rollback that a backup does correctly. Without such a trace, the copies equal a cluster whose zones were stopped in turn, and that must serve.
 
-**Test.** `TestQuorumOfCopiesWithoutAnAppliedEntryHalts`, with the mutations `copies.*`.
+**Tests.** `TestQuorumOfCopiesWithoutAnAppliedEntryHalts`, with the mutations `copies.*`. `TestCopiesOfARollingUpgradeDoNotServe` requires the refusal on real processes, and expects 0.4.0 to fail.
