@@ -1,10 +1,10 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import type { CredentialSource } from "./credentials.js";
 import { checkProperties, JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { convertItem, copyBytes, type Item } from "./item.js";
-import { convertCallError, maxBackoffMs, retryableCodes } from "./pool.js";
+import { convertCallError } from "./pool.js";
+import { StreamRetries } from "./streamretries.js";
 import { convertStreamError, WatchConnection, type WatchOptions } from "./watch.js";
 
 export interface ScanChangesRequest {
@@ -110,16 +110,16 @@ export class FeedPool {
     checkProperties("scanChanges options", options, ["signal", "onInterruption"]);
     const message = convertRequest(request);
     const signal = AbortSignal.any([this.#closeController.signal, ...(options.signal ? [options.signal] : [])]);
-    for (let index = Math.floor(Math.random() * this.urls.length), failureCount = 0; !signal.aborted; index++) {
+    const retries = new StreamRetries(this.credentialSource);
+    for (let index = Math.floor(Math.random() * this.urls.length); !signal.aborted; index++) {
       const previousCursor = message.cursor;
       const end = yield* this.#receiveStream(this.urls[index % this.urls.length]!, message, { ...options, signal }, callTimeMs);
       if (end === "complete") return;
+      if (message.cursor !== previousCursor) retries.recordProgress();
       if (end === "retired" || signal.aborted) continue;
-      if (!retryableCodes.includes(end.code)) throw end;
+      if (!retries.isTransientError(end)) throw end;
       options.onInterruption?.(end);
-      failureCount = message.cursor === previousCursor ? failureCount + 1 : 1;
-      const backoffMs = Math.random() * Math.min(50 * 2 ** failureCount, maxBackoffMs);
-      await sleep(backoffMs, undefined, { signal }).catch(() => undefined); // The loop reports the abort.
+      await retries.waitForBackoff(signal);
     }
     const cause = this.#closeController.signal.aborted ? "client is closed" : "signal is aborted";
     throw new JubileeError("canceled", `scanChanges: the ${cause}`, { cause: signal.reason });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, deleteField, type Item, type JubileeError, putValue, requireFieldExists, setField } from "../src/index.js";
+import { addCounter, Client, deleteField, type Item, type JubileeError, putValue, requireFieldExists, setField } from "../src/index.js";
 import { FaultProxy, startCluster, startCoordinator } from "./cluster.js";
 import { startStreamProxy } from "./streamproxy.js";
 
@@ -165,4 +165,31 @@ test("a watch reports a switch to another cluster and continues, while the commi
   await waitForVersion(watch, (await client.newSession().commit({ writes: [putValue("switch", "new")] })).version);
   assert.equal((await session.read({ keys: ["switch"] }))[0].value.toString(), "new");
   await assert.rejects(session.commit({ writes: [putValue("switch", "confidential")] }), { code: "invalid_argument" });
+});
+
+test("the watches and calls of one session never go backward beside another writer", { timeout: 120_000 }, async (t) => {
+  const [session, other, keys] = [newClient(t).newSession(), newClient(t).newSession(), ["order/a", "order/b"]];
+  const writes = keys.map((key) => addCounter(key, "count", 1n));
+  const controller = new AbortController();
+  const writer = (async () => {
+    while (!controller.signal.aborted) await other.commit({ writes });
+  })();
+  let newestVersion = "";
+  const observeVersion = (version: string): void => {
+    assert.ok(version >= newestVersion, `version ${version} follows ${newestVersion}`);
+    newestVersion = version;
+  };
+  const watches = keys.map((key) => session.watchItems({ keys: [key] }));
+  const steps = [
+    ...watches.map((watch) => async () => (await watch.next()).value![0].version),
+    async () => (await session.read({ keys: [keys[0]!] }))[0].version,
+    async () => (await session.commit({ writes })).version,
+  ];
+  try {
+    // The digits of the numbers in base 4 contain every sequence of three steps.
+    for (let number = 0; number < 64; number++) for (const digit of number.toString(4).padStart(3, "0")) observeVersion(await steps[Number(digit)]!());
+  } finally {
+    controller.abort();
+  }
+  await writer;
 });

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -81,10 +82,24 @@ func (r *Read) addReferencedLookups() error {
 	}
 	r.writer.countPath("R8 references followed")
 	if r.transaction != nil {
-		return r.transaction.checkReadLimits()
+		return cmp.Or(r.transaction.checkReadLimits(), r.checkEarlierReferences())
 	}
 	_, byteCount := s.measureRequestedLookups()
 	return checkRequestLimits(0, byteCount)
+}
+
+// checkEarlierReferences restarts a closure once the keys of earlier states of its indexes would take it beyond its limit.
+// The next run neither reads nor locks those, and reserves the indexes.
+func (r *Read) checkEarlierReferences() error {
+	keyCount, _ := r.snapshot.measureRequestedLookups()
+	for _, read := range r.indexReads {
+		keyCount += len(read.lookupsByName) - len(read.lookupIndexes)
+	}
+	//mutation:R8.manyEarlierReferences true
+	if keyCount <= r.transaction.getMaxReadCount() {
+		return nil
+	}
+	return ErrRestart
 }
 
 // setReferencesRequested lets the limits of a closure count only the keys to which the current states of its indexes refer.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -111,4 +112,37 @@ func TestClosureCountsOnlyTheCurrentReferences(t *testing.T) {
 	require.NoError(t, read.Err)
 	readCount, _ := transaction.snapshot.measureRequestedLookups()
 	require.Equal(t, 2, readCount)
+}
+
+func TestClosureRestartsIfEarlierReferencesExceedItsLimit(t *testing.T) {
+	h := newHarness(t)
+	transaction, err := NewTransaction(testShardCount, h.session, TransactionOptions{})
+	require.NoError(t, err)
+	read, err := transaction.NewRead(newSelections(0), true)
+	require.NoError(t, err)
+	h.startOperation(read, read.FollowReferences(0, Reference{Prefix: "card/"}))
+	replyWithNewNames := func(request *message.Message, version, validUntilTs uint64) {
+		state := &message.KeyState{Exists: true, Version: version}
+		for index := range record.MaxRequestKeys * 2 / 3 {
+			state.Entries = append(state.Entries, &record.Entry{Name: fmt.Sprintf("%d-%04d", version, index), HasField: true})
+		}
+		reply := &message.ReadReply{MinSnapshotTs: version, ValidUntilTs: validUntilTs, States: []*message.KeyState{state}}
+		for range request.GetRead().Keys[1:] {
+			reply.States = append(reply.States, &message.KeyState{})
+		}
+		h.sendReply(request, &message.Message{Body: &message.Message_ReadReply{ReadReply: reply}})
+	}
+	replyWithNewNames(h.expectMessages("Read 0")[0], 5, 10)
+	for range 2 { // The first round reads the referenced keys, and the second the index again.
+		requests := h.sent
+		h.sent = nil
+		for _, request := range requests {
+			if keys := request.GetRead().GetKeys(); len(keys) > 0 && keys[0].Key == findKey(0) {
+				replyWithNewNames(request, 20, 40)
+			} else {
+				h.replyRead(request, 30, 40)
+			}
+		}
+	}
+	require.Equal(t, ErrRestart, read.Err)
 }

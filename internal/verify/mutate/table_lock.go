@@ -15,7 +15,7 @@ var lockMutations = []mutation{
 	{name: "C10.expiredGuard", detector: "TestRaceRepeatedPrepareDoesNotUseExpiredEscrow"},
 	{name: "C10.earlierWrites", detector: "counters"},
 	{name: "C10.closureSnapshot", detector: "counters"},
-	{name: "C15.check", detector: "TestFalseConditionPrecedesARefusal", testPackage: "."},
+	{name: "C15.check", detector: "counters"},
 	{name: "R6.page", detector: "pages"},
 	{name: "R6.pageGuard", detector: "pages"},
 	{name: "R6.nextEntry", detector: "pages"},

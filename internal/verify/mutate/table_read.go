@@ -22,6 +22,7 @@ var readMutations = []mutation{
 	{name: "R8.bufferedWrites", detector: "references"},
 	{name: "R8.changedValue", detector: "TestReadFollowsAFieldWhoseValueChangesBetweenRounds", testPackage: writerPackage},
 	{name: "R8.earlierReferences", detector: "TestClosureCountsOnlyTheCurrentReferences", testPackage: writerPackage},
+	{name: "R8.manyEarlierReferences", detector: "TestClosureRestartsIfEarlierReferencesExceedItsLimit", testPackage: writerPackage},
 	{name: "R8.conditions", detector: "TestDeniedReadDoesNotFollowReferences", testPackage: writerPackage},
 	{name: "R8.invalidName", detector: "TestErrorOfInvalidReferenceOmitsTheFieldName", testPackage: writerPackage},
 	{name: "R8.maskedKey", detector: "TestErrorOfConditionalReadOmitsReferencedKey", testPackage: writerPackage},

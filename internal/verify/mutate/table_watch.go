@@ -9,7 +9,7 @@ var watchMutations = []mutation{
 	{name: "W2.creation", detector: "watches"},
 	{name: "W2.names", detector: "watches"},
 	{name: "W2.reload", detector: "TestWatchSeesAWriteThatOnlyADeposedAgentResolved"},
-	{name: "W2.unreachableStatus", detector: "TestWatchIsInterruptedWithinTenSecondsOfAnInvalidation", testPackage: "."},
+	{name: "W2.unreachableStatus", detector: "TestWatchReadsWhileTheStatusShardOfACommitIsCutOff"},
 	{name: "W2.wholeWrite", detector: "watches"},
 	{name: "W3.acknowledgment", detector: "TestRenewalRecoversALostBatchBeforeTheNext", testPackage: watchPackage},
 	{name: "W3.batchInReply", detector: "TestRenewalRecoversALostBatchBeforeTheNext", testPackage: watchPackage},

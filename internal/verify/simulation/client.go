@@ -159,7 +159,34 @@ func (c *client) checkConditionError(call callContext, conditions []writer.Condi
 		return
 	}
 	c.countPath("client: counter bound failed")
-	c.observeTimestamp(c.oracle.recordFailedCondition(call, newBoundPredicate(writes, failure.Index), c.session.GetToken()))
+	bound := newBoundPredicate(writes, failure.Index)
+	c.observeTimestamp(c.oracle.recordFailedCondition(call, bound, c.session.GetToken()))
+	if len(conditions) > 0 {
+		c.checkBoundWithConditions(bound, conditions)
+	}
+}
+
+// checkBoundWithConditions requires a state in which bound is false and every condition is true (C15).
+func (c *client) checkBoundWithConditions(bound predicate, conditions []writer.Condition) {
+	keys, timestamps := []string{bound.key}, []uint64{0}
+	for _, condition := range conditions {
+		keys = append(keys, condition.Key)
+	}
+	for _, key := range keys {
+		for _, write := range c.oracle.writes[key] {
+			timestamps = append(timestamps, write.commitTs)
+		}
+	}
+	explainsFailure := func(timestamp uint64) bool {
+		state, _ := c.oracle.replayKey(bound.key, wholeItem, timestamp)
+		return !bound.holds(state) && !slices.ContainsFunc(conditions, func(condition writer.Condition) bool {
+			state, _ := c.oracle.replayKey(condition.Key, wholeItem, timestamp)
+			return !state.satisfiesCondition(convertCondition(condition))
+		})
+	}
+	if !slices.ContainsFunc(timestamps, explainsFailure) {
+		c.reportViolation("false-conflict", "%s is reported false on %s, but holds in every state that satisfies %v", bound.description, bound.key, conditions)
+	}
 }
 
 func (c *client) checkFailedCondition(call callContext, failed writer.Condition, getNames func(*record.Condition) nameSet) {

@@ -56,3 +56,16 @@ func TestWatchIsUnconfirmedWhileItsAgentCannotCheckOwnership(t *testing.T) {
 		s.healPartition()
 	})
 }
+
+func TestWatchReadsWhileTheStatusShardOfACommitIsCutOff(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireCommit(s.addClient(), putCounter(s.keys[0], 1))
+		s.watchCounter(s.keys[0])
+		resolves := s.holdMessages(isResolve)
+		s.NoError(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(2), Writes: []writer.Write{addCounter(s.keys[0], 1)}})().Err)
+		s.cutShard(2, cutBothWays)
+		s.checkWatches()
+		s.healPartition()
+		resolves.deliverAll()
+	})
+}
