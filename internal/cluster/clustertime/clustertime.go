@@ -52,8 +52,9 @@ type Estimator struct {
 	// MinIDTime is independent of the cluster time.
 	MinIDTime MinIDTime
 
-	clock         Clock
-	clusterOffset atomic.Int64
+	clock Clock
+	// offset is the result of the latest Update.
+	offset atomic.Pointer[sample]
 
 	mutex       sync.Mutex
 	quorum      int // Of estimates, the own one included.
@@ -84,11 +85,12 @@ func (e *Estimator) SetNodeCount(nodeCount int) {
 // GetClusterTimeMs returns the cluster time in Unix milliseconds. It returns 0 if too few peers have
 // been heard recently, or if the estimates divide into two equal halves that disagree. It takes no lock.
 func (e *Estimator) GetClusterTimeMs() int64 {
-	offsetMs := e.clusterOffset.Load()
-	if offsetMs == unknownOffset {
+	offset, elapsedMs := e.offset.Load(), e.clock.GetElapsedMs()
+	// After a jump of the monotonic clock, the offset is wrong until the next Update.
+	if offset.offsetMs == unknownOffset || elapsedMs-offset.receivedAtMs > sampleLifetimeMs {
 		return 0
 	}
-	return e.clock.GetElapsedMs() + offsetMs
+	return elapsedMs + offset.offsetMs
 }
 
 // GetOwnEstimateMs returns the value to pass to the Observe of peers. It is not the cluster time,
@@ -142,7 +144,7 @@ func (e *Estimator) Update() {
 	if len(offsets) < e.quorum || !areClose(medianMs, offsets[len(offsets)/2]) {
 		medianMs = unknownOffset
 	}
-	e.clusterOffset.Store(medianMs)
+	e.offset.Store(&sample{offsetMs: medianMs, receivedAtMs: elapsedMs})
 }
 
 func areClose(aMs, bMs int64) bool { return max(aMs-bMs, bMs-aMs) <= toleranceMs }

@@ -104,3 +104,14 @@ func TestSmallCorrectionIsReached(t *testing.T) {
 	c.runSeconds(t, 2*slewDivisor+1, 2000)
 	c.runSeconds(t, 1, 0)
 }
+
+func TestJumpOfTheMonotonicClockIsNeverReportedAsClusterTime(t *testing.T) {
+	const systemMs = 1_800_000_000_000
+	var elapsedMs int64
+	estimator := New(3, Clock{GetElapsedMs: func() int64 { return elapsedMs }, GetSystemMs: func() int64 { return systemMs }})
+	estimator.Observe(2, systemMs)
+	elapsedMs += 25 * 3_600_000
+	require.Zero(t, estimator.GetClusterTimeMs())
+	estimator.Observe(2, systemMs)
+	require.EqualValues(t, systemMs, estimator.GetClusterTimeMs())
+}
