@@ -87,6 +87,7 @@ func TestHoldDuringTheRetentionKeepsItsPointUntilItExpires(t *testing.T) {
 		s.applyRetention()
 		s.requirePoints("2/2", "3/2", "4/3", "5/3")
 
+		time.Sleep(2 * time.Second) // The points must also be older than the retention by this host's clock.
 		for number := 6; number <= 7; number++ {
 			require.Len(t, s.listPoints(), number-2, "the first point after a long pause must not end the hold")
 			later := s.readMark(number - 1)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -297,7 +298,8 @@ func TestRetentionKeepsWhatItsPointsNeed(t *testing.T) {
 			require.False(t, mayExist(filepath.Join(s.path, name)), name)
 		}
 
-		// The cluster's clock jumps ahead by a year.
+		// The cluster's clock jumps ahead by a year, and that of this host also exceeds the retention.
+		time.Sleep(20 * time.Second)
 		jumped := s.readMark(8)
 		jumped.number, jumped.AdvanceTime = 9, jumped.AdvanceTime.AddDate(1, 0, 0)
 		require.NoError(t, s.leader.createMark(t.Context(), jumped, nil))
@@ -305,5 +307,12 @@ func TestRetentionKeepsWhatItsPointsNeed(t *testing.T) {
 			func(io.Writer) error { return nil }))
 		require.NoError(t, s.leader.deleteExpiredObjects(t.Context(), 15*time.Second))
 		require.Len(t, s.listPoints(), 4)
+
+		// The monotonic clock of a cluster's only node moves the timestamps too.
+		jumped.number, jumped.Timestamp = 10, jumped.Timestamp+hlc.ConvertDuration(365*24*time.Hour)
+		require.NoError(t, s.leader.createMark(t.Context(), jumped, nil))
+		require.NoError(t, createEmptyObject(t.Context(), s.leader.store, pointsDirectory+point{10, 4, jumped.AdvanceTime}.getName()))
+		require.NoError(t, s.leader.deleteExpiredObjects(t.Context(), time.Hour))
+		require.Len(t, s.listPoints(), 5)
 	})
 }

@@ -49,6 +49,11 @@ func (a *archive) deleteExpiredPoints(ctx context.Context, retention time.Durati
 	if err != nil {
 		return nil, err
 	}
+	// A jump of the monotonic clock of a cluster's only node moves both times of its marks.
+	//mutation:B8.hostClock false 2 of 2
+	for expiredCount > 0 && time.Since(points[expiredCount-1].time) < retention {
+		expiredCount--
+	}
 	oldCount, err := a.countExpiredPoints(ctx, points, holdDuration)
 	if err != nil {
 		return nil, err

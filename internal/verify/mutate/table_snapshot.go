@@ -36,6 +36,7 @@ var snapshotMutations = []mutation{
 	{name: "O8.fullStore", detector: "TestPrepareWaitsWhileTheStoreReportsThatItIsFull", testPackage: agentPackage},
 	{name: "B1.refusedBase", detector: "TestRestorePointsContinueWhileExportsHaveAllPins", testPackage: backupPackage},
 	{name: "O8.serialized", detector: "TestDelayedLargeWritesOfOneKeyStartOneAtATime", testPackage: agentPackage},
+	{name: "B8.hostClock", detector: "TestRetentionKeepsWhatItsPointsNeed", testPackage: backupPackage},
 	{name: "S6.yield", detector: "TestPinYieldsToPutOnKeyWhoseStatusShardIsCutOff"},
 	{name: "S6.keepPinned", detector: "snapshots"},
 	{name: "S6.lateWrites", detector: "snapshots"},
