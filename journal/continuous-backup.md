@@ -1,6 +1,6 @@
 # Continuous backup
 
-The rules are [B1 to B8](../docs/internals/protocol/continuous-backup.md).
+The rules are [B1 to B10](../docs/internals/protocol/continuous-backup.md).
 
 ## Problem
 
@@ -41,6 +41,7 @@ Let point N name base B, and let S(i) be the timestamp of mark i.
    A trimmed page fails (F7). Each log records its interval under a checksum, and the reader requires the intervals to be contiguous. So the argument does not rely on the store's conditional writes.
 5. **No loss lies in between.** Mark i − 1 has each shard's history ID from before its barrier, and log i compares a reply from after barrier i with it. History IDs never return.
    The scans of the base are compared too, since they can run hours after the logs that follow it.
+   B10 adds [the losses of other shards](bug-restore-point-before-accepted-loss-is-partial.md), and [a return to old disks](bug-continuous-backup-misses-commits-after-rollback.md).
 6. **Replay gives the agents' state.** It uses their function for operations, in the order of commitTs, which is the serial order (P6). commitTs is unique, so a repeated write is recognized.
 7. **No retry applies twice.** S9 holds for any pinned timestamp, and mark N has its list and bound. Those of the base are not needed: an ID above the mark's bound still had its status record.
 8. **Retention breaks no remaining point.** Points are deleted first, and nothing at or above the lowest remaining base. The latest point is never deleted, so the base that the leader extends is kept.

@@ -23,7 +23,7 @@ shard was absent.
   an intact voter of every quorum, that log has every committed entry, and Raft could commit the rest. Otherwise the
   shard is *unconfirmed*. That includes the quorums of [a configuration that is only proposed](bug-offline-export-misses-later-quorum.md).
   Logs of two histories are refused, since only the operator knows which was given up.
-  An old copy of a directory is not detected.
+  [Copied files are reported](bug-offline-export-accepts-old-copy.md), but an old image of a disk is not detected.
 - **One write.** A stored commitTs applies. G6 and G2 drop the same versions as in an agent. Any other version applies
   if its status record is COMMITTED for that attempt. Without such a record it is aborted only if the status shard is
   confirmed, and cannot have collected the record (G7). Otherwise it is *undecided*.
@@ -46,8 +46,7 @@ versions. The reference is the export of a cluster that recovered from copies of
 
 The first version told the operator to add the directories of an undecided attempt's status shard. That run refuted it:
 those nodes serve, and also hold the new history of the exported shards. Hence `--assume-committed`. It names an attempt,
-since only one attempt of an ID commits. It orders the write by its prepareTs, which can differ from the commit order
-of concurrent writes to one key.
+since only one attempt of an ID commits. [Its version](bug-assume-committed-reorders-writes.md) orders it among concurrent writes to one key.
 
 The last row is part of the accepted loss. Shards that kept serving resolved their last versions by the status records
 of the new history, and no given-up directory can repair that.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -19,6 +20,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/storage"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
@@ -118,6 +120,13 @@ func TestOfflineExportOfOldCopiesIsNotReportedComplete(t *testing.T) {
 		require.Contains(t, runOfflineExport(t, exitOutcomeUnknown, "-", directories...).stderr, fmt.Sprintf("copied: [%q", copies[0]))
 	}
 	require.Contains(t, runOfflineExport(t, exitSuccess, "-", copies[0], originals[1], originals[2]).stdout, `"later"`)
+
+	for _, directory := range copies { // An image of a disk has no trace of the copy.
+		require.NoError(t, os.Remove(filepath.Join(directory, "birth-time")))
+	}
+	output, err := exec.Command(testbinary.GetPath(t), append([]string{"export", "-", "--from-data-dir"}, copies...)...).Output()
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "offline-export-accepts-old-copy", func(t require.TestingT) { require.Contains(t, string(output), `"later"`) })
 }
 
 const counterWriterCount = 8

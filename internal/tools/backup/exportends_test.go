@@ -2,18 +2,28 @@ package backup
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 func TestExportThatEndsBetweenTwoLinesIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, lineCount := range []int{1, 2, 12} {
+	synctest.Test(t, checkTruncatedExports)
+}
+
+func checkTruncatedExports(t *testing.T) {
+	for _, lineCount := range []int{1, 2, 5} {
 		source, lines, path := startCluster(t, 3), generateLines(lineCount), filepath.Join(t.TempDir(), "export")
 		source.importLines(lines)
 		_, err := source.ExportToFile(t.Context(), path, newOptions())
@@ -52,4 +62,34 @@ func TestFailedStreamEndsWithinALine(t *testing.T) {
 		require.ErrorIs(t, <-result, ErrSnapshotLost)
 		require.Regexp(t, `"value\d+"$`, output.String())
 	})
+}
+
+func TestResumedExportTagsItsLastLineUnlessItsFirstIsUntagged(t *testing.T) {
+	for name, isOldRelease := range map[string]bool{"this release": false, "0.5.0": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithItems(t, func(t *testing.T, c *testCluster, path string) {
+				ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+				defer cancel()
+				_, err := c.ExportToFile(ctx, path, newSlowOptions())
+				require.ErrorIs(t, err, ErrInterrupted)
+				if isOldRelease {
+					var position checkpoint
+					require.NoError(t, readJSONFile(path+checkpointSuffix, &position))
+					require.Positive(t, position.Offset)
+					position.LineEnd = ""
+					partial, err := os.ReadFile(path + objectstore.PartialSuffix)
+					require.NoError(t, errors.Join(err, writeJSONFile(path+checkpointSuffix, position)))
+					require.NoError(t, os.WriteFile(path+objectstore.PartialSuffix, bytes.Replace(partial, []byte("000001Z"), []byte("000000Z"), 1), 0o600))
+				}
+				_, err = c.ExportToFile(t.Context(), path, newResumeOptions())
+				require.NoError(t, err)
+				content, err := os.ReadFile(path)
+				require.NoError(t, err)
+				require.Equal(t, !isOldRelease, bytes.HasSuffix(content, []byte(`000002Z"}`+"\n")))
+				target := startCluster(t, 1)
+				require.NoError(t, target.importFromSource(string(content), SourceUnspecified, newOptions()))
+				require.Equal(t, generateLines(300), target.exportLines())
+			})
+		})
+	}
 }

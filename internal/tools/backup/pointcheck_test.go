@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 func TestDamageOfTheLatestPointStartsANewBase(t *testing.T) {
@@ -114,5 +115,31 @@ func TestBackupEndsWhenItsLocationHoldsAnotherBackup(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, first.Run(ctx), errBackupReplaced)
 		require.Len(t, listFiles(t, r.path), 1)
+	})
+}
+
+// outageStore fails the first listings.
+type outageStore struct {
+	objectstore.Store
+	errs []error
+}
+
+func (s *outageStore) ListDirectory(ctx context.Context, directory string) ([]string, error) {
+	if len(s.errs) == 0 {
+		return s.Store.ListDirectory(ctx, directory)
+	}
+	err := s.errs[0]
+	s.errs = s.errs[1:]
+	return nil, err
+}
+
+func TestStartOutlastsAnOutageOfTheStorage(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		process, err := r.openProcess(t.Context(), r.getAllShards())
+		require.NoError(t, err)
+		store := &outageStore{process.store, []error{objectstore.ErrRequestFailed, objectstore.ErrRequestFailed}}
+		require.NoError(t, process.waitForArchive(t.Context(), store))
+		store.errs = []error{objectstore.ErrRequestRefused}
+		require.ErrorIs(t, process.waitForArchive(t.Context(), store), objectstore.ErrRequestRefused)
 	})
 }

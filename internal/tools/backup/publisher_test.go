@@ -160,6 +160,9 @@ func TestCompleteBaseBeforeAGapIsNotUsed(t *testing.T) {
 		require.NoError(t, s.follower.copyBase(t.Context(), 3))
 		s.addGap()
 		s.requirePoints("2/2", "3/2")
+		outcome, err := s.leader.readBaseOutcome(t.Context(), 3)
+		require.NoError(t, err)
+		require.False(t, outcome.IsComplete)
 	})
 }
 
@@ -208,6 +211,7 @@ func TestAcceptedLossIsAGap(t *testing.T) {
 		r.historyID.Store(7)
 		s.addInterval()
 		s.requirePoints("2/2")
+		require.FileExists(t, filepath.Join(s.path, getIntervalDirectory(3), logName{s.follower.shards, true}.formatName()))
 		s.addInterval()
 		r.historyID.Store(8)
 		require.ErrorIs(t, s.follower.copyBase(t.Context(), 4), errHistoryChanged)
