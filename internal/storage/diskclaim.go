@@ -58,8 +58,8 @@ func (d *diskRegistry) storeClaim(node NodeID, diskID uint64) {
 	if diskID == 0 || r.configuration.TrustedPosition == nil || diskID == d.claims.getExpectedID(r.configuration, node) {
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(d.claims), func(claim *storagepb.DiskClaim) bool { return claim.Node == node || r.findPeer(claim.Node) == nil })
-	d.claims = append(others, &storagepb.DiskClaim{Node: node, DiskId: diskID, Generation: r.configuration.Generation})
+	d.claims = slices.DeleteFunc(slices.Clone(d.claims), func(claim *storagepb.DiskClaim) bool { return claim.Node == node || r.findPeer(claim.Node) == nil })
+	d.claims = append(d.claims, &storagepb.DiskClaim{Node: node, DiskId: diskID, Generation: r.configuration.Generation})
 	r.writeMetadata()
 }
 
