@@ -62,7 +62,7 @@ export class SingleSessionManager {
     if (!this.isConnecting && !this.#session.destroyed) this.#session.ping((error) => error ?? onAnswer());
   }
 
-  notifyResponseByteRead(_stream: http2.ClientHttp2Stream): void {}
+  notifyResponseByteRead(): void {}
 
   /**
    * A call can end inside a callback of nghttp2. If the session were destroyed there, Node.js would reenter nghttp2, which
