@@ -41,7 +41,7 @@ func convertCards(ctx context.Context, session *jubilee.Session, keys []string, 
 				continue
 			}
 			if value, isChanged := convert(card.Value); isChanged {
-				_ = tx.AddWrites(jubilee.PutValue(card.Key, value)) // It cannot fail inside the closure.
+				_ = tx.AddWrites(jubilee.PutItem(card.Key, value, card.Fields, card.Counters)) // It cannot fail inside the closure.
 			}
 		}
 		return err

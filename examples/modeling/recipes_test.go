@@ -140,6 +140,7 @@ func TestRecipeMigrationResumesAndKeepsAConcurrentEdit(t *testing.T) {
 	client := openClient(t)
 	session := client.NewSession()
 	createBoard(t, session, "migration", "v1:", 1200)
+	commitWrites(t, session, jubilee.SetField("card/migration-1", "label", []byte("red")), jubilee.AddCounter("card/migration-1", "views", 3))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	conversionCount, isEdited := 0, false
@@ -169,4 +170,7 @@ func TestRecipeMigrationResumesAndKeepsAConcurrentEdit(t *testing.T) {
 		expected = append(expected, fmt.Sprint("v2:migration-", index))
 	}
 	require.Equal(t, expected, getValues(cards))
+	card := readItem(t, session, "card/migration-1")
+	require.Equal(t, map[string][]byte{"label": []byte("red")}, card.Fields)
+	require.Equal(t, map[string]int64{"views": 3}, card.Counters)
 }
