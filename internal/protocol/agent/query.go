@@ -184,8 +184,13 @@ func (q *query) permitOverlap(a *Agent) {
 
 // getQueryTimeout follows the round trips to the shard of q, or to all shards if those are longer.
 func (a *Agent) getQueryTimeout(q *query) time.Duration {
-	timeout := max(a.config.RetryInterval, roundTripsPerTimeout*max(a.queryRoundTrip, q.queue.lastRoundTrip))
-	return min(timeout<<min(q.retryCount, maxRetryDoublings), max(a.config.RetryInterval<<maxRetryDoublings, a.config.RequestTimeout/2))
+	return a.getRetransmissionTimeout(q.queue.lastRoundTrip, q.retryCount)
+}
+
+// getRetransmissionTimeout is the timeout of a request to another shard, whose last round trip is 0 if unknown.
+func (a *Agent) getRetransmissionTimeout(lastRoundTrip time.Duration, retryCount int) time.Duration {
+	timeout := max(a.config.RetryInterval, roundTripsPerTimeout*max(a.queryRoundTrip, lastRoundTrip))
+	return min(timeout<<min(retryCount, maxRetryDoublings), max(a.config.RetryInterval<<maxRetryDoublings, a.config.RequestTimeout/2))
 }
 
 func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {

@@ -7,7 +7,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// pauseIntervalFactor, times the duration of a pause that delays a conditional write, is the time until the next pauses of its key.
+// pauseIntervalFactor, times the duration of a pause that is long or delays a conditional write, is the time until the next pauses of its key.
 const pauseIntervalFactor = 10
 
 // syncMember takes a Read through the steps of a synchronized round (V5).
@@ -101,13 +101,18 @@ func (m *syncMember) sendReport(timestamp hlc.Timestamp) {
 	r.blockingKey, r.blockingShard = "", r.agent.config.Shard
 	m.report = m.newReport(timestamp)
 	r.agent.syncReporters[m.report.RequestId] = m
-	r.agent.transmitSyncReport(m.report.RequestId, false)
+	r.agent.transmitSyncReport(m.report.RequestId, 0)
 }
 
-func (a *Agent) transmitSyncReport(requestID uint64, isRetry bool) {
+// transmitSyncReport backs off while round trips are slow: each copy then lengthens the queue of the root, and its reply that of this node.
+func (a *Agent) transmitSyncReport(requestID uint64, retryCount int) {
 	if m := a.syncReporters[requestID]; m != nil {
-		a.environment.SendRequest(m.report, isRetry)
-		a.scheduleAfter(a.config.RetryInterval, func() { a.transmitSyncReport(requestID, true) })
+		a.environment.SendRequest(m.report, retryCount > 0)
+		timeout := a.config.RetryInterval
+		if !a.isFast(a.queryRoundTrip) {
+			timeout = a.getRetransmissionTimeout(0, retryCount)
+		}
+		a.scheduleAfter(timeout, func() { a.transmitSyncReport(requestID, retryCount+1) })
 	}
 }
 
@@ -209,7 +214,8 @@ func (r *prepareRequest) waitForWritePauses() bool {
 		//mutation:V5.laterPauses true 3 of 3
 		if members := key.key.pausingMembers; key.version != nil && len(members) > 0 && members[0].pauseTs <= r.executedTs {
 			r.agent.countPath(pathWritePaused)
-			if r.body.HasConditions { // Unconditional writes wait concurrently, so pauses do not limit their rate.
+			// Unconditional writes wait concurrently, so pauses do not limit their rate. But their versions accumulate in a long one.
+			if r.body.HasConditions || key.key.lastPauseDuration > r.agent.config.RetryInterval {
 				r.agent.startPauseInterval(key.key)
 			}
 			r.hasWaited, members[0].pausedPrepares = true, append(members[0].pausedPrepares, &r.task)

@@ -38,7 +38,7 @@ func (r *Read) sendSyncRound(includesAllShards bool) {
 func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
 	w := r.writer
 	groupID := w.environment.GetRandom()
-	rootShard := calls[groupID%uint64(len(calls))].shard
+	rootShard := r.selectRootShard(calls, int(groupID%uint64(len(calls))))
 	if keyCalls := calls; r.syncRound.includesAllShards {
 		for shard := range w.shards {
 			if _, hasCall := slices.BinarySearchFunc(keyCalls, shard, func(call *readCall, shard int) int { return call.shard - shard }); hasCall {
@@ -53,6 +53,17 @@ func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
 		call.read.SyncMember = &message.SyncMember{GroupId: groupID, RootShard: uint32(rootShard), MemberCount: uint32(len(calls)), Index: uint32(index)}
 	}
 	return calls
+}
+
+// selectRootShard returns the first shard of calls from firstIndex on whose node is not throttled, if there is one.
+// The root handles three reports of every member.
+func (r *Read) selectRootShard(calls []*readCall, firstIndex int) int {
+	for offset := 0; offset < len(calls) && len(calls) > 1; offset++ {
+		if shard := calls[(firstIndex+offset)%len(calls)].shard; r.drawRetryDelay(shard) == 0 {
+			return shard
+		}
+	}
+	return calls[firstIndex].shard
 }
 
 // recordSyncReply adopts the watermark of a synchronized reply, which was issued before every key was read. view may be nil.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,4 +26,26 @@ func TestSynchronizedRoundDoesNotOccupyNodeWindow(t *testing.T) {
 	read.sendSyncRound(false)
 	h.expectMessages("Read 0", "Read 0")
 	require.Zero(t, counter.requestCount)
+}
+
+// throttledNode is the window of a node that admits only some calls.
+type throttledNode struct{ requestCounter }
+
+func (*throttledNode) DrawRetryDelay(time.Duration) time.Duration { return time.Second }
+
+func TestRootOfASynchronizedRoundIsNotOnAThrottledNode(t *testing.T) {
+	h := newHarness(t)
+	h.writer.config.FindPeer = func(shard int) (*Peer, time.Duration) {
+		if shard == 2 {
+			return &Peer{}, 0
+		}
+		return &Peer{Observer: &throttledNode{}}, 0
+	}
+	for range 20 {
+		read := h.startRead(0, 1, 2)
+		read.retireRequests()
+		h.sent = nil
+		read.sendSyncRound(false)
+		require.EqualValues(t, 2, h.sent[0].GetRead().SyncMember.RootShard)
+	}
 }
