@@ -62,9 +62,11 @@ func (g manifestGuard) checkManifest(ctx context.Context) error {
 	//mutation:B9.otherBackup false
 	case actual != g.expected:
 		return fmt.Errorf("%s: %w", g.store.GetLocation(""), errBackupReplaced)
-	case isCopy:
-		g.logger.Warn("the manifest of the backup was deleted, and is stored again", "location", g.store.GetLocation(continuousManifestName))
-		return ignoreExisting(createJSONObject(ctx, g.store, continuousManifestName, actual))
+	case isCopy: // The copy suffices meanwhile, and the next check repeats a failed creation.
+		err := createJSONObject(ctx, g.store, continuousManifestName, actual)
+		if !errors.Is(err, fs.ErrExist) && !errors.Is(err, objectstore.ErrLocked) {
+			g.logger.Warn("the manifest of the backup was deleted; storing it again", "location", g.store.GetLocation(continuousManifestName), "error", err)
+		}
 	}
 	return nil
 }
