@@ -56,7 +56,7 @@ func TestDirectoryOfALaterReleaseIsRefused(t *testing.T) {
 	require.NoError(t, directory.saveVersionState(version.State{MinNodeVersion: version.Current + 1, ClusterVersion: version.Current}))
 	require.NoError(t, directory.closeDirectory())
 	_, err := openDataDirectory(config)
-	require.ErrorContains(t, err, "requires release 0.6.0, but this is release 0.5.0")
+	require.ErrorContains(t, err, "requires release 0.6.0, but this is release "+version.Release)
 }
 
 func TestOnlyDirectoriesOfEarlierFormatsRequireConversion(t *testing.T) {

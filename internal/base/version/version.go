@@ -10,7 +10,7 @@ import (
 )
 
 // Release is the number of this release.
-const Release = "0.5.0"
+const Release = "0.5.1"
 
 // Version identifies a set of messages and stored formats. Release 0.N.0 introduced version N.
 type Version uint16

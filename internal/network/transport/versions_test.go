@@ -126,5 +126,5 @@ func TestCheckPeerReleasesNamesBothReleases(t *testing.T) {
 	startOldNode(t, cluster, 2)
 	node := startNode(t, cluster, 1)
 	require.NoError(t, node.CheckPeerReleases(t.Context(), []NodeID{2}))
-	require.ErrorContains(t, node.CheckPeerReleases(t.Context(), []NodeID{2, 3}), "incompatible releases 0.3.0 and 0.5.0")
+	require.ErrorContains(t, node.CheckPeerReleases(t.Context(), []NodeID{2, 3}), "incompatible releases 0.3.0 and "+version.Release)
 }

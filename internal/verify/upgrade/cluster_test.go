@@ -62,22 +62,32 @@ func (p *process) stopProcess(t *testing.T, signal syscall.Signal) {
 type cluster struct {
 	t                            *testing.T
 	directory, configPath        string
+	releaseDirectory             string
 	oldExecutable, newExecutable string
 	config                       *topology.Config
 	admin                        *admin.Client
 	nodes, coordinators          []*process
 }
 
+// getPreviousReleaseDirectory returns the checkout of the release with the previous cluster version.
 func getPreviousReleaseDirectory(t *testing.T) string {
-	directory := os.Getenv("PREVIOUS_RELEASE_DIRECTORY")
+	return getReleaseDirectory(t, "PREVIOUS_RELEASE_DIRECTORY")
+}
+
+func getReleaseDirectory(t *testing.T, variable string) string {
+	directory := os.Getenv(variable)
 	if directory == "" {
-		t.Skip("PREVIOUS_RELEASE_DIRECTORY is not set: run .ci/upgrade")
+		t.Skip(variable, " is not set: run .ci/upgrade")
 	}
 	return directory
 }
 
 func startCluster(t *testing.T, storeURL string) *cluster {
-	c := &cluster{t: t, directory: t.TempDir(), oldExecutable: filepath.Join(getPreviousReleaseDirectory(t), "jubilee")}
+	return startClusterOfRelease(t, getPreviousReleaseDirectory(t), storeURL)
+}
+
+func startClusterOfRelease(t *testing.T, releaseDirectory, storeURL string) *cluster {
+	c := &cluster{t: t, directory: t.TempDir(), releaseDirectory: releaseDirectory, oldExecutable: filepath.Join(releaseDirectory, "jubilee")}
 	c.newExecutable, c.configPath = testbinary.GetPath(t), filepath.Join(c.directory, topology.FileName)
 	c.writeConfig(storeURL)
 	for _, node := range c.config.StorageNodes {

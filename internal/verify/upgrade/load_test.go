@@ -33,7 +33,7 @@ type load struct {
 func (c *cluster) startLoad(allowsFailedCalls bool) (stopLoad func()) {
 	l := &load{cluster: c, allowsFailedCalls: allowsFailedCalls}
 	c.t.Cleanup(l.running.Wait)
-	clientPath := filepath.Join(getPreviousReleaseDirectory(c.t), "clients/typescript/dist/src/index.js")
+	clientPath := filepath.Join(c.releaseDirectory, "clients/typescript/dist/src/index.js")
 	arguments := []string{"testdata/load.mjs", clientPath, filepath.Join(c.config.CredentialsDirectory, "api-token")}
 	for _, coordinator := range c.config.Coordinators {
 		arguments = append(arguments, "http://"+coordinator.Address)

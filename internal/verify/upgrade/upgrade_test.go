@@ -29,7 +29,14 @@ import (
 const loadDuration = 2 * time.Second
 
 func TestRollingUpgrade(t *testing.T) {
-	getPreviousReleaseDirectory(t)
+	runVariants(t, getPreviousReleaseDirectory(t), (*operator).runUpgrade)
+}
+
+func TestRollingUpgradeWithinTheClusterVersion(t *testing.T) {
+	runVariants(t, getReleaseDirectory(t, "SAME_VERSION_RELEASE_DIRECTORY"), (*operator).runUpgradeWithinVersion)
+}
+
+func runVariants(t *testing.T, releaseDirectory string, runUpgrade func(*operator)) {
 	for storeName, startServer := range map[string]func(*testing.T, ...string) *storeserver.Server{
 		"bundled": nil, "postgres": storeserver.StartPostgres, "etcd": startEtcdInMemory,
 	} {
@@ -40,7 +47,7 @@ func TestRollingUpgrade(t *testing.T) {
 				if startServer != nil {
 					storeURL = formatStoreURL(t, startServer(t))
 				}
-				(&operator{cluster: startCluster(t, storeURL), hasFaults: hasFaults}).runUpgrade()
+				runUpgrade(&operator{cluster: startClusterOfRelease(t, releaseDirectory, storeURL), hasFaults: hasFaults})
 			})
 		}
 	}
@@ -112,6 +119,29 @@ func (o *operator) runUpgrade() {
 	stopLoad()
 	require.Contains(o.t, o.requireCommand(o.newExecutable, "feed", "read", "all", "--config", o.configPath), " transaction ")
 	o.checkOldNodeIsRefused()
+}
+
+// runUpgradeWithinVersion has a feed throughout, which both executables read in each mix of releases.
+func (o *operator) runUpgradeWithinVersion() {
+	o.requireCommand(o.oldExecutable, "feed", "create", "all", "--config", o.configPath)
+	stopLoad, zones := o.startLoad(o.hasFaults), slices.Collect(slices.Chunk(o.nodes, nodeCount/zoneCount))
+	replaceZone := func(index int, executable string) {
+		o.replaceNodes(zones[index], executable)
+		for _, reader := range []string{o.oldExecutable, o.newExecutable} {
+			require.Contains(o.t, o.requireCommand(reader, "feed", "read", "all", "--config", o.configPath), " transaction ")
+		}
+	}
+	o.replaceCoordinator(o.coordinators[0], o.newExecutable)
+	replaceZone(0, o.newExecutable)
+	replaceZone(0, o.oldExecutable)
+	for index := range zones {
+		replaceZone(index, o.newExecutable)
+	}
+	for _, node := range o.waitUntilHealthy().Nodes {
+		require.Equal(o.t, version.Release, node.Status.Version.Release)
+	}
+	o.requireState(version.Finalized)
+	stopLoad()
 }
 
 func (o *operator) finalizeUpgrade() error {
