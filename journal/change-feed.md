@@ -29,7 +29,8 @@ The rules are [F1 to F10](../docs/internals/protocol/feeds.md).
 **Polling.** A page needs an ownership check and a ceiling, so an idle shard cannot usefully push. A consumer polls each shard every 0.1 s, or less often to stay below 4,000 requests/s.
 
 **No real-time order.** Let A be acknowledged before B is submitted, with a higher commitTs, as P7 permits. A concurrent C can write a key of each, with a commitTs in between.
-The keys require B, C, A, so no order of the three respects real time. The feed promises P3 and P6.
+The keys require B, C, A, so no order of the three respects real time. Release 0.5.0 therefore promised only P3 and P6.
+[Atomic units](bug-feed-card-precedes-removal.md) have since added P7.
 
 ## Safety argument
 

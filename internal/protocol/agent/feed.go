@@ -118,20 +118,17 @@ func (r *feedRead) releaseResources() {}
 func (r *feedRead) makeProgress() {
 	a := r.agent
 	r.hasWaited = true // Its latency is no sign of overload.
-	if r.body.FeedId != 0 && !r.readSegments() {
+	if !r.readSegments() {
 		return
 	}
 	//mutation:F6.ownershipCheck false
 	if !a.waitForOwnershipCheck(&r.task) {
 		return
 	}
-	reply := &message.FeedReply{State: a.storedShard.FeedState}
-	if r.page != nil {
-		var failure *message.Failure
-		if reply, failure = r.page.BuildReply(); failure != nil {
-			r.finishWithFailure(failure)
-			return
-		}
+	reply, failure := r.page.BuildReply()
+	if failure != nil {
+		r.finishWithFailure(failure)
+		return
 	}
 	reply.ClockTs, reply.BlockingShard = a.clock.Read(), uint32(a.config.Shard)
 	if blocking := a.feeds.FindBlockingAttempt(); blocking != nil {

@@ -23,8 +23,8 @@ func recordPastOwner(shard *record.Shard) {
 		shard.PastOwners = nil
 		return
 	}
-	kept := shard.PastOwners[max(len(shard.PastOwners)+1-maxPastOwners, 0):]
-	shard.PastOwners = append(kept, &record.PastOwner{Owner: shard.Owner, CeilingTs: shard.CeilingTs})
+	droppedCount := max(len(shard.PastOwners)+1-maxPastOwners, 0)
+	shard.PastOwners = append(shard.PastOwners[droppedCount:], &record.PastOwner{Owner: shard.Owner, CeilingTs: shard.CeilingTs})
 }
 
 // exchangeClocks removes the skew that a takeover causes, which would reverse transactions within the atomic units of a feed (F11).

@@ -15,8 +15,8 @@ const MaxPauseTimeout = time.Second
 const (
 	// unpausedBarrierCount barriers in a row must be broken before one may delay Prepares.
 	unpausedBarrierCount = 3
-	// pauseTimeoutFactor and pauseIntervalFactor are in units of the duration of a barrier.
-	pauseTimeoutFactor, pauseIntervalFactor = 4, 16
+	// pauseTimeoutFactor and pauseIntervalFactor are in units of the time for which a barrier is open.
+	pauseTimeoutFactor, pauseIntervalFactor = 4, 12
 	// maxPendingPoints stops the barriers of a consumer that is behind.
 	maxPendingPoints = 8
 )
@@ -32,10 +32,13 @@ type barrier struct {
 
 	shards      []int
 	openReplies []*message.Message
-	startedAt   time.Duration
 	isClosing   bool
+	// openDuration is the time from startedAt to the third round, or the longest pause that a shard reports.
+	startedAt, openDuration time.Duration
 	// isIntact means that pointTs is a consistent point. isAbandoned means that a status shard has not answered.
 	isIntact, isAbandoned, hasDelayedPrepare bool
+	// isOvertaken means that a clock had passed the timestamp of the snapshot before the third round.
+	isOvertaken bool
 }
 
 // startBarrier passes the finished barrier to done. pointTs is 0 to let it choose the timestamp.
@@ -122,9 +125,10 @@ func (b *barrier) closeBarrier() {
 	} else {
 		b.spreadClock()
 	}
+	b.isOvertaken, b.openDuration = b.clockTs > b.pointTs, b.environment.GetElapsed()-b.startedAt
 	//mutation:F11.abandoned true 1 of 2
 	//mutation:F9.pinBelowCommit true 2 of 2
-	b.isClosing, b.isIntact = true, !b.isAbandoned && b.clockTs <= b.pointTs
+	b.isClosing, b.isIntact = true, !b.isAbandoned && !b.isOvertaken
 	getBody := func(index int) *message.FeedBarrierRequest {
 		return &message.FeedBarrierRequest{Id: b.id, OpenedTs: max(b.openReplies[index].GetFeedReply().GetBarrier().GetOpenedTs(), 1)}
 	}
@@ -135,6 +139,7 @@ func (b *barrier) closeBarrier() {
 			//mutation:F11.intact replace closed == nil || closed.IsIntact => true
 			b.isIntact = b.isIntact && (closed == nil || closed.IsIntact) && reply.Owner == b.openReplies[index].Owner
 			b.hasDelayedPrepare = b.hasDelayedPrepare || closed.GetPausedUs() != 0
+			b.openDuration = max(b.openDuration, time.Duration(closed.GetPausedUs())*time.Microsecond)
 		}
 		b.done(b)
 	})
@@ -162,8 +167,10 @@ type pointSchedule struct {
 	// isBusy reports that a barrier is scheduled or in progress.
 	isBusy                    bool
 	brokenCount, timeoutCount int
-	// duration is the expected one of a barrier. endedAt is 0 until one has ended.
-	duration, endedAt time.Duration
+	// openDuration is the expected one of a barrier.
+	openDuration time.Duration
+	// These are 0 until a barrier, or one with a pause, has ended.
+	endedAt, pauseEndedAt time.Duration
 	// isStatusPending has the shards that have not answered the second round of some barrier.
 	isStatusPending map[int]bool
 }
@@ -182,33 +189,38 @@ func (r *Reader) requestPoint() {
 	}))
 }
 
-// planBarrier starts a pause when the clocks reach a multiple of a power of two, so that the pauses of all consumers coincide.
+// planBarrier repeats a pause when the clocks reach a multiple of a power of two, so that the pauses of all consumers coincide.
 func (r *Reader) planBarrier() (delay, pauseTimeout time.Duration) {
 	p, now, minInterval := &r.points, r.environment.GetElapsed(), 2*r.config.PollInterval
+	pauseTimeout = min(max(pauseTimeoutFactor*p.openDuration, r.config.MinPauseTimeout), MaxPauseTimeout)
 	switch {
 	case p.endedAt == 0:
 		return 0, 0
 	case p.brokenCount < unpausedBarrierCount:
 		return max(p.endedAt+minInterval-now, 0), 0
+	case p.pauseEndedAt == 0:
+		return 0, pauseTimeout
 	}
-	interval := hlc.Timestamp(1) << bits.Len64(hlc.ConvertDuration(max(pauseIntervalFactor*p.duration, minInterval)))
+	interval := hlc.Timestamp(1) << bits.Len64(hlc.ConvertDuration(max(pauseIntervalFactor*p.openDuration, minInterval)))
 	nowTs := r.clockTs + hlc.ConvertDuration(now-r.clockReadAt)
-	earliestTs := nowTs + interval/2 - min(hlc.ConvertDuration(now-p.endedAt), interval/2)
-	return hlc.SubtractTimestamps(earliestTs|(interval-1), nowTs), min(max(pauseTimeoutFactor*p.duration, r.config.MinPauseTimeout), MaxPauseTimeout)
+	earliestTs := nowTs + interval/2 - min(hlc.ConvertDuration(now-p.pauseEndedAt), interval/2)
+	return hlc.SubtractTimestamps(earliestTs|(interval-1), nowTs), pauseTimeout
 }
 
 func (r *Reader) finishPoint(b *barrier) {
-	p, now := &r.points, r.environment.GetElapsed()
-	duration := now - b.startedAt
+	p, duration := &r.points, b.openDuration
 	switch {
 	case b.isAbandoned || duration > MaxPauseTimeout || b.isIntact && !b.hasDelayedPrepare: // A pause would be futile or needless.
 		p.brokenCount = 0
 	case b.pauseTimeout == 0:
 		p.brokenCount++
 	case !b.isIntact:
-		duration = max(duration, 2*p.duration, b.pauseTimeout/2)
+		duration = max(duration, 2*p.openDuration, b.pauseTimeout/2)
 	}
-	p.duration, p.endedAt, p.isBusy, p.maxMergedTs = min(duration, MaxPauseTimeout), max(now, 1), false, 0
+	p.openDuration, p.endedAt, p.isBusy, p.maxMergedTs = min(duration, MaxPauseTimeout), max(r.environment.GetElapsed(), 1), false, 0
+	if b.pauseTimeout != 0 {
+		p.pauseEndedAt = p.endedAt
+	}
 	if p.isNeeded = p.isNeeded || !b.isIntact; b.isIntact {
 		p.pendingTs, p.timeoutCount = append(p.pendingTs, b.pointTs), 0
 		if !r.request.Follows {

@@ -52,24 +52,29 @@ func (s *snapshotReader) pinShards() {
 		case err == nil:
 			s.startBarrier(min(s.lookahead, MaxPauseTimeout), s.pinnedTs, s.finishBarrier)
 		case errors.Is(err, ErrCursorExpired): // A clock has passed pinnedTs.
-			s.pinAgain()
+			s.pinAgain(0, maxSnapshotLookahead)
 		default:
 			s.failWithError(err)
 		}
 	})
 }
 
-func (s *snapshotReader) pinAgain() {
+// pinAgain restarts the Reader after delay, and doubles the lookahead up to maxLookahead.
+func (s *snapshotReader) pinAgain(delay, maxLookahead time.Duration) {
 	s.Close()
-	s.lookahead = min(2*s.lookahead, maxSnapshotLookahead)
-	s.probeCluster()
+	s.lookahead = max(min(2*s.lookahead, maxLookahead), s.lookahead)
+	s.environment.ScheduleAfter(delay, s.bindCallback(s.probeCluster))
 }
 
 // finishBarrier starts the scans if pinnedTs is a consistent point (F11).
 func (s *snapshotReader) finishBarrier(b *barrier) {
 	//mutation:F9.barrier false
 	if !b.isIntact {
-		s.pinAgain()
+		if b.isOvertaken {
+			s.pinAgain(0, maxSnapshotLookahead)
+		} else { // Each try pauses commits and moves the clocks by the lookahead.
+			s.pinAgain(pauseIntervalFactor*min(b.openDuration, b.pauseTimeout), MaxPauseTimeout)
+		}
 		return
 	}
 	s.position.Timestamp, s.position.IsInSnapshot, s.position.SnapshotShard = s.pinnedTs, true, s.request.Partition.Index

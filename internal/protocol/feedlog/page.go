@@ -57,6 +57,7 @@ func (l *Log) NewPage(request *message.FeedRequest, owner uint64) *Page {
 		Start: formatKey(SegmentKeyPrefix, request.FeedId, p.startTs), End: formatKey(SegmentKeyPrefix, request.FeedId, p.endTs),
 		Limit: min(firstScanLimit, l.config.MaxScanLimit),
 	}
+	//mutation:F6.verifiedScan before p.nextScan.IsRelaxed = true
 	return p
 }
 

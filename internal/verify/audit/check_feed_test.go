@@ -49,8 +49,8 @@ func TestFeedCheckRequiresRealTimeOrderOfUnits(t *testing.T) {
 		"card in an earlier unit":   {removal: delivery{1, 9}, card: delivery{0, 8}, removalResult: resultCommitted, expected: "feed-real-time-order"},
 		"concurrent removal":        {removal: delivery{1, 9}, card: delivery{0, 8}, removalResult: resultUnknown},
 		"removal that was received": {removal: delivery{1, 3}, card: delivery{0, 8}, removalResult: resultUnknown, expected: "feed-real-time-order"},
-		"present has the card":      {present: presentScan{3, 2, map[string]bool{jubilee.Version(1).String(): true}}},
-		"present skips the card":    {present: presentScan{3, 2, nil}, expected: "feed-omission"},
+		"present has the card":      {present: presentScan{3, 6, 2, map[string]bool{jubilee.Version(1).String(): true}}},
+		"present skips the card":    {present: presentScan{3, 6, 2, nil}, expected: "feed-omission"},
 	} {
 		removalVersion, cardVersion := jubilee.Version(2).String(), jubilee.Version(1).String()
 		recorded := &history{

@@ -80,12 +80,13 @@ func (c *feedConsumer) checkUnitOrder(commits []deliveredCommit) {
 
 // presentScan is what a scan from the present has received up to endVersion. startedAt is presentScanMargin after its call.
 type presentScan struct {
-	startedAt  sequence
-	endVersion jubilee.Version
-	versions   map[string]bool
+	startedAt, endedAt sequence
+	endVersion         jubilee.Version
+	versions           map[string]bool
 }
 
 // scanFromPresent records a scan that has lasted longer than presentScanMargin, as one does during an outage.
+// An accepted loss may have removed the commits that it lacks.
 func (a *feedAudit) scanFromPresent(ctx context.Context) {
 	batches := a.client.ScanChanges(ctx, jubilee.ScanChangesRequest{Feed: feedName, Start: jubilee.StartAtPresent})
 	startTimes, scan := make(chan sequence, 1), presentScan{versions: map[string]bool{}}
@@ -103,29 +104,25 @@ func (a *feedAudit) scanFromPresent(ctx context.Context) {
 			scan.versions[transaction.Version.String()] = true
 		}
 	}
-	if !timer.Stop() {
-		scan.startedAt = <-startTimes
+	if !timer.Stop() && !a.cluster.hasAcceptedLoss.Load() {
+		scan.startedAt, scan.endedAt = <-startTimes, a.history.getNextSequence()
 		a.presentScans = append(a.presentScans, scan)
 	}
 }
 
-// checkPresentScans requires each scan to have the transactions that were submitted after its start, up to its end.
-// After an accepted loss, a later commit can have a lower version.
+// checkPresentScans requires each scan to have the transactions that were submitted and acknowledged during it, up to its end.
 func (a *feedAudit) checkPresentScans(h *history) {
-	if a.cluster != nil && a.cluster.hasAcceptedLoss.Load() {
-		return
-	}
 	hasWrites := map[sequence]bool{}
 	for _, t := range h.transactions {
 		hasWrites[t.Number] = len(t.SetKeys) > 0
 	}
 	for _, recorded := range h.calls {
 		version, err := jubilee.ParseVersion(recorded.Version)
-		if err != nil || recorded.Result != resultCommitted || !hasWrites[recorded.Transaction] {
+		if err != nil || recorded.firstResult != resultCommitted || !hasWrites[recorded.Transaction] {
 			continue
 		}
 		for _, scan := range a.presentScans {
-			if recorded.Transaction > scan.startedAt && version <= scan.endVersion && !scan.versions[recorded.Version] {
+			if recorded.Transaction > scan.startedAt && recorded.End < scan.endedAt && version <= scan.endVersion && !scan.versions[recorded.Version] {
 				a.consumers[0].addViolation("feed-omission", "a scan from the present at %d has skipped transaction %d", scan.startedAt, recorded.Transaction)
 			}
 		}

@@ -36,6 +36,9 @@ func (r *auditRun) runPhases(ctx context.Context) error {
 		// A cluster that has not recovered may still serve, and only the final reads show every lost write.
 		return errors.Join(err, r.load.readFinalState(ctx))
 	}
+	if r.feed != nil {
+		r.feed.stop() // The polls of its consumers would remove the skew of the clocks. They read these commits later.
+	}
 	if err := r.runIdleTrials(ctx); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ var feedMutations = []mutation{
 	{name: "F5.resolvedTs", detector: "feeds"},
 	{name: "F5.unfinished", detector: "feeds"},
 	{name: "F6.lookback", detector: "feeds"},
-	{name: "F6.ownershipCheck", detector: "feeds"},
+	{name: "F6.ownershipCheck", detector: "TestDeposedAgentReportsNoClockToAConsumer"},
 	{name: "F6.pageEnd", detector: "feeds"},
 	{name: "F6.scanOwner", detector: "feeds"},
 	{name: "F6.scanStart", detector: "feeds"},

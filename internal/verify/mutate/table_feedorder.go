@@ -3,8 +3,9 @@ package main
 // feedOrderMutations cover the real-time order, the start and the cursors of a feed's consumers.
 var feedOrderMutations = []mutation{
 	{name: "A3.feedBarrier", detector: "TestRequestsAreCheckedKeyByKey", testPackage: accessPackage},
-	{name: "F6.earlierSegments", detector: "feeds"},
+	{name: "F6.earlierSegments", detector: "TestPageHasASegmentAboveTheFirstClockOfItsAgent"},
 	{name: "F6.newSegment", detector: "feeds"},
+	{name: "F6.verifiedScan", detector: "TestPagesDependOnNoRelaxedScan"},
 	{name: "F9.barrier", detector: "TestCommitsWithinABarrierBreakIt"},
 	{name: "F9.evict", detector: "TestCompleteSnapshotsYieldTheirPins", testPackage: "."},
 	{name: "F9.evictable", detector: "TestSnapshotAndTransactionsLeaveNoGap", testPackage: "."},

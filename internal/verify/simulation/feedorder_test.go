@@ -30,20 +30,22 @@ func (s *scenario) commitReversedPair() {
 	s.Less(s.requireCommit(s.addClient(), putCounter(s.keys[1], 1)), removalTs)
 }
 
-// callFeed sends body to shard, and returns the reply.
-func (s *scenario) callFeed(shard int, body *message.FeedRequest) (reply *message.Message) {
+// callFeed sends body to shard 0, and returns the reply.
+func (s *scenario) callFeed(body *message.FeedRequest) (reply *message.Message) {
 	p := s.newFeedProcess("caller")
 	p.runStep(func() {
-		p.CallShard(&message.Message{Shard: uint32(shard), Body: &message.Message_Feed{Feed: body}}, func(m *message.Message) { reply = m })
+		p.CallShard(&message.Message{Body: &message.Message_Feed{Feed: body}}, func(m *message.Message) { reply = m })
 	})
 	s.waitUntil("the shard has answered", func() bool { return reply != nil })
 	return reply
 }
 
+func (s *scenario) getFirstFeedID() uint64 { return s.loadShardRecord(0).FeedState.Catalog.Feeds[0].Id }
+
 // openBarrier opens one on shard 0, and returns the request that closes it.
 func (s *scenario) openBarrier(keyPrefix string, pauseTimeout time.Duration) *message.FeedRequest {
 	open := &message.FeedBarrierRequest{Id: s.random.Uint64(), PauseTimeoutMs: uint32(pauseTimeout.Milliseconds())}
-	reply := s.callFeed(0, &message.FeedRequest{Barrier: open, KeyPrefix: keyPrefix}).GetFeedReply()
+	reply := s.callFeed(&message.FeedRequest{Barrier: open, KeyPrefix: keyPrefix}).GetFeedReply()
 	return &message.FeedRequest{Barrier: &message.FeedBarrierRequest{Id: open.Id, OpenedTs: reply.Barrier.OpenedTs}, ClockTs: reply.ClockTs}
 }
 
@@ -121,38 +123,66 @@ func TestBarrierCoversACommitThatOnlyItsStatusShardKnows(t *testing.T) {
 	})
 }
 
+// commitAboveNextOwnersClock commits a write on shard 0 above its ceiling, and replaces its agent. With isSealed, only a segment
+// has the commit. Each scan of the new agent takes the result of getScanDelay, except those for keys, which would move its clock.
+func (s *scenario) commitAboveNextOwnersClock(isSealed bool, getScanDelay func(kv.ScanRequest) time.Duration) hlc.Timestamp {
+	s.requireFeed("")
+	s.holdShardRecord(0)
+	s.advanceClock(1, 10*time.Second)
+	s.holdMessages(func(e envelope) bool { return isStatus(e) || isResolve(e) && !isSealed })
+	commit := s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(1), Writes: []writer.Write{putCounter(s.keys[0], 1)}})()
+	s.runFor(300 * time.Millisecond)
+	s.interceptScan = func(host *agentHost, request kv.ScanRequest, done func(kv.ScanResult, error)) bool {
+		delay := time.Second
+		if isFeedKey(request.Start) {
+			delay = getScanDelay(request)
+		}
+		s.schedule(delay, func() { host.storeClient.Scan(request, done) })
+		return true
+	}
+	s.restartAgent(0)
+	return commit.Result.CommitTs
+}
+
+func sealAndTrimQuickly(config *agent.Config) {
+	config.Feeds.SealDelay, config.Feeds.TrimInterval = 0, 20*time.Millisecond
+}
+
 func TestBarrierCoversTheCommitsOfAnEarlierOwner(t *testing.T) {
 	for name, isSealed := range map[string]bool{"segment": true, "prepare record": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				s.requireFeed("")
-				s.holdShardRecord(0)
-				s.advanceClock(1, 10*time.Second)
-				s.holdMessages(func(e envelope) bool { return isStatus(e) || isResolve(e) && !isSealed })
-				removal := s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(1), Writes: []writer.Write{putCounter(s.keys[0], 1)}})()
-				s.runFor(300 * time.Millisecond)
-				s.interceptScan = func(host *agentHost, request kv.ScanRequest, done func(kv.ScanResult, error)) bool {
-					delay := 100 * time.Millisecond
-					if strings.HasPrefix(request.Start, feedlog.SegmentKeyPrefix) {
-						return false
-					} else if !isFeedKey(request.Start) {
-						delay = time.Second // Loading the key would move the clock.
+				commitTs := s.commitAboveNextOwnersClock(isSealed, func(request kv.ScanRequest) time.Duration {
+					if strings.HasPrefix(request.Start, feedlog.PrepareKeyPrefix) {
+						return 100 * time.Millisecond
 					}
-					s.schedule(delay, func() { host.storeClient.Scan(request, done) })
-					return true
-				}
-				s.restartAgent(0)
-				reply := s.callFeed(0, &message.FeedRequest{Barrier: &message.FeedBarrierRequest{Id: 1}}).GetFeedReply()
+					return 0
+				})
+				reply := s.callFeed(&message.FeedRequest{Barrier: &message.FeedBarrierRequest{Id: 1}}).GetFeedReply()
 				if isSealed {
-					s.GreaterOrEqual(reply.ClockTs, removal.Result.CommitTs)
+					s.GreaterOrEqual(reply.ClockTs, commitTs)
 				} else {
 					s.Equal([]uint32{1}, reply.Barrier.StatusShards)
 				}
-			}, func(config *agent.Config) {
-				config.Feeds.SealDelay, config.Feeds.TrimInterval = 0, 20*time.Millisecond
-			})
+			}, sealAndTrimQuickly)
 		})
 	}
+}
+
+func TestPageHasASegmentAboveTheFirstClockOfItsAgent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		commitTs := s.commitAboveNextOwnersClock(true, func(request kv.ScanRequest) time.Duration {
+			if strings.HasSuffix(request.End, "\xff\xff\xff\xff") { // It looks for the segments of earlier owners.
+				return 100 * time.Millisecond
+			}
+			return 0
+		})
+		s.runFor(20 * time.Millisecond)
+		first := s.callFeed(&message.FeedRequest{FeedId: s.getFirstFeedID(), MaxBytes: 1000}).GetFeedReply()
+		s.Less(first.ThroughTs, commitTs)
+		second := s.callFeed(&message.FeedRequest{FeedId: s.getFirstFeedID(), MaxBytes: 1000, AfterTs: first.ThroughTs, ClockTs: commitTs})
+		s.Len(second.GetFeedReply().Changes, 1)
+	}, sealAndTrimQuickly)
 }
 
 func TestClosedBarrierHasMovedTheClockAndTheCeiling(t *testing.T) {
@@ -161,7 +191,7 @@ func TestClosedBarrierHasMovedTheClockAndTheCeiling(t *testing.T) {
 		closing := s.openBarrier("", 0)
 		closing.ClockTs += hlc.ConvertDuration(time.Minute)
 		s.schedule(100*time.Millisecond, s.holdShardRecord(0).submit)
-		reply := s.callFeed(0, closing).GetFeedReply()
+		reply := s.callFeed(closing).GetFeedReply()
 		s.True(reply.Barrier.IsIntact)
 		s.GreaterOrEqual(reply.ClockTs, closing.ClockTs)
 		s.GreaterOrEqual(s.loadShardRecord(0).CeilingTs, closing.ClockTs)
@@ -175,11 +205,12 @@ func TestDeposedAgentReportsNoClockToAConsumer(t *testing.T) {
 			func() *message.FeedRequest { return s.openBarrier("", 0) },
 			func() *message.FeedRequest { return &message.FeedRequest{Barrier: &message.FeedBarrierRequest{}} },
 			func() *message.FeedRequest { return &message.FeedRequest{} },
+			func() *message.FeedRequest { return &message.FeedRequest{FeedId: s.getFirstFeedID()} },
 		} {
 			body := request()
 			deposedOwner := s.loadShardRecord(0).Owner
 			s.routeNextRequest(s.deposeSilently(0), func(e envelope) bool { return e.message.GetFeed() != nil })
-			s.NotEqual(deposedOwner, s.callFeed(0, body).Owner)
+			s.NotEqual(deposedOwner, s.callFeed(body).Owner)
 		}
 	})
 }
@@ -197,13 +228,13 @@ func TestBarrierDelaysOnlyItsKeysAndOnlyUntilItsTimeout(t *testing.T) {
 		closing := s.openBarrier(s.keys[0], 200*time.Millisecond)
 		s.Less(s.measureCommit(s.keys[3]), 50*time.Millisecond)
 		s.InDelta(200*time.Millisecond, s.measureCommit(s.keys[0]), float64(50*time.Millisecond))
-		s.False(s.callFeed(0, closing).GetFeedReply().Barrier.IsIntact)
+		s.False(s.callFeed(closing).GetFeedReply().Barrier.IsIntact)
 
 		closing = s.openBarrier(s.keys[0], time.Second)
 		waitForCommit := s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{putCounter(s.keys[0], 1)}})
 		s.runFor(100 * time.Millisecond)
 		closing.ClockTs += hlc.ConvertDuration(time.Minute)
-		s.True(s.callFeed(0, closing).GetFeedReply().Barrier.IsIntact)
+		s.True(s.callFeed(closing).GetFeedReply().Barrier.IsIntact)
 		s.Greater(waitForCommit().Result.CommitTs, closing.ClockTs)
 	})
 }
