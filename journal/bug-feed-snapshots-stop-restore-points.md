@@ -12,3 +12,6 @@ A mark that starts no base may be a fifth. If a base is refused, the backup crea
 A shard can now have eight pins instead of four. Each stores one pre-image per written key, for a consumer only under its prefix. Agents of earlier releases keep their limit of four.
 
 Tests: `TestConsumersAndBackupsHaveSeparateLimitsOfPins` and `TestRestorePointsContinueWhileExportsHaveAllPins`.
+
+With the exact limit, six simultaneous consumers each took the last pins of some shards. In one of nine rounds, all were refused. A consumer that only some shards refuse now releases its pins,
+and tries again after a random delay, up to four times. `TestConsumersThatStartTogetherUseAllThreePins` fails without that.

@@ -16,12 +16,15 @@ const (
 	// prefetchedShardCount is the number of shards that have a page in flight or in memory.
 	prefetchedShardCount = 8
 	renewalsPerLease     = 4
+	// maxPinCollisions bounds the retries of a pin that only some shards have refused.
+	maxPinCollisions = 4
 )
 
 // snapshotReader reads the items of a feed and partition at the timestamp at which its transactions start (F9).
 type snapshotReader struct {
 	*Reader
-	lookahead time.Duration
+	lookahead      time.Duration
+	collisionCount int
 	// pinnedTs is 0 unless some shard may have the pin.
 	pinnedTs hlc.Timestamp
 	// scans holds the shards that are not completely delivered, in order.
@@ -46,13 +49,18 @@ func (s *snapshotReader) pinShards() {
 	// The random part keeps two consumers from sharing a pin.
 	s.pinnedTs = s.clockTs + hlc.ConvertDuration(s.lookahead) + s.environment.GetRandom()%hlc.ConvertDuration(s.lookahead/16)
 	generation, pin := s.generation, wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_PIN))
-	callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), pin, func(_ []*message.Message, err error) {
+	callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), pin, func(replies []*message.Message, err error) {
+		isAccepted := func(reply *message.Message) bool { return reply.GetFailure() == nil }
 		switch {
 		case generation != s.generation:
 		case err == nil:
 			s.startBarrier(min(s.lookahead, MaxPauseTimeout), s.pinnedTs, s.finishBarrier)
 		case errors.Is(err, ErrCursorExpired): // A clock has passed pinnedTs.
 			s.pinAgain(0, maxSnapshotLookahead)
+		case errors.Is(err, ErrRefused) && slices.ContainsFunc(replies, isAccepted) && s.collisionCount < maxPinCollisions:
+			// Consumers that start together may each have taken the last pins of some shards.
+			s.collisionCount++
+			s.pinAgain(time.Duration(s.environment.GetRandom()%uint64(s.config.SnapshotLookahead*time.Duration(s.collisionCount))), s.lookahead)
 		default:
 			s.failWithError(err)
 		}
