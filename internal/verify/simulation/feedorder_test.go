@@ -12,6 +12,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -254,6 +255,7 @@ func TestShardBoundsThePausedTimeOfAllBarriers(t *testing.T) {
 }
 
 func TestConsumerReachesAPointUnderContinuousWrites(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
 	runScenario(t, func(s *scenario) {
 		settings, isWriting := s.requireFeed(""), true
 		for _, key := range s.keys {
