@@ -47,7 +47,7 @@ func TestWatchIsInterruptedWithinTenSecondsOfAnInvalidation(t *testing.T) {
 		cluster.SetShardReachable(1, false)
 		requireInterruption(t, results, jubilee.ErrShardUnavailable)
 		cluster.SetShardReachable(1, true)
-		requireFinalError(t, results, jubilee.ErrConditionFailed)
+		require.ErrorContains(t, requireFinalError(t, results, jubilee.ErrConditionFailed), accessList)
 	})
 }
 

@@ -5,5 +5,5 @@ package apiwire
 // SessionTokenHeader carries the session token of a reply. In a request it is merged with the body's token.
 const SessionTokenHeader = "Jubilee-Session-Token"
 
-// HeartbeatsHeader, in a call of Watch or ScanChanges, asks for periodic empty responses. The reply repeats it.
+// HeartbeatsHeader asks for periodic empty responses in a call of Watch or ScanChanges. The reply repeats it.
 const HeartbeatsHeader = "Jubilee-Heartbeats"
