@@ -25,8 +25,7 @@ type Session struct {
 	barriers runbarrier.Set
 }
 
-// GetToken returns the session's history. A call that fails can extend it too. A token does not
-// carry unknown commits: pass [Session.GetUnknownCommits] on as AfterTransactionIDs, or settle them.
+// GetToken returns the session's history, including its unknown commits. A call that fails can change it too.
 func (s *Session) GetToken() Token {
 	return Token(s.formatToken(s.client.getHost()))
 }
@@ -47,8 +46,8 @@ func (s *Session) MergeToken(token Token) error {
 	return nil
 }
 
-// GetUnknownCommits returns the IDs of the session's commits that ended with [ErrOutcomeUnknown] and
-// are not resolved yet. The session's next commit settles them first, to be ordered after them, and fails
+// GetUnknownCommits returns the IDs of the session's commits, and those of its merged tokens, that ended with
+// [ErrOutcomeUnknown] and are not resolved yet. The session's next commit settles them first, to be ordered after them, and fails
 // with [ErrPredecessorAborted] if one is aborted.
 func (s *Session) GetUnknownCommits() []TransactionID {
 	var ids []TransactionID
@@ -58,8 +57,8 @@ func (s *Session) GetUnknownCommits() []TransactionID {
 	return ids
 }
 
-// AddUnknownCommit adds an element of another session's [Session.GetUnknownCommits], as MergeToken
-// adds its token. It returns [ErrInvalidArgument] unless id is a UUIDv7.
+// AddUnknownCommit adds an element of another session's [Session.GetUnknownCommits], or an ID that
+// the caller has stored. It returns [ErrInvalidArgument] unless id is a UUIDv7.
 func (s *Session) AddUnknownCommit(id TransactionID) error {
 	converted := record.ConvertUUID(id)
 	if !converted.IsValid() {

@@ -52,7 +52,8 @@ func (s *Session) formatToken(host *writerhost.Host) string {
 	s.cluster.mutex.Lock()
 	defer s.cluster.mutex.Unlock()
 	if s.belongsToOtherCluster(host) {
-		return s.cluster.tokens.Format(s.state.GetToken())
+		timestamp, unknownIDs := s.state.ExportHistory()
+		return s.cluster.tokens.AppendUnknownCommits(s.cluster.tokens.Format(timestamp), unknownIDs)
 	}
 	return host.FormatToken(&s.state)
 }

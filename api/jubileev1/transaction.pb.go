@@ -2188,9 +2188,12 @@ type NewTransactionIdResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The number of shards, from which a client can give its own IDs the shard of a key.
-	ShardCount    int32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardCount int32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The key with which a client adds a commit without a reply to its session token. It must not reach end users.
+	// Set only on a stream with the header "Jubilee-Token-Format: 3".
+	UnknownCommitKey []byte `protobuf:"bytes,3,opt,name=unknown_commit_key,json=unknownCommitKey,proto3" json:"unknown_commit_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NewTransactionIdResponse) Reset() {
@@ -2235,6 +2238,13 @@ func (x *NewTransactionIdResponse) GetShardCount() int32 {
 		return x.ShardCount
 	}
 	return 0
+}
+
+func (x *NewTransactionIdResponse) GetUnknownCommitKey() []byte {
+	if x != nil {
+		return x.UnknownCommitKey
+	}
+	return nil
 }
 
 // Rejection is the error detail that states what became of a call. An error without it leaves the outcome
@@ -3166,11 +3176,12 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.jubilee.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\tR\aversion\"4\n" +
 	"\x17NewTransactionIdRequest\x12\x19\n" +
-	"\bhome_key\x18\x01 \x01(\tR\ahomeKey\"b\n" +
+	"\bhome_key\x18\x01 \x01(\tR\ahomeKey\"\x90\x01\n" +
 	"\x18NewTransactionIdResponse\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\x05R\n" +
-	"shardCount\":\n" +
+	"shardCount\x12,\n" +
+	"\x12unknown_commit_key\x18\x03 \x01(\fR\x10unknownCommitKey\":\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x19\n" +
 	"\bis_final\x18\x02 \x01(\bR\aisFinal\"\xab\x01\n" +

@@ -108,6 +108,9 @@ func (e *environment) reportError(err error) int {
 		if itemFull := coordinator.GetItemFull(err); itemFull != nil {
 			report["item_full"] = itemFull
 		}
+		if failed, isSessionError := errors.AsType[*sessionError](err); isSessionError && failure.exitCode != exitUsage {
+			report["session_token"] = failed.token
+		}
 		_ = json.NewEncoder(e.log).Encode(report)
 	case e.isLogJSON:
 		e.Logger.Error("command failed", "code", failure.errorCode, "error", err)

@@ -65,8 +65,19 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 	if storeErr != nil {
 		env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", storeErr)
 	}
-	return classifyLibraryError(err)
+	if err != nil {
+		return &sessionError{classifyLibraryError(err), session.GetToken()}
+	}
+	return nil
 }
+
+// sessionError is the failure of a call, and the token of its session afterwards.
+type sessionError struct {
+	error
+	token jubilee.Token
+}
+
+func (e *sessionError) Unwrap() error { return e.error }
 
 func classifyLibraryError(err error) error {
 	if _, isClassified := errors.AsType[*exitError](err); isClassified || err == nil {

@@ -199,6 +199,7 @@ func (s *sessionStore) selectTokenElements(exported jubilee.Token) (selected []s
 	if len(elements) >= token.MaxElementCount {
 		elements = append(elements, s.loadedElements...)
 	}
+	elements = slices.DeleteFunc(elements, token.IsUnknownCommitElement) // Each has a file of its own.
 	for _, element := range elements {
 		if len(selected) < maxTokenFileCount && !slices.Contains(selected, element) {
 			selected = append(selected, element)

@@ -41,7 +41,7 @@ func TestOverlappingCommandsLoseNoSessionState(t *testing.T) {
 	var store sessionStore
 	session := client.NewSession()
 	require.NoError(t, store.loadSession("cluster", session))
-	require.Equal(t, sessions[2].GetToken(), session.GetToken())
+	require.Equal(t, sessions[2].GetToken()[:token.EvidenceTextBytes], session.GetToken()[:token.EvidenceTextBytes])
 	require.ElementsMatch(t, expectedIDs, session.GetUnknownCommits())
 	require.NoError(t, store.saveSession(session, nil))
 	entries, err := os.ReadDir(store.directory)

@@ -79,6 +79,10 @@ func (scope *requestScope) loadTokens() (err error) {
 // saveToken replaces the token cookies of the request by one with a new name. With a fixed name, the
 // reply to a slow page load would overwrite the newer token of a removal in another tab.
 func (scope *requestScope) saveToken() {
+	// A later change need not fail for an unknown commit: it repeats the recorded removals, and depends on no other.
+	for _, id := range scope.session.GetUnknownCommits() {
+		scope.session.WaiveUnknownCommit(id)
+	}
 	for _, cookie := range scope.request.Cookies() {
 		if strings.HasPrefix(cookie.Name, tokenCookiePrefix) {
 			scope.setCookie(cookie.Name, "")

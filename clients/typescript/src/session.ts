@@ -71,7 +71,8 @@ export class Session {
   readonly #pool: CoordinatorPool;
   readonly #idSource: TransactionIdSource;
   readonly #watches: WatchPool;
-  readonly #unknownCommits = new UnknownCommits((transactionId, context) => this.#settlePredecessor(transactionId, context));
+  readonly #unknownCommits = new UnknownCommits(
+    (transactionId, context) => this.#settlePredecessor(transactionId, context), (element, context) => this.#tokens.isValidElement(element, context));
   readonly #tokens = new TokenSet((sessionToken, context) => this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken })], context));
 
   constructor(pool: CoordinatorPool, idSource: TransactionIdSource, watches: WatchPool) {
@@ -80,17 +81,17 @@ export class Session {
     this.#idSource = idSource;
   }
 
-  /** Returns the session's history: at most 807 characters, safe in a cookie, URL or header. A failed call can extend it too. It omits unknown commits. */
+  /** Returns the session's history, including its unknown commits: at most 807 characters, safe in a cookie, URL or header. A failed call can change it too. */
   getToken(): string {
-    return this.#tokens.exportToken();
+    return this.#tokens.exportToken(this.#unknownCommits.exportElements(this.#idSource.getUnknownCommitKey()));
   }
 
   /** Adds the history of `token`, which may be several tokens joined by commas. */
   mergeToken(token: string): void {
-    this.#tokens.mergeTokens(token);
+    this.#tokens.mergeTokens(token, (transactionId, element) => this.#unknownCommits.mergeElement(transactionId, element));
   }
 
-  /** Returns the IDs that ended with `OutcomeUnknownError`, and that the next commit settles first. */
+  /** Returns the IDs that ended with `OutcomeUnknownError`, and that the next commit settles first. It lists those of a merged token once a commit has verified them. */
   getUnknownCommits(): string[] {
     return this.#unknownCommits.getIds();
   }
@@ -206,7 +207,9 @@ export class Session {
     const abortedIds = await this.#unknownCommits.settlePredecessors(call.predecessors, context);
     if (call.isGenerated && abortedIds.length === 0) call.transactionId ||= await this.#idSource.generateId(homeKey, context);
     await this.#checkPredecessors(call, afterTransactionIds, context);
-    const version = await (call.isGenerated ? this.#commitWithGeneratedId(call, content, context) : this.#sendCommit(call, content, context));
+    const reply = call.isGenerated ? this.#commitWithGeneratedId(call, content, context) : this.#sendCommit(call, content, context);
+    if (!call.isGenerated) this.#idSource.startKeyRefresh(context);
+    const version = await reply;
     this.#unknownCommits.removeId(call.transactionId);
     return { transactionId: call.transactionId, version };
   }
@@ -313,6 +316,7 @@ export class Session {
     const result = await this.#tokens.runRequest(context, (token, requestContext) => this.#fetchOutcome(method, transactionId, token, requestContext));
     if (result.outcome === "committed") this.waiveUnknownCommit(transactionId);
     if (result.outcome === "aborted") this.#unknownCommits.reportAbort(transactionId.toLowerCase());
+    if (result.outcome === "expired") this.#unknownCommits.reportExpiry(transactionId.toLowerCase());
     return result;
   }
 

@@ -1,21 +1,26 @@
 import { JubileeError } from "./errors.js";
 import type { CallContext } from "./pool.js";
+import { omissionElement, parseUnknownElement } from "./unknownelement.js";
 
 /** The URL-safe base64 of the format version 1 or 2, a big-endian 64-bit timestamp, 48 more bytes in version 2, and an 18-byte MAC. */
 const tokenPattern = /^A(?:[Q-Za-f][\w-]{34}|[g-v][\w-]{98})$/;
 
-/** Without this request header, a coordinator sends this library tokens of format version 1. */
-export const tokenFormatHeader = { "Jubilee-Token-Format": "2" };
+/** Without this request header, a coordinator sends this library tokens of format version 1, and no key for unknown commits. */
+export const tokenFormatHeader = { "Jubilee-Token-Format": "3" };
 
 const format1Length = 36;
 /** Bounds the elements of an exported token, and those kept from the replies to overlapping calls. */
 const maxExportedCount = 8;
+/** The number of elements that unknown commits cannot take from the evidence. */
+const minEvidenceCount = 4;
 /** Keeps the token of a request below the coordinator's limit of 64 KiB. */
 const maxSentCount = 512;
 
 interface TokenEntry {
   readonly text: string;
   readonly timestamp: bigint;
+  /** Set if the element names an unknown commit. */
+  readonly unknownId: string | undefined;
   /** Shared by the elements of one reply. `mergeCount` is that of the set when the request was sent. */
   readonly reply: { readonly mergeCount: number } | undefined;
 }
@@ -25,11 +30,12 @@ function parseTokens(tokens: string, reply?: TokenEntry["reply"]): TokenEntry[] 
     if (!tokenPattern.test(text)) {
       throw new JubileeError("invalid_argument", `session token of ${text.length} characters is malformed or not of format version 1 or 2`);
     }
-    return { text, timestamp: Buffer.from(text, "base64url").readBigUInt64BE(1), reply };
+    const timestamp = Buffer.from(text, "base64url").readBigUInt64BE(1);
+    return { text, timestamp, unknownId: timestamp === 0n ? parseUnknownElement(text) : undefined, reply };
   });
 }
 
-const joinTokens = (entries: readonly TokenEntry[], separator = ","): string => entries.map(({ text }) => text).join(separator);
+const joinTokens = (entries: readonly TokenEntry[]): string => entries.map(({ text }) => text).join(",");
 
 export const isInvalidTokenError = (error: unknown): boolean => error instanceof JubileeError && error.code === "invalid_argument" && error.message.includes("invalid session token");
 
@@ -45,8 +51,10 @@ export class TokenSet {
   constructor(private readonly verifyToken: (sessionToken: string, context: CallContext) => Promise<unknown>) {}
 
   /** Unlike a comma, its separator needs no escaping in a cookie or URL. */
-  exportToken(): string {
-    return joinTokens(this.#entries.slice(0, maxExportedCount), ".");
+  exportToken(unknownElements: readonly string[] = []): string {
+    const evidence = this.#entries.slice(0, Math.max(maxExportedCount - unknownElements.length, minEvidenceCount)).map(({ text }) => text);
+    const elements = [...evidence, ...unknownElements];
+    return (elements.length > maxExportedCount ? [...elements.slice(0, maxExportedCount - 1), omissionElement] : elements).join(".");
   }
 
   /** Returns the set for a read or watch. */
@@ -64,10 +72,12 @@ export class TokenSet {
     return parseTokens(replyToken).some(({ timestamp }) => timestamp >= (this.#entries[0]?.timestamp ?? 0n));
   }
 
-  /** Adds the comma-separated `tokens`. */
-  mergeTokens(tokens: string): void {
-    this.#setEntries([...this.#entries, ...parseTokens(tokens)]);
+  /** Adds the comma-separated `tokens`, except for the elements that name unknown commits. It passes those to `onUnknownCommit`. */
+  mergeTokens(tokens: string, onUnknownCommit?: (transactionId: string, element: string) => void): void {
+    const merged = parseTokens(tokens);
+    this.#setEntries([...this.#entries, ...merged]);
     this.#mergeCount++;
+    for (const { unknownId, text } of merged) if (unknownId !== undefined) onUnknownCommit?.(unknownId, text);
   }
 
   /** If tokens are forged or have a retired key, it repeats `sendRequest` without them. It fails unless a valid one has the highest timestamp. */
@@ -93,11 +103,15 @@ export class TokenSet {
     return result;
   }
 
-  async #filterValidEntries(entries: readonly TokenEntry[], context: CallContext): Promise<TokenEntry[]> {
-    const isValid = await Promise.all(entries.map(({ text }) => this.verifyToken(text, context).then(() => true, (error: unknown) => {
+  async isValidElement(element: string, context: CallContext): Promise<boolean> {
+    return this.verifyToken(element, context).then(() => true, (error: unknown) => {
       if (!isInvalidTokenError(error)) throw error;
       return false;
-    })));
+    });
+  }
+
+  async #filterValidEntries(entries: readonly TokenEntry[], context: CallContext): Promise<TokenEntry[]> {
+    const isValid = await Promise.all(entries.map(({ text }) => this.isValidElement(text, context)));
     return entries.filter((_, index) => isValid[index]);
   }
 
@@ -112,8 +126,9 @@ export class TokenSet {
       reply === undefined || ++replyCount <= maxExportedCount || reply === latest.reply || reply.mergeCount > (latest.reply?.mergeCount ?? 0));
   }
 
-  /** Omits duplicates, and tokens of format version 1 that add no history. */
-  #setEntries(entries: readonly TokenEntry[]): void {
+  /** Omits duplicates, tokens of format version 1 that add no history, and unknown commits, which the session settles itself. */
+  #setEntries(candidates: readonly TokenEntry[]): void {
+    const entries = candidates.filter(({ unknownId }) => unknownId === undefined);
     if (entries.length === 0) return;
     const newest = entries.reduce((highest, entry) => (entry.timestamp > highest.timestamp ? entry : highest));
     const texts = new Set([newest.text]);

@@ -6,7 +6,7 @@ import { type CallContext, type CoordinatorPool, encodeRequest } from "./pool.js
 
 /** A larger divergence of the wall and monotonic clocks can mean that the host was suspended. */
 const maxClockDivergenceMs = 1000;
-/** A restore can change the shard count. */
+/** A restore can change the shard count, and a rotation the key for unknown commits. */
 const shardCountLifetimeMs = 60_000;
 
 const xxhash = loadXxhash();
@@ -25,6 +25,8 @@ export class TransactionIdSource {
   #lastFetchTime = -Infinity;
   /** `performance.now()` at `#lastFetchTime`. */
   #lastFetchMonotonicTime = 0;
+  #unknownCommitKey: Uint8Array | undefined;
+  #isRefreshingKey = false;
 
   constructor(private readonly pool: CoordinatorPool) {}
 
@@ -39,10 +41,23 @@ export class TransactionIdSource {
   async fetchId(homeKey: string, context: CallContext): Promise<string> {
     const encoded = encodeRequest(api.NewTransactionIdRequestSchema, { homeKey: checkName(homeKey) });
     const [startTime, monotonicStartTime] = [Date.now(), performance.now()];
-    const { transactionId, shardCount } = await this.pool.sendRequest("newTransactionId", [encoded], context);
+    const { transactionId, shardCount, unknownCommitKey } = await this.pool.sendRequest("newTransactionId", [encoded], context);
     [this.#shardCount, this.#lastFetchTime, this.#lastFetchMonotonicTime] = [BigInt(Math.max(shardCount, 1)), startTime, monotonicStartTime];
     this.#clockOffsetMs = getIdTime(transactionId) - performance.now();
+    this.#unknownCommitKey = unknownCommitKey;
     return transactionId;
+  }
+
+  /** Returns the key of the last `fetchId`, which signs the unknown commits in tokens. */
+  getUnknownCommitKey(): Uint8Array | undefined {
+    return this.#unknownCommitKey;
+  }
+
+  /** Fetches an outdated key beside a commit that needs no `generateId`. That commit reports the failures. */
+  startKeyRefresh(context: CallContext): void {
+    if (this.#isRefreshingKey || Date.now() - this.#lastFetchTime < shardCountLifetimeMs) return;
+    this.#isRefreshingKey = true;
+    void this.fetchId("", context).catch(() => undefined).finally(() => (this.#isRefreshingKey = false));
   }
 
   /**

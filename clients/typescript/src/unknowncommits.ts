@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { JubileeError } from "./errors.js";
 import type { CallContext } from "./pool.js";
+import { formatUnknownElement, omissionElement, omittedId } from "./unknownelement.js";
 
 /** Overlapping commits wait for the same IDs in the same order, so this also bounds the requests of their session. */
 const maxConcurrentSettleCount = 64;
@@ -15,6 +16,12 @@ export interface UnknownCommit {
   /** Those of its first call, whose result could name no abort. */
   predecessors: readonly UnknownCommit[];
   outcome?: FinalOutcome;
+  /** The element of the merged token that names it. */
+  readonly element?: string;
+  /** Set until a coordinator has verified `element`. A forged ID must be neither settled nor signed. */
+  isUnverified?: boolean;
+  /** Set once a result has reported that the ID is out of range. Later tokens omit it. */
+  isExpired?: boolean;
   /** The request in progress, which all commits of the session share. */
   settlement?: Promise<void> | undefined;
 }
@@ -31,13 +38,19 @@ export function listReportedAborts(first: AbortReport, ownId: string): UnknownCo
   return commits.filter((commit) => commit.transactionId !== ownId);
 }
 
+class UnsettledCommitError extends JubileeError {
+  constructor(readonly unsettledId: string, readonly reason: JubileeError) {
+    super("unsettled_commit", `commit: settle the session's earlier transaction ${unsettledId}: ${reason.message}`, reason);
+  }
+}
+
 export function listAbortedIds(commits: readonly UnknownCommit[]): string[] {
   return commits.filter((commit) => commit.outcome === "aborted").map((commit) => commit.transactionId);
 }
 
 /** The commits of a session that ended with `OutcomeUnknownError`. An aborted one stays until a result reports the abort. */
 export class UnknownCommits {
-  /** Bounded by the number of concurrent commits, since a commit first empties it. */
+  /** Bounded by the number of concurrent commits and of merged IDs, since a commit first empties it. */
   readonly #commits = new Map<string, UnknownCommit>();
   /** The aborted predecessors of removed commits, oldest first. They only extend the error of a retry. */
   readonly #retainedAborts = new Map<string, readonly string[]>();
@@ -46,10 +59,32 @@ export class UnknownCommits {
   #nextAbortReport: AbortReport = {};
 
   /** `sendSettle` throws `out_of_range` for an ID that has expired or is from the future. */
-  constructor(private readonly sendSettle: (transactionId: string, context: CallContext) => Promise<FinalOutcome>) {}
+  constructor(
+    private readonly sendSettle: (transactionId: string, context: CallContext) => Promise<FinalOutcome>,
+    private readonly isValidElement: (element: string, context: CallContext) => Promise<boolean>,
+  ) {}
 
   getIds(): string[] {
-    return [...this.#commits.keys()];
+    return [...this.#commits.values()].filter((commit) => !commit.isUnverified).map((commit) => commit.transactionId);
+  }
+
+  /** Returns the token elements of the commits. `key` is undefined before a coordinator's reply, and empty if that release does not read them. */
+  exportElements(key: Uint8Array | undefined): string[] {
+    const elements = [...this.#commits.values()].filter((commit) => !commit.isExpired).flatMap(({ element, transactionId }) => {
+      if (element !== undefined) return [element];
+      if (key === undefined) return [omissionElement];
+      return key.length > 0 ? [formatUnknownElement(transactionId, key)] : [];
+    });
+    return [...new Set(elements)];
+  }
+
+  mergeElement(transactionId: string, element: string): void {
+    if (!this.hasId(transactionId)) this.#commits.set(transactionId, { transactionId, predecessors: [], element, isUnverified: true });
+  }
+
+  reportExpiry(transactionId: string): void {
+    const commit = this.#commits.get(transactionId);
+    if (commit) commit.isExpired = true;
   }
 
   hasId(transactionId: string): boolean {
@@ -118,7 +153,13 @@ export class UnknownCommits {
     const runWorker = async (): Promise<void> => {
       for (const commit of queue) if (!controller.signal.aborted) await this.#waitForOutcome(commit, context, cancellation);
     };
-    await Promise.all(commits.slice(0, maxConcurrentSettleCount).map(runWorker)).finally(() => controller.abort());
+    await Promise.all(commits.slice(0, maxConcurrentSettleCount).map(runWorker)).finally(() => controller.abort()).catch((error: unknown) => {
+      if (error instanceof UnsettledCommitError && error.reason.code === "out_of_range") {
+        this.reportExpiry(error.unsettledId);
+        if (this.#commits.get(error.unsettledId)?.isUnverified) this.removeId(error.unsettledId); // `getIds` does not list it for a waiver.
+      }
+      throw error;
+    });
     return listAbortedIds(commits);
   }
 
@@ -136,11 +177,16 @@ export class UnknownCommits {
       }
     } catch (error) {
       if (!(error instanceof JubileeError)) throw error;
-      throw new JubileeError("unsettled_commit", `commit: settle the session's earlier transaction ${commit.transactionId}: ${error.message}`, error);
+      throw new UnsettledCommitError(commit.transactionId, error);
     }
   }
 
   async #settleCommit(commit: UnknownCommit, context: CallContext): Promise<void> {
+    if (commit.isUnverified && commit.transactionId !== omittedId && !(await this.isValidElement(commit.element ?? "", context))) {
+      throw new JubileeError("out_of_range", "the coordinator refuses the element of the session token that names it");
+    }
+    commit.isUnverified = false;
+    if (commit.transactionId === omittedId) throw new JubileeError("out_of_range", "this ID replaces unknown commits that a session token could not list");
     commit.outcome = await this.sendSettle(commit.transactionId, context);
     if (commit.outcome === "committed") this.removeId(commit.transactionId);
   }

@@ -28,10 +28,17 @@ const (
 
 var errOlderThanToken = errors.New("the nodes that answer are older than the session token")
 
-// FormatToken returns the token of session. Each unverified position that its first element lacks is in a further one, as is that of the last shard.
-// Unverified evidence does not outlast a rotation of the key that signed it.
+// FormatToken returns the token of session.
 func (h *Host) FormatToken(session *writer.Session) string {
-	codec, timestamp := h.cluster.Tokens, session.GetToken()
+	timestamp, unknownIDs := session.ExportHistory()
+	text := h.formatEvidence(session, timestamp, token.GetEvidenceElementLimit(len(unknownIDs)))
+	return h.cluster.Tokens.AppendUnknownCommits(text, unknownIDs)
+}
+
+// formatEvidence returns a token of at most maxCount elements. Each unverified position that its first element lacks is in a further one, as is that of the last shard.
+// Unverified evidence does not outlast a rotation of the key that signed it.
+func (h *Host) formatEvidence(session *writer.Session, timestamp uint64, maxCount int) string {
+	codec := h.cluster.Tokens
 	last := token.SignedEvidence{Key: codec.GetCurrentKey()}
 	requirements := slices.DeleteFunc(slices.Clone(session.Evidence.GetRequirements()), func(r writer.Requirement) bool { return r.ClusterID != codec.GetClusterID() })
 	if client, isClient := h.router.(*router.Client); isClient {
@@ -43,11 +50,11 @@ func (h *Host) FormatToken(session *writer.Session) string {
 	isRefused := slices.ContainsFunc(requirements, func(r writer.Requirement) bool { return r.IsRefused })
 	isExpiring := func(r writer.Requirement) bool { return !isRefused && r.Key.DiffersFrom(last.Key) }
 	positions := slices.DeleteFunc(slices.Clone(requirements), func(r writer.Requirement) bool { return r.Term == 0 })
-	if len(positions) >= token.MaxElementCount && !slices.ContainsFunc(positions, func(r writer.Requirement) bool { return !isExpiring(r) }) {
+	if len(positions) >= maxCount && !slices.ContainsFunc(positions, func(r writer.Requirement) bool { return !isExpiring(r) }) {
 		for _, required := range requirements {
 			last.TableVersion = max(last.TableVersion, required.TableVersion)
 		}
-		return h.formatExpiringElements(timestamp, last.TableVersion, positions[:token.MaxElementCount])
+		return h.formatExpiringElements(timestamp, last.TableVersion, positions[:maxCount])
 	}
 	first := h.formatFirstElement(timestamp, last, slices.DeleteFunc(slices.Clone(requirements), isExpiring))
 	_, included, err := codec.ParseWithEvidence(nil, first)
@@ -61,17 +68,17 @@ func (h *Host) FormatToken(session *writer.Session) string {
 		isIncluded := slices.ContainsFunc(included, func(e token.SignedEvidence) bool { return e.Shard == r.Shard && e.Position == r.Position })
 		return !isExpiring(r) && (isIncluded || r.Term == 0)
 	})
-	return strings.Join(h.appendElements([]string{first}, timestamp, included[0].Key, requirements, isExpiring), token.ElementSeparator)
+	return strings.Join(h.appendElements([]string{first}, maxCount, timestamp, included[0].Key, requirements, isExpiring), token.ElementSeparator)
 }
 
-// appendElements gives each of pending its own element, or two of them one while they would exceed token.MaxElementCount.
-func (h *Host) appendElements(elements []string, timestamp uint64, key token.Key, pending []writer.Requirement, isExpiring func(writer.Requirement) bool) []string {
-	for codec := h.cluster.Tokens; len(pending) > 0 && len(elements) < token.MaxElementCount; pending = pending[1:] {
+// appendElements gives each of pending its own element, or two of them one while they would exceed maxCount.
+func (h *Host) appendElements(elements []string, maxCount int, timestamp uint64, key token.Key, pending []writer.Requirement, isExpiring func(writer.Requirement) bool) []string {
+	for codec := h.cluster.Tokens; len(pending) > 0 && len(elements) < maxCount; pending = pending[1:] {
 		evidence := token.SignedEvidence{Evidence: pending[0].Evidence, Key: key}
 		switch {
 		case isExpiring(pending[0]):
 			elements = append(elements, codec.FormatWithExpiringEvidence(timestamp, pending[0].SignedEvidence))
-		case len(elements)+len(pending) > token.MaxElementCount && !isExpiring(pending[1]) && token.CanFormatPair(evidence.Evidence, pending[1].Evidence):
+		case len(elements)+len(pending) > maxCount && !isExpiring(pending[1]) && token.CanFormatPair(evidence.Evidence, pending[1].Evidence):
 			elements, pending = append(elements, codec.FormatWithEvidencePair(timestamp, evidence, pending[1].Evidence)), pending[1:]
 		default:
 			elements = append(elements, codec.FormatWithEvidence(timestamp, evidence))
@@ -124,12 +131,12 @@ func (h *Host) formatFirstElement(timestamp uint64, evidence token.SignedEvidenc
 // only that session: a token from before a deliberate return to old disks must not stop the others.
 func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) {
 	var buffer [1]token.SignedEvidence
-	timestamp, elements, err := h.cluster.Tokens.ParseWithEvidence(buffer[:0], text)
+	merged, err := h.cluster.Tokens.ParseHistory(buffer[:0], text)
 	if err != nil {
 		return 0, err
 	}
 	client, isClient := h.router.(*router.Client)
-	for _, evidence := range elements {
+	for _, evidence := range merged.Evidence {
 		switch {
 		case !isClient || int(evidence.Shard) >= h.cluster.ShardCount: // A restore has changed the shard count.
 		case !client.HasVerified(evidence.Evidence):
@@ -138,8 +145,9 @@ func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) 
 			session.Evidence.SetLastShard(evidence.Shard)
 		}
 	}
-	session.RaiseToken(timestamp)
-	return timestamp, nil
+	session.RaiseToken(merged.Timestamp)
+	session.MergeUnknownIDs(merged.UnknownIDs)
+	return merged.Timestamp, nil
 }
 
 // verifyEvidence returns an error if the cluster is older than a token that the session of operation has merged.

@@ -1,7 +1,7 @@
 // Package token encodes session tokens (rule T2 of docs/internals/protocol.md) so that they can pass through
 // untrusted hands. A forged timestamp would move every agent's clock forward permanently.
 //
-// A token is the URL-safe base64 of: one format version byte, the big-endian timestamp, in version 2 a continuity.Evidence, and the
+// A token is the URL-safe base64 of: one format version byte, the big-endian timestamp, in version 2 a continuity.Evidence or an unknown commit, and the
 // first macBytes of their HMAC-SHA256 under a key derived from the cluster's secret and ID.
 package token
 
@@ -21,6 +21,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
@@ -45,6 +46,8 @@ const (
 // ErrInvalid matches every error of Parse.
 var ErrInvalid = errors.New("invalid session token")
 
+var errNotAuthentic = fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
+
 // Codec formats and parses the tokens of one cluster. It is safe for concurrent use.
 type Codec struct {
 	// ReadLatestSecrets, if set before the first use, supplies further secrets for a token that those of SetSecrets refuse.
@@ -59,6 +62,16 @@ type signer struct {
 	macs sync.Pool
 	// id is equal in all signers of one secret.
 	id uint32
+	// caller signs with callerKey, the result of GetCallerKey.
+	caller    *signer
+	callerKey []byte
+}
+
+// History is the content of merged tokens.
+type History struct {
+	Timestamp  hlc.Timestamp
+	Evidence   []SignedEvidence
+	UnknownIDs []record.ID
 }
 
 // SignedEvidence is the evidence of one token, and the key whose retirement ends it.
@@ -89,13 +102,22 @@ func (c *Codec) SetSecrets(secrets [][]byte) { c.signers.Store(new(c.newSigners(
 func (c *Codec) newSigners(secrets [][]byte) []*signer {
 	signers := make([]*signer, len(secrets))
 	for index, secret := range secrets {
-		derivation := hmac.New(sha256.New, secret)
-		derivation.Write([]byte("jubilee session token " + c.clusterID))
-		key := derivation.Sum(nil)
-		keyDigest := sha256.Sum256(key)
-		signers[index] = &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, id: binary.BigEndian.Uint32(keyDigest[:])}
+		s := newSigner(deriveKey(secret, "jubilee session token "+c.clusterID))
+		s.callerKey = deriveKey(secret, "jubilee unknown commit "+c.clusterID)
+		s.caller, signers[index] = newSigner(s.callerKey), s
 	}
 	return signers
+}
+
+func deriveKey(secret []byte, purpose string) []byte {
+	derivation := hmac.New(sha256.New, secret)
+	derivation.Write([]byte(purpose))
+	return derivation.Sum(nil)
+}
+
+func newSigner(key []byte) *signer {
+	keyDigest := sha256.Sum256(key)
+	return &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, id: binary.BigEndian.Uint32(keyDigest[:])}
 }
 
 // GetCurrentKey returns the key that Format uses now.
@@ -154,9 +176,16 @@ func (c *Codec) Parse(text string) (hlc.Timestamp, error) {
 }
 
 // ParseWithEvidence is Parse, and appends the evidence of each token of format version 2 to evidence.
-func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merged hlc.Timestamp, _ []SignedEvidence, _ error) {
+func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (hlc.Timestamp, []SignedEvidence, error) {
+	merged, err := c.ParseHistory(evidence, text)
+	return merged.Timestamp, merged.Evidence, err
+}
+
+// ParseHistory is ParseWithEvidence, and also returns the unknown commits.
+func (c *Codec) ParseHistory(evidence []SignedEvidence, text string) (History, error) {
+	merged := History{Evidence: evidence}
 	if len(text) > MaxJoinedBytes {
-		return 0, nil, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
+		return History{}, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
 	for element := range strings.SplitSeq(strings.ReplaceAll(text, ElementSeparator, ","), ",") {
 		if element = strings.Trim(element, " "); element == "" {
@@ -164,17 +193,25 @@ func (c *Codec) ParseWithEvidence(evidence []SignedEvidence, text string) (merge
 		}
 		decoded, err := decodeElement(element)
 		if err != nil {
-			return 0, nil, err
+			return History{}, err
+		}
+		if isUnknownCommit(decoded) {
+			id, err := c.verifyUnknownCommit(decoded)
+			if err != nil {
+				return History{}, err
+			}
+			merged.UnknownIDs = append(merged.UnknownIDs, id)
+			continue
 		}
 		payload, key, err := c.verifyMAC(decoded)
 		if err != nil {
-			return 0, nil, err
+			return History{}, err
 		}
-		if merged = max(merged, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
-			evidence = c.appendDecodedEvidence(evidence, payload[headerBytes:], key)
+		if merged.Timestamp = max(merged.Timestamp, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
+			merged.Evidence = c.appendDecodedEvidence(merged.Evidence, payload[headerBytes:], key)
 		}
 	}
-	return merged, evidence, nil
+	return merged, nil
 }
 
 // decodeElement returns the bytes of one token, with the capacity for appendMAC.
@@ -203,7 +240,7 @@ func (c *Codec) verifyMAC(decoded []byte) (payload []byte, key Key, _ error) {
 	if isFound {
 		return payload, key, nil
 	}
-	return nil, Key{}, fmt.Errorf("%w: it was altered, or issued by another cluster or under a retired key", ErrInvalid)
+	return nil, Key{}, errNotAuthentic
 }
 
 // findKey searches the secrets of SetSecrets, and then those of ReadLatestSecrets.

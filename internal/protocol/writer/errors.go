@@ -10,6 +10,7 @@ import (
 	"github.com/google/uuid"
 
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/token"
 )
 
 // The error classes. Package jubilee exports and documents them.
@@ -34,13 +35,15 @@ var (
 // ErrIDExpiredDuringCall accompanies ErrIDOutOfRange if an attempt of this call may have committed.
 var ErrIDExpiredDuringCall = errors.New("the ID expired during the call")
 
+// ErrPredecessorOutOfRange is the cause of an UnsettledCommitError that no retry can end.
+var ErrPredecessorOutOfRange = errors.New("the order after it can only be waived")
+
 // ErrRestart tells the caller of a Transaction's operation to call Restart and run its closure again.
 var ErrRestart = errors.New("transaction must restart")
 
 var (
-	errNoClusterTime         = errors.New("the shards have no estimate of the cluster time")
-	errAttemptsExhausted     = errors.New("transaction ID has no attempt number left")
-	errPredecessorOutOfRange = errors.New("its ID has expired or is from the future, so the order after it can only be waived")
+	errNoClusterTime     = errors.New("the shards have no estimate of the cluster time")
+	errAttemptsExhausted = errors.New("transaction ID has no attempt number left")
 )
 
 // ConditionError identifies a false condition.
@@ -131,6 +134,14 @@ func (e *UnsettledCommitError) Error() string {
 }
 
 func (e *UnsettledCommitError) Unwrap() []error { return []error{ErrUnsettledCommit, e.Cause} }
+
+func newExpiredPredecessorError(id record.ID) error {
+	reason := "its ID has expired or is from the future"
+	if id == token.OmittedID {
+		reason = "this ID replaces unknown commits that a session token could not list"
+	}
+	return &UnsettledCommitError{ID: id.UUID(), Cause: fmt.Errorf("%s, so %w", reason, ErrPredecessorOutOfRange)}
+}
 
 // PredecessorAbortedError names the session's earlier commits whose outcome was unknown, and is an abort (T2).
 type PredecessorAbortedError struct{ IDs []uuid.UUID }

@@ -38,6 +38,8 @@ func (q *OutcomeQuery) startOperation() {
 func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
 	if q.Result = q.learnOutcome(q.id, getOutcome(reply)); q.Result.State == message.Outcome_ABORTED {
 		q.session.reportAbort(q.id)
+	} else if q.Result.State == message.Outcome_EXPIRED {
+		q.session.reportExpiry(q.id)
 	}
 	q.finishTask()
 }

@@ -19,10 +19,12 @@ type Session struct {
 
 	token atomic.Uint64
 	mutex sync.Mutex
-	// unknownIDs is bounded by the number of concurrent commits, since a commit first empties it.
+	// unknownIDs is bounded by the number of concurrent commits and of merged IDs, since a commit first empties it.
 	unknownIDs []record.ID
 	// isAborted has the elements of unknownIDs that are settled as aborted, which no result has reported yet.
 	isAborted map[record.ID]bool
+	// isMerged has the elements of unknownIDs that only a token has added. isExpired has those that a result has reported as out of range.
+	isMerged, isExpired map[record.ID]bool
 	// nextAbortReport is the empty last element of the list of reports, or nil before the first getFirstAbortReport.
 	// A commit fails if the list grows between the start of its call and its first attempt.
 	nextAbortReport *abortReport
@@ -76,7 +78,7 @@ func (s *Session) RemoveUnknownID(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(other record.ID) bool { return other == id })
-	delete(s.isAborted, id)
+	s.clearFlags(id)
 	delete(s.firstAbortReports, id)
 }
 
@@ -84,13 +86,24 @@ func (s *Session) RemoveUnknownID(id record.ID) {
 func (s *Session) markAborted(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isAborted[id] || !slices.Contains(s.unknownIDs, id) {
+	s.setFlag(&s.isAborted, id)
+}
+
+// setFlag adds id to flags if it is an unknown commit. The caller holds mutex, as does that of clearFlags.
+func (s *Session) setFlag(flags *map[record.ID]bool, id record.ID) {
+	if !slices.Contains(s.unknownIDs, id) {
 		return
 	}
-	if s.isAborted == nil {
-		s.isAborted = map[record.ID]bool{}
+	if *flags == nil {
+		*flags = map[record.ID]bool{}
 	}
-	s.isAborted[id] = true
+	(*flags)[id] = true
+}
+
+func (s *Session) clearFlags(id record.ID) {
+	delete(s.isAborted, id)
+	delete(s.isMerged, id)
+	delete(s.isExpired, id)
 }
 
 // getPredecessors returns the unknown commits other than ownID: those that need a query, and those of markAborted.
@@ -118,7 +131,7 @@ func (s *Session) reportAbort(ids ...record.ID) {
 	for _, id := range ids {
 		if index := slices.Index(s.unknownIDs, id); index >= 0 {
 			s.unknownIDs, removedIDs = slices.Delete(s.unknownIDs, index, index+1), append(removedIDs, id)
-			delete(s.isAborted, id)
+			s.clearFlags(id)
 			s.retainFirstAbortReport(id)
 		}
 	}

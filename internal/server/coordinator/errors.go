@@ -8,6 +8,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
@@ -22,6 +23,7 @@ var errorCodes = []struct {
 	{jubilee.ErrConditionFailed, connect.CodeFailedPrecondition},
 	{jubilee.ErrAborted, connect.CodeAborted},
 	{jubilee.ErrPredecessorAborted, connect.CodeFailedPrecondition},
+	{writer.ErrPredecessorOutOfRange, connect.CodeFailedPrecondition},
 	{jubilee.ErrIDReused, connect.CodeAlreadyExists},
 	{jubilee.ErrInvalidArgument, connect.CodeInvalidArgument},
 	{jubilee.ErrPermissionDenied, connect.CodePermissionDenied},

@@ -25,7 +25,7 @@ func TestCutOffCoordinatorGeneratesNoIDFromItsOwnClock(t *testing.T) {
 		generateID := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 			defer cancel()
-			_, err := (&service{client: client, metrics: newMetrics()}).newTransactionID(ctx, nil, nil)
+			_, err := (&service{client: client, metrics: newMetrics()}).newTransactionID(ctx, nil, &tokenHeader{})
 			return err
 		}
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(generateID()))

@@ -38,13 +38,27 @@ type service struct {
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.
 type tokenHeader struct {
 	request, reply string
-	// needsFormat1 means that the caller refuses a token of a later format.
-	needsFormat1 bool
+	format         tokenFormat
 }
 
-// needsFormat1Tokens recognizes the streams of the TypeScript clients that precede token format 2. They would fail a call that has committed.
-func needsFormat1Tokens(header http.Header) bool {
-	return strings.HasPrefix(header.Get("User-Agent"), "connect-es/") && header.Get("Jubilee-Token-Format") == ""
+// tokenFormat is the value of the header Jubilee-Token-Format of a stream. It is empty for other calls.
+type tokenFormat string
+
+const (
+	// formatTimestamp is that of the TypeScript clients that refuse evidence. They would fail a call that has committed.
+	formatTimestamp tokenFormat = "1"
+	// formatEvidence is that of the TypeScript clients that could not waive their own unknown commit in a token.
+	formatEvidence tokenFormat = "2"
+	// formatUnknownCommits requests the key with which the caller adds its unknown commits to tokens.
+	formatUnknownCommits tokenFormat = "3"
+)
+
+func getTokenFormat(header http.Header) tokenFormat {
+	declared := tokenFormat(header.Get("Jubilee-Token-Format"))
+	if declared == "" && strings.HasPrefix(header.Get("User-Agent"), "connect-es/") {
+		return formatTimestamp
+	}
+	return declared
 }
 
 func (s *service) resumeSession(requestToken, headerToken string) (*jubilee.Session, error) {
@@ -66,7 +80,7 @@ func (s *service) runInSession(header *tokenHeader, requestToken string, operati
 		return "", err
 	}
 	err = operation(session)
-	if header.reply = string(session.GetToken()); header.needsFormat1 {
+	if header.reply = string(session.GetToken()); header.format == formatTimestamp {
 		tokens := (*writerhost.Handle)(s.client).GetHost().GetTokens()
 		timestamp, _ := tokens.Parse(header.reply) // It fails only if the key or the cluster has just changed.
 		header.reply = tokens.Format(timestamp)
@@ -108,6 +122,9 @@ func (s *service) executeCommit(ctx context.Context, message *jubileev1.CommitRe
 	var result jubilee.CommitResult
 	token, err := s.runInSession(header, message.GetSessionToken(), func(session *jubilee.Session) (err error) {
 		result, err = session.Commit(ctx, request)
+		if header.format == formatEvidence {
+			session.WaiveUnknownCommit(request.ID)
+		}
 		// out_of_range states that this call executed nothing, which is false if the ID expired after
 		// the call had sent its Commit message.
 		if errors.Is(err, writer.ErrIDExpiredDuringCall) {
@@ -162,11 +179,15 @@ func (s *service) getOutcome(ctx context.Context, message *jubileev1.GetOutcomeR
 	return &jubileev1.GetOutcomeResponse{SessionToken: token, Outcome: outcome, Version: version}, nil
 }
 
-func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTransactionIdRequest, _ *tokenHeader) (_ *jubileev1.NewTransactionIdResponse, err error) {
+func (s *service) newTransactionID(ctx context.Context, message *jubileev1.NewTransactionIdRequest, header *tokenHeader) (_ *jubileev1.NewTransactionIdResponse, err error) {
 	defer s.metrics.newID.recordCall(time.Now(), &err)
 	id, err := s.client.NewTransactionID(writerhost.RequireTimeReply(ctx), message.GetHomeKey())
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return &jubileev1.NewTransactionIdResponse{TransactionId: id.String(), ShardCount: int32(s.client.GetShardCount())}, nil
+	response := &jubileev1.NewTransactionIdResponse{TransactionId: id.String(), ShardCount: int32(s.client.GetShardCount())}
+	if header.format == formatUnknownCommits {
+		response.UnknownCommitKey = (*writerhost.Handle)(s.client).GetHost().GetTokens().GetCallerKey()
+	}
+	return response, nil
 }

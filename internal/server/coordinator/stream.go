@@ -26,8 +26,8 @@ type serverStream struct {
 	calls     sync.WaitGroup
 	sendMutex sync.Mutex
 	// refusals is the buffer of filterCalls.
-	refusals           []byte
-	needsFormat1Tokens bool
+	refusals    []byte
+	tokenFormat tokenFormat
 }
 
 // executeStream sends the result of every call that it started before it returns, unless it cannot send.
@@ -38,7 +38,7 @@ func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[
 		service: s, stream: stream, admission: getAdmittedBody(ctx).handler, body: getAdmittedBody(ctx),
 		results: make(chan apiwire.StreamElement[jubileev1.CallResult], apiwire.StreamQueueLength),
 
-		needsFormat1Tokens: needsFormat1Tokens(stream.RequestHeader()),
+		tokenFormat: getTokenFormat(stream.RequestHeader()),
 	}
 	if err := current.body.controller.SetReadDeadline(time.Time{}); err != nil {
 		return newAPIError(connect.CodeUnavailable, err)
@@ -191,7 +191,7 @@ func (s *serverStream) startCall(ctx context.Context, call *jubileev1.Call, byte
 	s.calls.Add(1)
 	s.service.workers.StartTask(func() {
 		defer s.calls.Done()
-		s.queueResult(call, s.service.executeCall(ctx, call, &admitted, tokenHeader{needsFormat1: s.needsFormat1Tokens}), &admitted.reservation)
+		s.queueResult(call, s.service.executeCall(ctx, call, &admitted, tokenHeader{format: s.tokenFormat}), &admitted.reservation)
 	})
 }
 
