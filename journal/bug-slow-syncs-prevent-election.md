@@ -41,7 +41,7 @@ A pending vote blocks only pre-votes whose answers would have waited for the sam
 | Three slow disks | Leader lost, term 32 and 39 | 7 of 9 commits, term 2 |
 
 Those runs had a ratio of 3 for the handover, and the second still had one handover between equal disks. A sync that waits behind the node's other files takes up to 2.8 flushes, so the ratio is now 6.
-Three slow disks then kept term 1, with 12 of 12 commits in each of two runs. With one slow disk, 7 of 8 and 6 of 8 commits succeeded within their 15 s, and the term ended at 3.
+Three slow disks then kept term 1, and all 12 or 13 commits succeeded in each of three runs. With one slow disk, 7, 6 and 6 of 8 commits succeeded within their 15 s, and the term ended at 3.
 
 **Tests.** `TestOneElectionEndsAlthoughVotesSyncSlowly`, with syncs of 3 s, `TestCandidateRepeatsAnElectionWhoseVoteWasLost` and `TestLeaderWithASlowDiskHandsOverOnlyToAFasterOne`.
 The simulation's slow disks drew each latency from 0 to 0.5 s, so some vote was always fast enough.
