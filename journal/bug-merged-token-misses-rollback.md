@@ -23,6 +23,9 @@ so their tokens must differ. That takes 32 KiB. An export cannot verify the posi
 A token that is marked as incomplete would be refused by a healthy cluster. A higher limit only moves the threshold.
 A model that reviewed this accepted that some limit must exist, but 8 is a choice: a cookie of 4 KiB holds 40 elements. Such a token would nearly fill the 4 KiB that a proxy may allow for all headers of a reply, so the size stays. An export that reports an omission, or verifies first, is not tried.
 
+The constant ID that [reports omitted unknown commits](bug-token-omits-unknown-commit.md) does not help here. It fails only commits, and a stale read is the fault.
+A token with unknown commits has as few as 4 elements for positions: 7 positions in Go, and 4 in TypeScript.
+
 **Cost.** Until its positions are verified, a token has up to 807 characters. Overlapping calls of a TypeScript session send up to 8 tokens each. The time was not measured.
 
 **Tests.** `TestTokenKeepsUnverifiedPositions`, `TestMergeWithADeferredPositionDefersNoOtherCheck`, `TestTokenKeepsItsOwnPositionBesideAnUnverifiedOne` and `clients/typescript/test/token.test.ts`.

@@ -17,6 +17,8 @@ on another server and posted the card. The member read it, and the removal then 
 | TypeScript has no key, and no reply after a timeout. | `NewTransactionId` returns a key that signs only such elements. | Unsigned IDs: a user could abort another's transaction. A signature request after the failure: it exceeds the timeout, and fails in the same outage. One for each commit: a cost on the main path. |
 | TypeScript clients of 0.5.0 could not waive an ID in a token. | Their streams, which declare format 2, get no token with the call's own ID. | |
 
+On real clusters of 0.4.0 and 0.5.0, their command line and coordinator accepted a token with such an element. The new command line and TypeScript client refused to post with it.
+
 **Cost.**
 
 - A token without an unknown commit has the same bytes as before. Its export takes the session's mutex once more. With them, it grows by 101 characters each.
@@ -29,5 +31,6 @@ on another server and posted the card. The member read it, and the removal then 
 - Merging an earlier token again, such as that of a running watch, adds its ID again. That fails one more commit.
 
 **Tests.** `unknowntoken_test.go` in the root package and in `internal/server/coordinator`, `internal/protocol/token/unknown_test.go`, and `clients/typescript/test/unknowntoken.test.ts`.
+The audit now makes half of its commits after an abandoned one with only the token.
 The mutations are `T2.exportUnknown`, `T2.exportExpired` and `T2.mergedExpired`.
 `TestOverlappingCommandsLoseNoSessionState` compared whole tokens of sessions with different unknown commits. It now compares their first elements, and the IDs as before.

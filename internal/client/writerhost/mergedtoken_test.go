@@ -1,11 +1,13 @@
 package writerhost
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/continuity"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/knownbug"
@@ -37,6 +39,29 @@ func TestTokenKeepsUnverifiedPositions(t *testing.T) {
 			{Shard: 2, IsDeferred: isDeferred, Position: continuity.Position{Term: 2, LeaderID: 1, CommitIndex: 6}},
 		}
 		require.ElementsMatch(t, unverified[1:], exportRequirements(t, unverified))
+	}
+}
+
+func TestUnknownCommitsAndUnverifiedPositionsShareTheSizeOfAToken(t *testing.T) {
+	for positionCount := range 17 {
+		for unknownCount := 1; unknownCount <= 10; unknownCount++ {
+			host, session := &Host{cluster: Cluster{Tokens: token.NewCodec([]byte("secret"), "cluster")}}, &writer.Session{}
+			for shard := range uint32(positionCount) {
+				evidence := continuity.Evidence{Shard: shard, Position: continuity.Position{Term: 2, LeaderID: 1, CommitIndex: 5}}
+				session.Evidence.AddRequirement(writer.Requirement{SignedEvidence: token.SignedEvidence{Evidence: evidence}, ClusterID: "cluster"})
+			}
+			for index := range uint64(unknownCount) {
+				session.AddUnknownID(record.NewID(1, 0, index))
+			}
+			text := host.FormatToken(session)
+			require.LessOrEqual(t, len(text), 807)
+			history, err := host.cluster.Tokens.ParseHistory(nil, text)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, len(history.Evidence), min(positionCount, 7))
+			if unknownCount <= 4 || !slices.Contains(history.UnknownIDs, token.OmittedID) {
+				require.Equal(t, session.GetUnknownIDs(), history.UnknownIDs)
+			}
+		}
 	}
 }
 

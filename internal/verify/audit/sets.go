@@ -294,14 +294,20 @@ func (c *client) submitConcurrently(ctx context.Context, submissions ...submissi
 	calls.Wait()
 }
 
-// commitAfterUnknownOutcome abandons first, and commits again in the same library session, which
-// must order the two.
+// commitAfterUnknownOutcome abandons first, and commits again in the same library session, or with its
+// token on any endpoint. Both must order the two.
 func (c *client) commitAfterUnknownOutcome(ctx context.Context, first submission, keys []string) {
 	library := selectElement(c.random, c.libraries)
 	first.body.session = library.client.NewSession()
 	c.recordCommit(ctx, library, time.Duration(c.random.Int64N(int64(maxAbandonTime))), first)
 	second := c.addSetWrites(c.newSubmission(ctx, ""), keys)
-	second.body.session, second.transaction.Predecessor = first.body.session, first.transaction.Number
+	second.transaction.Predecessor = first.transaction.Number
+	if c.drawPercent(50) {
+		second.body.SessionToken = string(first.body.session.GetToken())
+		c.adoptToken(c.recordCommit(ctx, c.selectEndpoint(), c.timeout, second))
+		return
+	}
+	second.body.session = first.body.session
 	c.adoptToken(c.recordCommit(ctx, library, c.timeout, second))
 }
 
