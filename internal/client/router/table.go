@@ -127,6 +127,16 @@ func (t *Table) Send(request *message.Message, isRetry bool, maxDelay time.Durat
 		if target := t.view.Load().getActivity(current.target); target.unansweredAt.Load() == 0 {
 			target.unansweredAt.Store(int64(t.getElapsed()))
 		}
+	} else if request.GetResolve() != nil {
+		// No retransmission follows, and a follower drops it. A backlog of large Prepares makes a live leader silent (C8).
+		leader := t.shards[shard].leader.Load().node
+		//mutation:C8.silentLeader false
+		if leader != current.target && t.network.GetFailure(leader) == nil {
+			t.network.Send(leader, transport.ChannelProtocol, request, maxDelay)
+		}
+		if current.suspect != 0 && current.suspect != leader {
+			t.network.Send(current.suspect, transport.ChannelProtocol, request, maxDelay)
+		}
 	}
 	return t.network.Send(current.target, transport.ChannelProtocol, request, maxDelay)
 }

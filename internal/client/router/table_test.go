@@ -261,3 +261,21 @@ func TestRoutesFollowAMove(t *testing.T) {
 	f.observeSuccess(4, 0)
 	f.expectDestinations(firstCopy, 5)
 }
+
+func TestResolveAlsoReachesASilentLeader(t *testing.T) {
+	f := newTableFixture(t)
+	expectResolve := func(expected ...topology.NodeID) {
+		t.Helper()
+		f.destinations = nil
+		f.Send(&message.Message{Body: &message.Message_Resolve{Resolve: &message.Resolve{}}}, firstCopy, 0)
+		require.ElementsMatch(t, expected, f.destinations)
+	}
+	expectResolve(1)
+	f.suspectLeader()
+	expectResolve(1, 2)
+	f.elapsed += time.Second
+	f.Send(&message.Message{}, afterTimeout, 0) // Node 2 becomes the suspect.
+	expectResolve(1, 2, 3)
+	f.observeSuccess(3, 0)
+	expectResolve(3)
+}

@@ -73,9 +73,13 @@ type attemptState struct {
 type attemptTable struct {
 	attempts    hashTable[attemptState]
 	reviewQueue delayQueue[attemptState]
+	// abortedAttempts has the hashes of the latest attempts whose Resolve had no commitTs (C8). A collision only costs a retry.
+	abortedAttempts recentMap[uint64, struct{}]
 }
 
-func hashAttempt(attempt record.Attempt) uint64 { return hashPair(hashID(attempt.ID), attempt.Nonce) }
+func hashAttempt(attempt record.Attempt) uint64 {
+	return hashPair(hashID(attempt.ID), attempt.Nonce+uint64(attempt.Number)<<32)
+}
 
 func (a *Agent) findAttempt(target record.Attempt) *attemptState {
 	return a.attempts.findValue(hashAttempt(target), func(attempt *attemptState) bool { return attempt.Attempt == target })
@@ -115,6 +119,10 @@ func (a *Agent) handleResolve(resolve *message.Resolve) {
 		if retracted := a.findAttempt(attempt); retracted != nil {
 			retracted.isRetracted = true
 		}
+	}
+	//mutation:C8.latePrepare false
+	if resolve.GetCommitTs() == 0 { // A Resolve passes the large Prepares in the queues of the writer and of the node.
+		a.abortedAttempts.addValue(hashAttempt(attempt), struct{}{}, abortsPerGeneration)
 	}
 	a.learnOutcome(attempt, resolve.GetCommitTs(), resolve.GetTicketBounds())
 	if !resolve.GetKeepsReservations() {

@@ -2,36 +2,41 @@ package agent
 
 import "jubilee.example/jubilee/internal/protocol/record"
 
-// holdersPerGeneration covers about a second of the updates of a few hot keys.
-const holdersPerGeneration = 1024
+// This file recognizes the requests that arrive after the outcome of their attempt.
 
-// committedHolders has the committed attempts of the latest transactions that had a reservation here (Q9). A late copy of their
-// requests has the oldest priority, so it would take the lock for a whole lease, or fail the next holder (Q3).
-type committedHolders struct {
-	current, previous map[record.ID]record.Attempt
+const (
+	// holdersPerGeneration covers about a second of the updates of a few hot keys.
+	holdersPerGeneration = 1024
+	// abortsPerGeneration exceeds the large Prepares that a client queues for one node. It fills a map of 2,048 slots.
+	abortsPerGeneration = 1792
+)
+
+// recentMap retains its latest two generations of entries.
+type recentMap[Key comparable, Value any] struct{ current, previous map[Key]Value }
+
+func (m *recentMap[Key, Value]) findValue(key Key) (value Value, isFound bool) {
+	if value, isFound = m.current[key]; !isFound {
+		value, isFound = m.previous[key]
+	}
+	return value, isFound
 }
 
-func (h *committedHolders) findAttempt(id record.ID) (attempt record.Attempt, isFound bool) {
-	attempt, isFound = h.current[id]
-	if !isFound {
-		attempt, isFound = h.previous[id]
+func (m *recentMap[Key, Value]) addValue(key Key, value Value, generationSize int) {
+	if m.current == nil || len(m.current) == generationSize {
+		m.current, m.previous = map[Key]Value{}, m.current
 	}
-	return attempt, isFound
+	m.current[key] = value
 }
 
 // recordCommittedHolder must precede the release of the reservations of committed.
 func (t *lockTable) recordCommittedHolder(committed record.Attempt) {
-	h := &t.committedHolders
-	if len(t.reservations[committed.ID]) == 0 {
-		return
+	if len(t.reservations[committed.ID]) > 0 {
+		t.committedHolders.addValue(committed.ID, committed, holdersPerGeneration)
 	}
-	if h.current == nil || len(h.current) == holdersPerGeneration {
-		h.current, h.previous = map[record.ID]record.Attempt{}, h.current
-	}
-	h.current[committed.ID] = committed
 }
 
 func (r *prepareRequest) isLateCopy() bool {
-	committed, _ := r.agent.locks.committedHolders.findAttempt(r.attempt.ID)
-	return committed == r.attempt.Attempt
+	committed, _ := r.agent.locks.committedHolders.findValue(r.attempt.ID)
+	_, isAborted := r.agent.abortedAttempts.findValue(hashAttempt(r.attempt.Attempt))
+	return committed == r.attempt.Attempt || isAborted
 }

@@ -26,7 +26,9 @@ type lockTable struct {
 	queuedCount int
 	// suspectedWriters have let a lease expire, and have sent no message since (Q7).
 	suspectedWriters []Address
-	committedHolders committedHolders
+	// committedHolders has the committed attempts of the latest transactions that had a reservation here (Q9). A late copy of their
+	// requests has the oldest priority, so it would take the lock for a whole lease, or fail the next holder (Q3).
+	committedHolders recentMap[record.ID, record.Attempt]
 	// lastSequence numbers the Prepares in the order in which they request locks (Q1), and the delegated Commits.
 	lastSequence uint64
 	// commitLatency is a moving average of the time from a Prepare reply to the commit's notification.

@@ -95,7 +95,7 @@ func (r *readRequest) waitForReservation() bool {
 // enqueueLocks reports whether the read needs a lock.
 func (r *readRequest) enqueueLocks() bool {
 	a, own := r.agent, r.reservation
-	if _, isCommitted := a.locks.committedHolders.findAttempt(own.id); isCommitted {
+	if _, isCommitted := a.locks.committedHolders.findValue(own.id); isCommitted {
 		return false
 	}
 	locksAll := own.reserver.LocksContendedKeys && r.isWideAndContended()

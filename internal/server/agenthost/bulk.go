@@ -53,8 +53,6 @@ type bulkQueue struct {
 	// recentBytes is the result of getRecentBytes at lastStartAt.
 	recentBytes float64
 	lastStartAt time.Time
-	// retracted holds the latest attempts that were retracted while the queue was in use.
-	retracted []record.Attempt
 }
 
 type bulkRequest struct {
@@ -83,11 +81,6 @@ func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, siz
 		return newRefusal(prepare, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: prepare.Shard})
 	}
 	added := &bulkRequest{from: from, message: prepare, sizeBytes: sizeBytes}
-	attempt := added.getAttempt()
-	//mutation:C14.lateCopy false
-	if slices.Contains(q.retracted, attempt) {
-		return newRefusal(prepare, &message.Failure{Reason: message.Failure_OVERLOADED, Detail: "the attempt was retracted"})
-	}
 	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
 	if !q.acceptsPrepare(prepare, index < (len(q.waiting)+1)/2) {
 		return q.newCapacityRefusal(prepare)

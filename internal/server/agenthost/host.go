@@ -148,7 +148,7 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 		if refusal := h.bulk.reserveCapacity(request); refusal != nil {
 			return refusal
 		}
-	case request.GetResolve().GetIsRetraction():
+	case request.GetResolve() != nil && request.GetResolve().CommitTs == 0:
 		if h.bulk.handleRetraction(request); request.GetResolve().ReleasesCapacity {
 			return nil
 		}

@@ -21,8 +21,6 @@ const (
 	minGrantedBytes  = 2 * maxActiveBulkBytes
 	// unreservedFactor multiplies that amount for the Prepares without a reservation, until shortageDuration after a refusal.
 	unreservedFactor, shortageDuration = 2, time.Second
-	// maxRetractedAttempts bounds the attempts whose late Prepares a bulkQueue recognizes.
-	maxRetractedAttempts = 256
 )
 
 // reservation is a part of the capacity of a bulkQueue, for one Prepare that its writer has not sent yet.
@@ -116,7 +114,8 @@ func (q *bulkQueue) hasReservation(prepare *message.Message) bool {
 	return slices.ContainsFunc(q.reservations, func(r reservation) bool { return r.id == id && r.shard == prepare.Shard })
 }
 
-// handleRetraction frees the capacity of the attempt that request retracts. Its writer expects no reply to the Prepares.
+// handleRetraction frees the capacity of the attempt that request reports as retracted or aborted. Its writer expects no reply
+// to the Prepares. The agent refuses those that arrive later (C8).
 func (q *bulkQueue) handleRetraction(request *message.Message) {
 	if !q.isInUse.Load() {
 		return
@@ -127,9 +126,6 @@ func (q *bulkQueue) handleRetraction(request *message.Message) {
 	if request.GetResolve().ReleasesCapacity {
 		q.takeReservation(attempt.ID, request.Shard, time.Now())
 		return
-	}
-	if !slices.Contains(q.retracted, attempt) { // A Resolve passes the large Prepares in the writer's queue.
-		q.retracted = append(q.retracted[max(len(q.retracted)+1-maxRetractedAttempts, 0):], attempt)
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *bulkRequest) (isRetracted bool) {
 		//mutation:C14.drop false

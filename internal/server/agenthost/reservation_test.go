@@ -51,16 +51,17 @@ func TestReservedCapacityAdmitsOnlyItsOwnPrepare(t *testing.T) {
 func TestPreparesOfARetractedAttemptAreNotExecuted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newHostFixture(t)
+		f.bulk.quota = memory.NewQuota(100 * maxActiveBulkBytes)
 		a := f.startFakeAgent(0)
 		a.runOnLoop(t, func() { a.deadline = bulkLease / 2 })
-		for _, timeMs := range []int64{10, 20, 40} {
+		for _, timeMs := range []int64{10, 20, 30, 40} {
 			require.Zero(t, f.deliverOne(newPrepare(timeMs, maxActiveBulkBytes)))
 			synctest.Wait()
 		}
-		f.bulk.handleRetraction(newRetraction(20, false))
-		f.bulk.handleRetraction(newRetraction(30, false))
-		require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newPrepare(30, maxActiveBulkBytes)))
-		for _, expected := range []uint64{10, 40} {
+		abort := newRetraction(30, false)
+		abort.GetResolve().IsRetraction = false
+		require.Empty(t, f.Deliver(clientAddress, []*message.Message{newRetraction(20, false), abort}))
+		for _, expected := range []uint64{10, 0, 0, 40} { // A fakeAgent also answers each Resolve.
 			require.Equal(t, expected, (<-f.replies).RequestId)
 		}
 		require.Zero(t, f.bulk.quota.GetUsedBytes())

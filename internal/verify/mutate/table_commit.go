@@ -82,5 +82,6 @@ var commitMutations = []mutation{
 	{name: "C14.reserve", detector: "TestRefusedLargeCommitSendsItsValuesAgainOnlyWithAllReservations", testPackage: writerPackage},
 	{name: "C14.queueDuration", detector: "TestIdleQueueGrantsLessThanItsMemory", testPackage: "./internal/server/agenthost"},
 	{name: "C14.drop", detector: "TestPreparesOfARetractedAttemptAreNotExecuted", testPackage: "./internal/server/agenthost"},
-	{name: "C14.lateCopy", detector: "TestPreparesOfARetractedAttemptAreNotExecuted", testPackage: "./internal/server/agenthost"},
+	{name: "C8.latePrepare", detector: "TestPrepareAfterItsRetractionAddsNoVersion", testPackage: agentPackage},
+	{name: "C8.silentLeader", detector: "TestResolveAlsoReachesASilentLeader", testPackage: "./internal/client/router"},
 }
