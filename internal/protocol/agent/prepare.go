@@ -67,10 +67,14 @@ type prepareKey struct {
 // newPrepareRequest tracks the attempt at once, so that a retraction before the next Flush ends it (C8).
 func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 	r := &prepareRequest{body: body, attempt: a.trackAttempt(body.Attempt)}
-	r.handler = r
+	r.handler, r.agent = r, a
 	r.attempt.acceptedPrepareCount++
 	//mutation:C13.expectedDuration skip
 	a.expectDuration(r.attempt, time.Duration(body.ExpectedDurationMs)*time.Millisecond)
+	//mutation:C14.timeouts false
+	if body.BulkLatencyMs != 0 { // Its store, the slowest Prepare of the attempt and the commit may each take that long.
+		r.extendTimeoutsBy(3 * time.Duration(body.BulkLatencyMs) * time.Millisecond)
+	}
 	return &r.request
 }
 

@@ -78,7 +78,7 @@ func (r *recordRereader) handleRecord(k *keyState, result kv.Result) {
 // extendTimeouts gives the request and its attempt the time to rewrite many large records. A retry would rewrite all of them again (L5).
 func (r *prepareRequest) extendTimeouts() {
 	// minExtendedBytes is more than one record has, and rewriteTimePerByte corresponds to 4 MB/s.
-	const minExtendedBytes, rewriteTimePerByte, maxExtension = record.MaxItemBytes, 250 * time.Nanosecond, 30 * time.Second
+	const minExtendedBytes, rewriteTimePerByte = record.MaxItemBytes, 250 * time.Nanosecond
 	sizeBytes := 0
 	for index := 0; index < len(r.keys) && len(r.keys) > 1; index++ {
 		if key := &r.keys[index]; len(key.write.Operations) > 0 {
@@ -87,7 +87,13 @@ func (r *prepareRequest) extendTimeouts() {
 	}
 	//mutation:L5.rewriteTime false
 	if sizeBytes > minExtendedBytes {
-		extension := min(time.Duration(sizeBytes)*rewriteTimePerByte, maxExtension)
-		r.rewriteDeadline, r.attempt.timeoutExtension = r.agent.now+extension, max(r.attempt.timeoutExtension, extension)
+		r.extendTimeoutsBy(time.Duration(sizeBytes) * rewriteTimePerByte)
 	}
+}
+
+// extendTimeoutsBy lengthens the timeout of the request, and the orphan timeout and the commit window of its attempt.
+func (r *prepareRequest) extendTimeoutsBy(extension time.Duration) {
+	const maxExtension = 30 * time.Second
+	extension = min(extension, maxExtension)
+	r.rewriteDeadline, r.attempt.timeoutExtension = max(r.rewriteDeadline, r.agent.now+extension), max(r.attempt.timeoutExtension, extension)
 }

@@ -101,3 +101,15 @@ func TestPrepareThatHasWaitedTooLongYieldsToTheNextUpdate(t *testing.T) {
 		require.Contains(t, h.events, expected)
 	}
 }
+
+func TestAttemptWithASlowNodeGetsLongerTimeouts(t *testing.T) {
+	for latencyMs, expected := range map[uint32]time.Duration{2000: 7 * time.Second, 1 << 31: 31 * time.Second} {
+		h := newHarness(nil)
+		t1.sendPrepare(setField("a"), func(request *message.PrepareRequest) { request.BulkLatencyMs = latencyMs }).run(h)
+		require.Greater(t, h.agent.clock.GetTimeUntil(h.lastReply.GetPrepareReply().MaxCommitTs), expected)
+		h.advanceTime(expected - 100*time.Millisecond)
+		require.NotContains(t, h.events, "T1 aborted")
+		h.advanceTime(400 * time.Millisecond)
+		require.Contains(t, h.events, "T1 aborted")
+	}
+}

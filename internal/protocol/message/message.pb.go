@@ -2243,8 +2243,10 @@ type PrepareRequest struct {
 	Begin *BeginRequest `protobuf:"bytes,6,opt,name=begin,proto3" json:"begin,omitempty"`
 	// How long the writer expects both rounds to take, or 0 if that is short (C13). It affects only timeouts.
 	ExpectedDurationMs uint32 `protobuf:"varint,26,opt,name=expected_duration_ms,json=expectedDurationMs,proto3" json:"expected_duration_ms,omitempty"`
-	// After a refusal with lacks_capacity, the writer waits for a reservation (C14).
-	CanReserve    bool `protobuf:"varint,40,opt,name=can_reserve,json=canReserve,proto3" json:"can_reserve,omitempty"`
+	// No node has accepted the attempt yet. After a refusal with lacks_capacity, the writer waits for a reservation (C14).
+	CanReserve bool `protobuf:"varint,40,opt,name=can_reserve,json=canReserve,proto3" json:"can_reserve,omitempty"`
+	// The largest bulk_latency_ms that the nodes of the attempt have reported. It affects only timeouts.
+	BulkLatencyMs uint32 `protobuf:"varint,41,opt,name=bulk_latency_ms,json=bulkLatencyMs,proto3" json:"bulk_latency_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,6 +2377,13 @@ func (x *PrepareRequest) GetCanReserve() bool {
 		return x.CanReserve
 	}
 	return false
+}
+
+func (x *PrepareRequest) GetBulkLatencyMs() uint32 {
+	if x != nil {
+		return x.BulkLatencyMs
+	}
+	return 0
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -3139,8 +3148,10 @@ func (x *Outcome) GetCommitsAboveTs() uint64 {
 
 // StatusReply has one outcome per query, in order.
 type StatusReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes      []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// How long the node has lately taken to queue and execute a large Prepare, or 0 if that is short (C14).
+	BulkLatencyMs uint32 `protobuf:"varint,40,opt,name=bulk_latency_ms,json=bulkLatencyMs,proto3" json:"bulk_latency_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3180,6 +3191,13 @@ func (x *StatusReply) GetOutcomes() []*Outcome {
 		return x.Outcomes
 	}
 	return nil
+}
+
+func (x *StatusReply) GetBulkLatencyMs() uint32 {
+	if x != nil {
+		return x.BulkLatencyMs
+	}
+	return 0
 }
 
 // Resolve tells a key's agent that an attempt committed (C7), or that it aborted or was retracted
@@ -4410,6 +4428,8 @@ type Failure struct {
 	InheritedStartTimeUs uint64 `protobuf:"fixed64,14,opt,name=inherited_start_time_us,json=inheritedStartTimeUs,proto3" json:"inherited_start_time_us,omitempty"`
 	// With OVERLOADED: a reservation can get the capacity for this Prepare (C14).
 	LacksCapacity bool `protobuf:"varint,40,opt,name=lacks_capacity,json=lacksCapacity,proto3" json:"lacks_capacity,omitempty"`
+	// With lacks_capacity: as in StatusReply.
+	BulkLatencyMs uint32 `protobuf:"varint,41,opt,name=bulk_latency_ms,json=bulkLatencyMs,proto3" json:"bulk_latency_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4526,6 +4546,13 @@ func (x *Failure) GetLacksCapacity() bool {
 		return x.LacksCapacity
 	}
 	return false
+}
+
+func (x *Failure) GetBulkLatencyMs() uint32 {
+	if x != nil {
+		return x.BulkLatencyMs
+	}
+	return 0
 }
 
 var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
@@ -4701,7 +4728,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\xee\x04\n" +
+	"operations\"\x96\x05\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -4722,7 +4749,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestR\x05begin\x120\n" +
 	"\x14expected_duration_ms\x18\x1a \x01(\rR\x12expectedDurationMs\x12\x1f\n" +
 	"\vcan_reserve\x18( \x01(\bR\n" +
-	"canReserve\"Q\n" +
+	"canReserve\x12&\n" +
+	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -4788,9 +4816,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
 	"\aABORTED\x10\x02\x12\v\n" +
-	"\aEXPIRED\x10\x03\"F\n" +
+	"\aEXPIRED\x10\x03\"n\n" +
 	"\vStatusReply\x127\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\"\xed\x02\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x1b.jubilee.message.v1.OutcomeR\boutcomes\x12&\n" +
+	"\x0fbulk_latency_ms\x18( \x01(\rR\rbulkLatencyMs\"\xed\x02\n" +
 	"\aResolve\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12-\n" +
@@ -4920,7 +4949,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
 	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
-	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xe9\x05\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\x91\x06\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -4936,7 +4965,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fblocks_older\x18\f \x01(\bR\vblocksOlder\x12$\n" +
 	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\x125\n" +
 	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\x12%\n" +
-	"\x0elacks_capacity\x18( \x01(\bR\rlacksCapacity\"\x98\x02\n" +
+	"\x0elacks_capacity\x18( \x01(\bR\rlacksCapacity\x12&\n" +
+	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\"\x98\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +

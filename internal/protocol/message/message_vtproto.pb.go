@@ -1924,6 +1924,13 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulkLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkLatencyMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.CanReserve {
 		i--
 		if m.CanReserve {
@@ -2865,6 +2872,13 @@ func (m *StatusReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BulkLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkLatencyMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Outcomes) > 0 {
 		for iNdEx := len(m.Outcomes) - 1; iNdEx >= 0; iNdEx-- {
@@ -4195,6 +4209,13 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulkLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkLatencyMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.LacksCapacity {
 		i--
 		if m.LacksCapacity {
@@ -5188,6 +5209,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 	if m.CanReserve {
 		n += 3
 	}
+	if m.BulkLatencyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkLatencyMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5493,6 +5517,9 @@ func (m *StatusReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BulkLatencyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkLatencyMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6056,6 +6083,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.LacksCapacity {
 		n += 3
+	}
+	if m.BulkLatencyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkLatencyMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10021,6 +10051,25 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanReserve = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkLatencyMs", wireType)
+			}
+			m.BulkLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11758,6 +11807,25 @@ func (m *StatusReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkLatencyMs", wireType)
+			}
+			m.BulkLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14863,6 +14931,25 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksCapacity = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkLatencyMs", wireType)
+			}
+			m.BulkLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulkLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package writer
 import (
 	"time"
 
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -24,6 +25,10 @@ type capacityWait struct {
 	refusalCount int
 	// mayHoldCapacity means that a node may have a reservation that no Prepare has followed. isGranted means that all have one.
 	mayHoldCapacity, isGranted bool
+	// isAttemptGranted means that the current attempt has started with those reservations.
+	isAttemptGranted bool
+	// bulkLatencyMs is the largest that a node has reported since the start of the latest round of reservations.
+	bulkLatencyMs uint32
 }
 
 // isLarge reports whether the commit reserves capacity during a shortage.
@@ -37,6 +42,9 @@ func (c *Commit) isLarge() bool {
 
 // takeCapacity reports whether an attempt may start. Otherwise it has started a round of reservations.
 func (c *Commit) takeCapacity() bool {
+	if c.capacity != nil {
+		c.capacity.isAttemptGranted = c.capacity.isGranted
+	}
 	switch {
 	case c.capacity != nil && c.capacity.isGranted:
 		c.capacity.isGranted, c.capacity.mayHoldCapacity = false, false
@@ -51,7 +59,7 @@ func (c *Commit) takeCapacity() bool {
 	if !c.isGenerated && c.capacity.refusalCount == 0 { // A retry of a committed ID needs no capacity.
 		c.sendStatusQuery(record.GetFinalAttempt(c.id), false, statusIndex)
 	}
-	c.capacity.mayHoldCapacity = true
+	c.capacity.mayHoldCapacity, c.capacity.bulkLatencyMs = true, 0
 	for index, shard := range c.plan.shards {
 		if sizeBytes := c.plan.parts[index].byteCount; sizeBytes >= message.MinReservedBytes {
 			r := &request{index: probeIndex}
@@ -65,18 +73,38 @@ func (c *Commit) takeCapacity() bool {
 	return false
 }
 
+// describeCapacity returns those fields of the Prepares. Once an attempt has its reservations or repeats a Prepare, nodes
+// have spent capacity on it. They then accept it even if a reservation has expired during a slow upload.
+func (c *Commit) describeCapacity(isRepeated bool) (canReserve bool, bulkLatencyMs uint32) {
+	isAccepted := isRepeated
+	if c.capacity != nil {
+		isAccepted, bulkLatencyMs = isRepeated || c.capacity.isAttemptGranted, c.capacity.bulkLatencyMs
+	}
+	//mutation:C14.accepted true 1 of 2
+	return !isAccepted && c.isLarge(), bulkLatencyMs
+}
+
+func (c *Commit) recordShortage(bulkLatencyMs uint32) {
+	c.writer.capacityShortageUntil, c.capacity.bulkLatencyMs = c.writer.now+capacityShortageDuration, max(c.capacity.bulkLatencyMs, bulkLatencyMs)
+}
+
 // handleCapacityRefusal notes a refusal for lack of capacity, and returns its error.
 func (c *Commit) handleCapacityRefusal(r *request, failure *message.Failure) error {
 	if c.capacity == nil {
 		c.capacity = &capacityWait{}
 	}
-	c.writer.capacityShortageUntil, c.capacity.refusal = c.writer.now+capacityShortageDuration, r.convertRefusal(failure)
+	c.recordShortage(failure.BulkLatencyMs)
+	c.capacity.refusal = r.convertRefusal(failure)
 	return c.capacity.refusal
 }
 
 // handleReservationFailure gives up the round, except for the query of the ID, whose outcome takes priority.
 func (c *Commit) handleReservationFailure(r *request, failure *message.Failure) {
-	if !failure.LacksCapacity {
+	if failure.Reason == message.Failure_PERMISSION_DENIED {
+		c.finishRefused(r.convertRefusal(failure))
+		return
+	}
+	if failure.Reason != message.Failure_OVERLOADED || r.index == statusIndex {
 		return
 	}
 	c.failure = c.handleCapacityRefusal(r, failure)
@@ -94,6 +122,11 @@ func (c *Commit) continueReservation() {
 	switch {
 	case c.liveCount > 0:
 	case c.failure == nil:
+		for _, r := range c.requests {
+			if r.index == probeIndex && r.bulkLatencyMs != 0 { // A slow node refuses every Prepare that has no reservation.
+				c.recordShortage(r.bulkLatencyMs)
+			}
+		}
 		c.capacity.isGranted = true
 		c.startAttempt()
 	default:
@@ -101,17 +134,20 @@ func (c *Commit) continueReservation() {
 	}
 }
 
-// waitForCapacity follows the refusal in c.failure. It reports that instead once a quarter of the call's time is left.
+// waitForCapacity follows the refusal in c.failure. It reports that instead once the call would have too little time left
+// for an attempt: a quarter of its timeout, or up to three quarters with slow nodes.
 func (c *Commit) waitForCapacity() {
 	w := c.writer
 	delay := doubleDuration(minCapacityDelay, c.capacity.refusalCount, maxCapacityDelay)
 	wakeAt := w.now + delay/2 + w.drawDuration(delay/2)
-	if wakeAt > c.call.Deadline-(c.call.Deadline-c.startedAt)/4 {
+	maxWait, attemptDuration := bulk.GetQueueTimeout(c.call.Deadline-c.startedAt), 2*time.Duration(c.capacity.bulkLatencyMs)*time.Millisecond
+	if wakeAt > max(min(c.startedAt+maxWait, c.call.Deadline-attemptDuration), c.call.Deadline-maxWait) {
 		c.finishRefused(c.failure)
 		return
 	}
 	w.countPath("C14 commit waited for capacity")
 	c.capacity.refusalCount++
+	c.failure = nil // A cancellation reports its own cause.
 	c.enterPhase(phaseBackingOff)
 	c.sleepUntil(wakeAt)
 }

@@ -35,6 +35,8 @@ type transmission struct {
 	isWrite      bool
 	// hasWaited means that the time to the reply is not a sample of the latency.
 	hasWaited bool
+	// bulkLatencyMs is that of a StatusReply (C14).
+	bulkLatencyMs uint32
 }
 
 func (t *transmission) getTransferTime() time.Duration {
@@ -62,11 +64,16 @@ func (w *Writer) observeReply(r *transmission, reply *message.Message) {
 	}
 	peer, timeout := w.findPeer(int(reply.Shard))
 	peer.repliedAt.setValue(w.now)
-	sample := LatencySample{IsRefused: failure.GetReason() == message.Failure_OVERLOADED && failure.Key == ""}
+	// A refusal by the queue of large Prepares reports a wait (C14). It is no reason to delay small requests.
+	isBulkRefusal := failure.GetLacksCapacity() && reply.HasWaited
+	sample := LatencySample{IsRefused: failure.GetReason() == message.Failure_OVERLOADED && failure.Key == "" && !isBulkRefusal}
 	if r == nil && failure.GetReason() != message.Failure_IN_PROGRESS {
 		if r = w.takeAbandonedRequest(reply.RequestId); r != nil && failure == nil {
 			defer w.markShardUp(int(reply.Shard), nil) // A slow shard answers the attempts and probes that were given up because of it.
 		}
+	}
+	if status := reply.GetStatusReply(); r != nil && status != nil {
+		r.bulkLatencyMs = status.BulkLatencyMs
 	}
 	if r != nil && r.peer == peer && (failure == nil || isOwnTimeout(reply)) {
 		sample = w.recordLatency(r, timeout, reply)

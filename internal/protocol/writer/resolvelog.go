@@ -25,9 +25,9 @@ func newResolveLog(shardCount int) *ResolveLog {
 	return &ResolveLog{nextSearchAt: make([]atomic.Int64, shardCount)}
 }
 
-// recordMessage retains m if it is a Resolve.
+// recordMessage retains m if it is a Resolve. The frequent ones that only release capacity (C14) would displace the outcomes.
 func (l *ResolveLog) recordMessage(m *message.Message) {
-	if l != nil && m.GetResolve() != nil {
+	if l != nil && m.GetResolve() != nil && !m.GetResolve().ReleasesCapacity {
 		l.entries[l.entryCount.Add(1)%resolveLogLength].Store(m)
 	}
 }

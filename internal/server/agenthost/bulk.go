@@ -20,8 +20,10 @@ const (
 	// It is halved while small requests arrive, and until sharingTimeout after the last one.
 	maxActiveBulkBytes = 2 << 20
 	sharingTimeout     = 100 * time.Millisecond
-	// bulkLease is how long an unanswered request counts as active. It may be waiting for a lock or another shard.
+	// bulkLease is how long an unanswered request counts as active, unless the store is slow. It may be waiting for another shard.
 	bulkLease = 250 * time.Millisecond
+	// maxOverdueDuration exceeds the longest timeout of a Prepare in an agent.
+	maxOverdueDuration = 40 * time.Second
 	// storePollInterval is how often a waiting request checks whether the store has room.
 	storePollInterval = 5 * time.Millisecond
 )
@@ -35,32 +37,39 @@ type bulkQueue struct {
 	task *eventloop.Task
 	// quota counts the waiting requests.
 	quota *memory.Quota
-	// activeCount is the length of active.
-	activeCount atomic.Int32
+	// startedCount is the length of started.
+	startedCount atomic.Int32
 	// hasSmallRequest is set by a small Read or Prepare, and cleared when it has extended sharedUntil.
 	hasSmallRequest atomic.Bool
 	// isInUse is false if no request is reserved or waiting.
 	isInUse atomic.Bool
 
 	mutex sync.Mutex
-	// waiting is ordered by transaction ID.
-	waiting, active []*bulkRequest
-	activeBytes     int
-	sharedUntil     time.Time
-	reservations    []reservation
-	reservedBytes   int64
-	shortageUntil   time.Time
-	// recentBytes is the result of getRecentBytes at lastStartAt.
-	recentBytes float64
-	lastStartAt time.Time
+	// waiting is ordered by transaction ID. started has the active requests, and the unanswered ones whose lease has ended.
+	waiting, started []*bulkRequest
+	activeBytes      int
+	latency          bulkLatency
+	sharedUntil      time.Time
+	reservations     []reservation
+	reservedBytes    int64
+	shortageUntil    time.Time
+	// oldestID is the oldest transaction that has been refused since oldestSince. It counts until oldestUntil.
+	// priorityID has last exceeded the capacity.
+	oldestID, priorityID     record.ID
+	oldestSince, oldestUntil time.Time
+	// recentBytes is the result of getRecentBytes at lastResultAt.
+	recentBytes  float64
+	lastResultAt time.Time
 }
 
 type bulkRequest struct {
-	from agent.Address
-	// message is nil after the reply.
-	message     *message.Message
-	sizeBytes   int
-	leaseEndsAt time.Time
+	from      agent.Address
+	requestID uint64
+	// message is nil unless the request is waiting.
+	message                           *message.Message
+	sizeBytes                         int
+	arrivedAt, startedAt, leaseEndsAt time.Time
+	isActive, isAnswered              bool
 }
 
 func (r *bulkRequest) getAttempt() record.Attempt { return r.message.GetPrepare().Attempt.Decode() }
@@ -69,32 +78,40 @@ func compareBulkRequests(a, b *bulkRequest) int { return a.getAttempt().ID.Compa
 
 func findBulkRequest(requests []*bulkRequest, from agent.Address, requestID uint64) int {
 	return slices.IndexFunc(requests, func(r *bulkRequest) bool {
-		return r.from == from && r.message != nil && r.message.RequestId == requestID
+		return r.from == from && r.requestID == requestID && !r.isAnswered
 	})
 }
 
-// addRequest queues prepare, or returns the reply that says why not.
-func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, sizeBytes int) *message.Message {
+// addRequest queues prepare, or returns the reply that says why not. isOverdue means that it is a copy of a request whose
+// lease has ended. Only the agent knows what that waits for, and needs no capacity to say so.
+func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, sizeBytes int) (refusal *message.Message, isOverdue bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if max(findBulkRequest(q.waiting, from, prepare.RequestId), findBulkRequest(q.active, from, prepare.RequestId)) >= 0 {
-		return newRefusal(prepare, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: prepare.Shard})
+	startedIndex := findBulkRequest(q.started, from, prepare.RequestId)
+	//mutation:C14.overdueCopy false
+	if startedIndex >= 0 && !q.started[startedIndex].isActive {
+		return nil, true
 	}
-	added := &bulkRequest{from: from, message: prepare, sizeBytes: sizeBytes}
+	if max(findBulkRequest(q.waiting, from, prepare.RequestId), startedIndex) >= 0 {
+		return newRefusal(prepare, &message.Failure{Reason: message.Failure_IN_PROGRESS, BlockingShard: prepare.Shard}), false
+	}
+	added := &bulkRequest{from: from, requestID: prepare.RequestId, message: prepare, sizeBytes: sizeBytes, arrivedAt: time.Now()}
 	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
 	if !q.acceptsPrepare(prepare, index < (len(q.waiting)+1)/2) {
-		return q.newCapacityRefusal(prepare)
+		return q.newCapacityRefusal(prepare), false
 	}
 	q.isInUse.Store(true)
 	q.waiting = slices.Insert(q.waiting, index, added)
 	q.quota.AddBytes(int64(sizeBytes))
 	q.task.Schedule()
-	return nil
+	return nil, false
 }
 
 func (q *bulkQueue) newCapacityRefusal(request *message.Message) *message.Message {
 	detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", q.quota.GetUsedBytes()+q.reservedBytes)
-	return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: true, Detail: detail})
+	refusal := newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: true, BulkLatencyMs: q.latency.reportedMs.Load(), Detail: detail})
+	refusal.HasWaited = true // As in observeReply.
+	return refusal
 }
 
 // observeSmallRequest rarely writes, since all receivers call it.
@@ -124,15 +141,16 @@ func (q *bulkQueue) admitRequests() {
 func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now, limitBytes := time.Now(), maxActiveBulkBytes
+	now, limitBytes := time.Now(), q.latency.scaleBytes(maxActiveBulkBytes)
 	if q.isShared(now) {
 		limitBytes /= 2
 	}
-	q.active = slices.DeleteFunc(q.active, func(r *bulkRequest) (hasEnded bool) {
-		if hasEnded = !r.leaseEndsAt.After(now); hasEnded {
-			q.activeBytes -= r.sizeBytes
+	q.started = slices.DeleteFunc(q.started, func(r *bulkRequest) bool {
+		if r.isActive && !r.leaseEndsAt.After(now) {
+			r.isActive, q.activeBytes = false, q.activeBytes-r.sizeBytes
+			r.leaseEndsAt = now.Add(maxOverdueDuration)
 		}
-		return hasEnded
+		return !r.isActive && (r.isAnswered || !r.leaseEndsAt.After(now))
 	})
 	// An expired lease says nothing about the store. Each write that waits for it holds several copies of its key's values.
 	if len(q.waiting) > 0 && q.host.config.MemoryPool.GetQuota(memory.StoreRequests).IsFull() {
@@ -141,15 +159,14 @@ func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 	}
 	for len(q.waiting) > 0 && q.activeBytes < limitBytes {
 		r := q.waiting[0]
-		r.leaseEndsAt = now.Add(bulkLease)
-		q.waiting, q.active, admitted = slices.Delete(q.waiting, 0, 1), append(q.active, r), append(admitted, *r)
-		q.activeBytes += r.sizeBytes
-		q.recentBytes, q.lastStartAt = q.getRecentBytes(now)+float64(r.sizeBytes), now
+		r.isActive, r.startedAt, r.leaseEndsAt = true, now, now.Add(q.latency.getLease())
+		q.waiting, q.started, admitted = slices.Delete(q.waiting, 0, 1), append(q.started, r), append(admitted, *r)
+		r.message, q.activeBytes = nil, q.activeBytes+r.sizeBytes
 		q.quota.AddBytes(-int64(r.sizeBytes))
 	}
-	q.activeCount.Store(int32(len(q.active)))
+	q.startedCount.Store(int32(len(q.started)))
 	q.isInUse.Store(len(q.waiting)+len(q.reservations) > 0)
-	for _, r := range q.active {
+	for _, r := range q.started {
 		q.task.ScheduleWithin(r.leaseEndsAt.Sub(now))
 	}
 	return admitted
@@ -158,25 +175,36 @@ func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 // observeReply must see each reply before it is sent. The latency of a bulk request is no reason for its
 // client to delay small ones, so the reply reports a wait.
 func (q *bulkQueue) observeReply(to agent.Address, reply *message.Message) {
-	if q.endRequest(to, reply.RequestId) {
+	if status, latencyMs := reply.GetStatusReply(), q.latency.reportedMs.Load(); status != nil && latencyMs != 0 {
+		status.BulkLatencyMs = latencyMs
+	}
+	if q.endRequest(to, reply) {
 		reply.HasWaited = true
 	}
 }
 
-func (q *bulkQueue) endRequest(from agent.Address, requestID uint64) (wasActive bool) {
-	if q.activeCount.Load() == 0 {
+// endRequest ends the lease of the request that reply answers, if that is a started one. IN_PROGRESS reports a wait, after
+// which the agent keeps the request.
+func (q *bulkQueue) endRequest(from agent.Address, reply *message.Message) (wasStarted bool) {
+	if q.startedCount.Load() == 0 {
 		return false
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	index := findBulkRequest(q.active, from, requestID)
-	if index >= 0 {
-		r, now, pause := q.active[index], time.Now(), time.Duration(0)
-		if q.isShared(now) {
-			pause = bulk.GetPause(bulkLease - r.leaseEndsAt.Sub(now))
-		}
-		r.message, r.leaseEndsAt = nil, now.Add(pause)
-		q.task.Schedule()
+	index := findBulkRequest(q.started, from, reply.RequestId)
+	if index < 0 {
+		return false
 	}
-	return index >= 0
+	r, now := q.started[index], time.Now()
+	if r.isActive {
+		if r.leaseEndsAt = now; q.isShared(now) {
+			r.leaseEndsAt = now.Add(bulk.GetPause(now.Sub(r.startedAt)))
+		}
+	}
+	r.isAnswered = reply.GetFailure().GetReason() != message.Failure_IN_PROGRESS
+	if q.latency.observeResult(r, reply, now); reply.GetFailure() == nil {
+		q.recentBytes, q.lastResultAt = q.getRecentBytes(now)+float64(r.sizeBytes), now
+	}
+	q.task.Schedule()
+	return true
 }

@@ -55,7 +55,9 @@ func (h *Host) releaseQueue(shard int, queue *holdQueue) {
 		if message.IsReply(held.message) {
 			h.routeReply(held.from, h.newNotOwnerRefusal(held.message))
 		} else {
-			h.bulk.endRequest(held.from, held.message.RequestId) // It would otherwise count as its own retransmission.
+			if notOwner := h.newNotOwnerRefusal(held.message); notOwner != nil {
+				h.bulk.endRequest(held.from, notOwner) // It would otherwise count as its own retransmission.
+			}
 			h.routeReply(held.from, h.postRequest(held.from, held.message))
 		}
 	}

@@ -141,7 +141,9 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 	switch isPrepare := request.GetPrepare() != nil; {
 	case h.supervisors[shard].Load() == nil:
 	case isPrepare && (sizeBytes > agent.MaxSmallItemBytes || sizeBytes >= message.MinReservedBytes/2 && h.bulk.hasReservation(request)):
-		return h.bulk.addRequest(from, request, sizeBytes)
+		if refusal, isOverdue := h.bulk.addRequest(from, request, sizeBytes); !isOverdue {
+			return refusal
+		}
 	case isPrepare || request.GetRead() != nil:
 		h.bulk.observeSmallRequest()
 	case request.GetStatus().GetReservation() != nil:

@@ -13,12 +13,14 @@ import (
 // This file implements the node's part of C14.
 
 const (
-	// reservationLease is how long capacity stays reserved for a Prepare that does not arrive.
+	// reservationLease is how long capacity stays reserved for a Prepare that does not arrive, in addition to the latency of a slow node.
 	reservationLease = time.Second
 	// maxQueueDuration is the time in which the queue should execute what it has granted. A Prepare that waits much longer than
-	// the others of its transaction lets their versions time out. The queue always grants minGrantedBytes.
+	// the others of its transaction lets their versions time out. Unless the store is slow, the queue always grants minGrantedBytes.
 	maxQueueDuration = 400 * time.Millisecond
 	minGrantedBytes  = 2 * maxActiveBulkBytes
+	// priorityDelay exceeds the longest delay between two requests of a waiting writer.
+	priorityDelay = time.Second
 	// unreservedFactor multiplies that amount for the Prepares without a reservation, until shortageDuration after a refusal.
 	unreservedFactor, shortageDuration = 2, time.Second
 )
@@ -39,24 +41,49 @@ func (q *bulkQueue) reserveCapacity(request *message.Message) *message.Message {
 	defer q.mutex.Unlock()
 	q.takeReservation(id, request.Shard, now)
 	pool := q.host.config.MemoryPool
-	if !q.canGrant(id, 1, now) || pool.GetQuota(memory.SmallRequests).IsFull() || pool.GetQuota(memory.LargeRequests).IsFull() {
+	isFull := pool.GetQuota(memory.SmallRequests).IsFull() || pool.GetQuota(memory.LargeRequests).IsFull()
+	if isFull || !q.canGrant(id, 1, now) && !q.takePriority(id, now) {
 		q.shortageUntil = now.Add(shortageDuration)
 		return q.newCapacityRefusal(request)
 	}
-	sizeBytes := min(int64(requested.SizeBytes), q.quota.GetLimit()/2)
-	q.reservations, q.reservedBytes = append(q.reservations, reservation{id, request.Shard, sizeBytes, now.Add(reservationLease)}), q.reservedBytes+sizeBytes
+	sizeBytes := min(max(int64(requested.SizeBytes), message.MinReservedBytes), q.quota.GetLimit()/2)
+	leaseEndsAt := now.Add(reservationLease + time.Duration(q.latency.reportedMs.Load())*time.Millisecond)
+	q.reservations, q.reservedBytes = append(q.reservations, reservation{id, request.Shard, sizeBytes, leaseEndsAt}), q.reservedBytes+sizeBytes
 	q.isInUse.Store(true)
 	return nil
+}
+
+// takePriority reports whether id, for which there is no capacity, may exceed it. That is so for one transaction at a time, once it has
+// been the oldest refused one for priorityDelay. Otherwise one with many busy nodes would never find capacity on all of them at once.
+func (q *bulkQueue) takePriority(id record.ID, now time.Time) bool {
+	switch isKnown := now.Before(q.oldestUntil); {
+	case !isKnown || id.Compare(q.oldestID) < 0:
+		q.oldestID, q.oldestSince = id, now
+	case id != q.oldestID:
+		return false
+	}
+	q.oldestUntil = now.Add(priorityDelay)
+	//mutation:C14.oldest true
+	if now.Sub(q.oldestSince) < priorityDelay || q.hasTransaction(q.priorityID) || !q.hasCapacity(true) {
+		return false
+	}
+	q.priorityID = id
+	return true
 }
 
 // acceptsPrepare decides on a large Prepare. isOld means that it would be in the first half of the queue.
 func (q *bulkQueue) acceptsPrepare(prepare *message.Message, isOld bool) bool {
 	id, now := prepare.GetPrepare().Attempt.Decode().ID, time.Now()
+	if id == q.oldestID {
+		q.oldestUntil = time.Time{}
+	}
 	switch {
 	case q.takeReservation(id, prepare.Shard, now):
 		return true
-	case !prepare.GetPrepare().CanReserve: // A refusal fails its call. An old transaction may have versions on other nodes.
+	case !prepare.GetPrepare().CanReserve: // A refusal fails its call, or wastes the work of other nodes.
 		return q.hasCapacity(isOld || q.hasTransaction(id))
+	case q.latency.reportedMs.Load() != 0: // Its attempt would time out.
+		return false
 	case now.Before(q.shortageUntil):
 		return q.canGrant(id, 1, now)
 	default:
@@ -69,13 +96,14 @@ func (q *bulkQueue) canGrant(id record.ID, factor float64, now time.Time) bool {
 	if q.hasTransaction(id) {
 		return q.hasCapacity(true)
 	}
+	minBytes := float64(q.latency.scaleBytes(minGrantedBytes))
 	//mutation:C14.queueDuration true 2 of 2
-	return q.hasCapacity(false) && float64(q.quota.GetUsedBytes()+q.reservedBytes) < factor*max(q.getRecentBytes(now), minGrantedBytes)
+	return q.hasCapacity(false) && float64(q.quota.GetUsedBytes()+q.reservedBytes) < factor*max(q.getRecentBytes(now), minBytes)
 }
 
-// getRecentBytes estimates the size of the Prepares that have started within maxQueueDuration.
+// getRecentBytes estimates the size of the Prepares that have succeeded within maxQueueDuration.
 func (q *bulkQueue) getRecentBytes(now time.Time) float64 {
-	return q.recentBytes * math.Exp(-float64(now.Sub(q.lastStartAt))/float64(maxQueueDuration))
+	return q.recentBytes * math.Exp(-float64(now.Sub(q.lastResultAt))/float64(maxQueueDuration))
 }
 
 // hasCapacity keeps half of the capacity for the transactions that have priority.

@@ -81,3 +81,30 @@ func TestIdleQueueGrantsLessThanItsMemory(t *testing.T) {
 		require.Zero(t, f.deliverOne(newPrepare(40, maxActiveBulkBytes)), "its writer cannot wait for a reservation")
 	})
 }
+
+func TestOldestRefusedTransactionGetsCapacityAfterADelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t)
+		f.bulk.quota = memory.NewQuota(100 * minGrantedBytes)
+		f.startFakeAgent(0)
+		for _, expected := range []message.Failure_Reason{message.Failure_OVERLOADED, message.Failure_OVERLOADED, 0} {
+			f.bulk.reserveCapacity(newReservation(30, minGrantedBytes)) // It renews the reservation, and keeps the queue full.
+			require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newReservation(20, 1)))
+			require.Equal(t, expected, f.deliverOne(newReservation(10, 1)))
+			time.Sleep(priorityDelay / 2)
+		}
+		f.bulk.reserveCapacity(newReservation(30, minGrantedBytes))
+		require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newReservation(20, 1)))
+	})
+}
+
+func TestEmptyReservationsUseCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t)
+		f.bulk.quota = memory.NewQuota(100 * minGrantedBytes)
+		for timeMs := range int64(minGrantedBytes / message.MinReservedBytes) {
+			require.Nil(t, f.bulk.reserveCapacity(newReservation(1+timeMs, 0)))
+		}
+		require.True(t, f.bulk.reserveCapacity(newReservation(10_000, 0)).HasWaited)
+	})
+}

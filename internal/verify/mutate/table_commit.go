@@ -82,6 +82,12 @@ var commitMutations = []mutation{
 	{name: "C14.reserve", detector: "TestRefusedLargeCommitSendsItsValuesAgainOnlyWithAllReservations", testPackage: writerPackage},
 	{name: "C14.queueDuration", detector: "TestIdleQueueGrantsLessThanItsMemory", testPackage: "./internal/server/agenthost"},
 	{name: "C14.drop", detector: "TestPreparesOfARetractedAttemptAreNotExecuted", testPackage: "./internal/server/agenthost"},
+	{name: "C14.fixedID", detector: "TestGrantedAttemptHasTheReservedIDAndTheLatencyOfItsSlowestNode", testPackage: writerPackage},
+	{name: "C14.accepted", detector: "TestRepeatedLargePrepareNeedsNoReservation", testPackage: writerPackage},
+	{name: "C14.timeouts", detector: "TestAttemptWithASlowNodeGetsLongerTimeouts", testPackage: agentPackage},
+	{name: "C14.lease", detector: "TestSlowStoreGetsOneLargePrepareAtATime", testPackage: "./internal/server/agenthost"},
+	{name: "C14.overdueCopy", detector: "TestCopyOfAnOverduePrepareNeedsNoCapacity", testPackage: "./internal/server/agenthost"},
+	{name: "C14.oldest", detector: "TestOldestRefusedTransactionGetsCapacityAfterADelay", testPackage: "./internal/server/agenthost"},
 	{name: "C8.latePrepare", detector: "TestPrepareAfterItsRetractionAddsNoVersion", testPackage: agentPackage},
 	{name: "C8.silentLeader", detector: "TestResolveAlsoReachesASilentLeader", testPackage: "./internal/client/router"},
 }
