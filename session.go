@@ -100,6 +100,7 @@ func (s *Session) Commit(ctx context.Context, request CommitRequest) (result Com
 	if err != nil {
 		return CommitResult{ID: request.ID}, s.wrapError("commit", err)
 	}
+	commit.OnGeneratedID = writerhost.GetIDObserver(ctx)
 	call.Run(ctx, commit)
 	return convertCommitResult(commit, request.ID), s.wrapError("commit", commit.Err)
 }

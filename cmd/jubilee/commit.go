@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/coordinator"
 	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
@@ -25,7 +26,11 @@ type commitResult struct {
 }
 
 func (f *sessionFlags) commitAndPrint(ctx context.Context, env *environment, session *jubilee.Session, request jubilee.CommitRequest) error {
-	committed, err := session.Commit(ctx, request)
+	recordID := func(id record.ID) { f.store.running.recordID(f.store.directory, id.UUID()) }
+	if request.ID != (jubilee.TransactionID{}) {
+		recordID(record.ConvertUUID(request.ID))
+	}
+	committed, err := session.Commit(writerhost.WithIDObserver(ctx, recordID), request)
 	if unknown, isUnknown := errors.AsType[*jubilee.OutcomeUnknownError](err); isUnknown {
 		if err := f.store.getPredecessorStore().savePredecessors(unknown.ID, session.GetUnknownCommits()); err != nil {
 			env.Logger.Warn("predecessor files unavailable: the error of a retry may omit aborted transactions", "error", err)

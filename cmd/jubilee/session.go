@@ -62,7 +62,7 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 	if storeErr == nil {
 		storeErr = f.store.saveSession(session, err)
 	}
-	if storeErr != nil {
+	if storeErr = errors.Join(storeErr, f.store.running.removeFile()); storeErr != nil {
 		env.Logger.Warn("session file unavailable: order commands with --session-token, or set XDG_CACHE_HOME", "error", storeErr)
 	}
 	if err != nil {

@@ -30,7 +30,7 @@ const (
 )
 
 // sessionStore keeps the session of successive commands in the user's cache directory. Each token and each
-// unknown commit is the name of an empty file, so no command needs a lock that a suspended one could hold.
+// unknown commit is the name of an empty file, so no command waits for a lock that a suspended one could hold.
 //
 // No name is created twice, and a command removes only files that it has loaded, after it has created its own.
 // So a file is removed only by a command that has replaced its content by a later file, or resolved it.
@@ -44,6 +44,7 @@ type sessionStore struct {
 	loadedElements []string
 	// nextKeyCodec is the result of loadNextKeyCodec.
 	nextKeyCodec *token.Codec
+	running      runningCommit
 }
 
 // loadNextKeyCodec returns the codec of the key that a rotation has begun but not switched to in the credentials of config, or nil.
@@ -78,8 +79,13 @@ func (s *sessionStore) listFiles(clusterID string) error {
 		return err
 	}
 	names, err := readDirectoryNames(s.directory)
+	isChanged, conversionErr := convertKilledCommits(s.directory, names)
+	if isChanged {
+		s.listedNames = append(s.listedNames, names...)
+		names, err = readDirectoryNames(s.directory)
+	}
 	s.listedNames = slices.Compact(slices.Sorted(slices.Values(append(s.listedNames, names...))))
-	return err
+	return errors.Join(err, conversionErr)
 }
 
 // readDirectoryNames reads up to listingBufferBytes in one system call, during which no entry changes.

@@ -53,6 +53,19 @@ func RequireTimeReply(ctx context.Context) context.Context {
 	return context.WithValue(ctx, requiresTimeReplyKey{}, true)
 }
 
+type idObserverKey struct{}
+
+// WithIDObserver returns a context with which a one-shot commit has observe as its writer.Commit.OnGeneratedID.
+func WithIDObserver(ctx context.Context, observe func(record.ID)) context.Context {
+	return context.WithValue(ctx, idObserverKey{}, observe)
+}
+
+// GetIDObserver returns the function of WithIDObserver, or nil.
+func GetIDObserver(ctx context.Context) func(record.ID) {
+	observe, _ := ctx.Value(idObserverKey{}).(func(record.ID))
+	return observe
+}
+
 // waitForTime waits for one query unless an earlier one succeeded, and for further ones as RequireTimeReply describes.
 func (h *Host) waitForTime(ctx context.Context) error {
 	for !h.isClosed.Load() {
