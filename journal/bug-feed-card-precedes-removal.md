@@ -32,6 +32,7 @@ The flag is negative so that a new client works with a coordinator of 0.5.0, whi
 
 **The order within a unit** is still that of commitTs, which consumers of 0.5.0 apply one by one. So a takeover now exchanges its clock with the other shards.
 One exchange left 3 of 200 pairs reversed, probably because shards that move together have outdated routes to each other. With repetitions over 256 ms, none was. No guarantee depends on that.
+Above 128 shards, a takeover reaches only some of them: with 256 each, the restart of 2,000 shards on four cores took 6.4 and 9.4 s instead of 3.2 s. With 8, it took 4.3 and 3.4 s against 4.8 and 3.5 s.
 
 **Wrong guess.** The interval between pauses was first 16 times the whole barrier, including its third round, and the first pause waited for that interval too. With one slow node, a consumer then ended no unit in 12 s.
 

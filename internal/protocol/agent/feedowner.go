@@ -10,8 +10,9 @@ import (
 const (
 	// maxPastOwners is the number of takeovers after a rollback during which F13 detects it.
 	maxPastOwners = 32
-	// maxClockExchanges bounds the shards that hear of one takeover. The traffic of a larger cluster spreads the clock.
-	maxClockExchanges = 256
+	// maxClockExchanges bounds the pairs of shards that exchange clocks when all start at once. Up to 128 shards, that is every pair.
+	// The traffic of a larger cluster spreads the clock.
+	maxClockExchanges = 128 * 128
 )
 
 // clockExchangeDelays has repetitions, because other shards move at the same time, and their routes are then outdated.
@@ -36,7 +37,7 @@ func (a *Agent) exchangeClocks() {
 	}
 	for _, delay := range clockExchangeDelays {
 		a.scheduleAfter(delay, func() {
-			for offset := 1; offset < min(a.config.ShardCount, 1+maxClockExchanges); offset++ {
+			for offset := 1; offset < min(a.config.ShardCount, 1+maxClockExchanges/a.config.ShardCount); offset++ {
 				a.sendEmptyQuery(offset, false)
 			}
 		})
