@@ -76,6 +76,9 @@ type benchCommand struct {
 	History    string `group:"Output" placeholder:"FILE" help:"Keep the history in this new file."`
 	CPUProfile string `group:"Output" placeholder:"FILE" help:"Write a CPU profile of this process during the timed run."`
 	LogDir     string `group:"Output" placeholder:"DIR" help:"Copy the node logs of the temporary cluster to this new directory."`
+
+	TimeAccounting string `group:"Output" placeholder:"PATH" help:"Print where the time went, and keep it in PATH.md and PATH.json. With --peers, process 0 does."`
+	NullSystem     string `group:"Output" placeholder:"TEXT" help:"Figures of a system without a protocol on the same machines, which --time-accounting quotes."`
 }
 
 // Validate refuses the zeros that bench.Options would replace by defaults. kong calls it.
@@ -175,7 +178,7 @@ func (c *benchCommand) runBenchmark(ctx context.Context, env *environment, fault
 		ClosedLoopConcurrencies: c.ClosedLoop, ClosedLoopDuration: c.Duration,
 		Scenario: c.Scenario, LoadFactor: c.LoadFactor, SearchDuration: c.SearchDuration,
 		HistoryPath: c.History, CPUProfilePath: c.CPUProfile, NodeLogDirectory: c.LogDir, ReadBackFraction: c.ReadBackFraction,
-		Log: env.Stderr, ShowProgress: c.Progress, KeepTimeline: c.Report != "",
+		Log: env.Stderr, ShowProgress: c.Progress, KeepTimeline: c.Report != "", TimeAccountingPath: c.TimeAccounting, NullSystem: c.NullSystem,
 	})
 	switch {
 	case errors.Is(err, bench.ErrViolation):

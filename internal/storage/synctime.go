@@ -25,9 +25,15 @@ type syncTimer struct {
 	// samples belongs to the log writer. serviceTime is the least of them, so a single stall has no effect.
 	samples     [3]time.Duration
 	serviceTime atomic.Int64
+	// totalDuration and shortestDuration are time.Durations over all count syncs.
+	count, totalDuration, shortestDuration atomic.Int64
 }
 
 func (t *syncTimer) addSync(duration time.Duration, updates []raftlog.Update) {
+	if t.count.Add(1) == 1 || int64(duration) < t.shortestDuration.Load() {
+		t.shortestDuration.Store(int64(duration))
+	}
+	t.totalDuration.Add(int64(duration))
 	for index := range updates {
 		duration -= time.Duration(getEntriesBytes(updates[index].Entries)) * time.Second / minDiskBytesPerSecond
 	}
@@ -57,4 +63,14 @@ func computeQuorumSyncTime(leader *replica) time.Duration {
 // GetSyncTime returns the service time of the sync that a write to shard waits for, if the node leads that shard.
 func (n *Node) GetSyncTime(shard int) time.Duration {
 	return time.Duration(n.shards[shard].quorumSyncTime.Load())
+}
+
+// GetSyncStatistics describes the log syncs since the disk was opened.
+func (n *Node) GetSyncStatistics() (count int64, totalDuration, shortestDuration time.Duration) {
+	current := n.current.Load()
+	if current == nil {
+		return 0, 0, 0
+	}
+	timer := &current.syncTimer
+	return timer.count.Load(), time.Duration(timer.totalDuration.Load()), time.Duration(timer.shortestDuration.Load())
 }

@@ -49,7 +49,7 @@ func (h *Host) findNode(shard int) (found *node, expectedReplyInterval time.Dura
 	if found = h.nodes.byKey[key]; found == nil {
 		found = &node{nodeKey: key, nodeGate: nodeGate{client: &h.gate}}
 		found.limit.Store(initialLimit)
-		found.peer.Observer, h.nodes.byKey[key] = &found.nodeGate, found
+		found.peer.Observer, found.peer.NodeID, h.nodes.byKey[key] = &found.nodeGate, id, found
 	}
 	h.nodes.byShard[shard].Store(found)
 	return found, expectedReplyInterval

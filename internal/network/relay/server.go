@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -31,7 +32,8 @@ type Handler interface {
 // Server is a storage node's part as origin, relay and destination. Its methods are safe for concurrent use.
 type Server struct {
 	*Sender
-	meter loadMeter
+	meter          loadMeter
+	forwardedCount atomic.Uint64
 }
 
 // NewServer returns the Server of the node config.Self. While isSlow returns true, origins prefer other relays.
@@ -41,7 +43,7 @@ func NewServer(config Config, isSlow func() bool) *Server {
 
 // Receive forwards the envelopes among frames, or passes their messages to handler.
 func (s *Server) Receive(connection *transport.Connection, frames []transport.Frame, handler Handler) {
-	hasRequest, batch := false, requestBatch{}
+	hasRequest, forwardedCount, batch := false, uint64(0), requestBatch{}
 	visitEnvelopes(connection, frames, func(received *envelope) {
 		switch {
 		case received.isPing() && (received.hop == hopForward || received.hop == hopRequest && received.address == s.config.Self):
@@ -54,7 +56,7 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			hasRequest, batch.ownCount = true, batch.ownCount+1
 			executeRequest(connection, 0, received, handler)
 		case received.hop == hopRequest:
-			hasRequest = true
+			hasRequest, forwardedCount = true, forwardedCount+1
 			s.forwardRequest(connection, received)
 		case received.hop == hopReturn:
 			s.returnReply(connection, received)
@@ -62,6 +64,9 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 			s.receiveReply(connection, received, handler.HandleReply)
 		}
 	})
+	if forwardedCount > 0 {
+		s.forwardedCount.Add(forwardedCount)
+	}
 	if hasRequest {
 		s.connectNeighbors(s.grid.Load())
 		if isClient(connection) {
@@ -72,6 +77,9 @@ func (s *Server) Receive(connection *transport.Connection, frames []transport.Fr
 		s.meter.addRequests(time.Now(), batch)
 	}
 }
+
+// GetForwardedCount returns the number of requests that this node has received as the relay of another.
+func (s *Server) GetForwardedCount() uint64 { return s.forwardedCount.Load() }
 
 // executeRequest drops a request that it cannot answer. The origin then finds a detour.
 func executeRequest(connection *transport.Connection, originID uint32, received *envelope, handler Handler) {

@@ -113,4 +113,6 @@ type Call struct {
 	Observations *CallObservations
 	// SendRequest, if set, replaces that of the Environment for the messages of this operation.
 	SendRequest func(request *message.Message, isRetry bool)
+	// Trace, if set, records the requests of this operation.
+	Trace *Trace
 }

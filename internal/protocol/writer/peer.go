@@ -13,6 +13,8 @@ const maxPeerTimeouts = 4
 // an update that is lost to a concurrent one only costs a sample.
 type Peer struct {
 	Observer PeerObserver // May be nil.
+	// NodeID identifies the node in a Trace.
+	NodeID uint32
 
 	latency latencyEstimator
 	// agentWait is the time that requests have spent in its agents, if they waited there for other shards.

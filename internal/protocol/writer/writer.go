@@ -158,6 +158,9 @@ func (w *Writer) Receive(reply *message.Message) {
 		w.config.LossDetector.observeResult(r, reply, w.now)
 		r.discardSampleAfterLoss()
 	}
+	if trace := r.task.call.Trace; trace != nil {
+		trace.recordReply(r, reply)
+	}
 	w.observeReply(&r.transmission, reply)
 	w.clock = max(w.clock, reply.Clock)
 	w.config.ShardClocks.RecordWatermark(int(reply.Shard), reply.Owner, reply.WatermarkTs)

@@ -25,7 +25,7 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 	if options.GetProbePeers() {
 		connectedNodes = n.probePeers(ctx)
 	}
-	agentStatuses, err := n.agents.GetStatuses(ctx)
+	agentStatuses, err := n.getAgentStatuses(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +64,9 @@ func (n *Node) GetStatus(ctx context.Context, options *adminpb.StatusOptions) (*
 	}
 	disk := diskstat.ReadCounters(n.config.DataDirectory)
 	status.DiskDevice, status.DiskReadCount, status.DiskReadBytes, status.DiskWrittenBytes = disk.Device, disk.ReadCount, disk.ReadBytes, disk.WrittenBytes
+	if options.GetIncludeTimeCounters() {
+		status.TimeCounters = n.readTimeCounters()
+	}
 	n.addMembershipStatus(status)
 	status.Version = n.getVersionStatus()
 	status.Credentials, status.ReadHotKeys = n.authorizer.GetLoad()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -16,7 +15,10 @@ import (
 	"jubilee.example/jubilee/internal/tools/localcluster"
 )
 
-const statusTimeout = 2 * time.Second
+const (
+	statusTimeout     = 2 * time.Second
+	coordinatorPrefix = "coordinator-"
+)
 
 // processCPU is the CPU time that one node has used so far.
 type processCPU struct {
@@ -45,9 +47,13 @@ func readOwnCPUSeconds() float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
-// sampleCPU reads the nodes of a temporary cluster from the operating system, and the storage nodes
-// of any other from their status. Coordinators have no status.
-func (r *runner) sampleCPU(ctx context.Context) cpuSample {
+// needsNodeStatus reports whether only the status of the storage nodes has their CPU time.
+func (r *runner) needsNodeStatus() bool {
+	return r.options.GetServerCPUTime == nil && r.cluster.local == nil
+}
+
+// sampleLocalCPU reads the processes that need no status. Coordinators have none, so only those of a temporary cluster are known.
+func (r *runner) sampleLocalCPU() cpuSample {
 	sample := cpuSample{time: time.Now(), benchSeconds: readOwnCPUSeconds(), disks: map[string]diskstat.Counters{}}
 	if r.options.GetServerCPUTime != nil {
 		cpuTime, err := r.options.GetServerCPUTime()
@@ -61,9 +67,21 @@ func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 		sample.coordinators = convertSlice(c.local.Coordinators, readLocalCPU)
 		return sample
 	}
+	for _, node := range c.config.Coordinators {
+		sample.coordinators = append(sample.coordinators, processCPU{name: fmt.Sprint(coordinatorPrefix, node.ID)})
+	}
+	return sample
+}
+
+// sampleCPU is sampleLocalCPU with the storage nodes that answer soon, for progress lines.
+func (r *runner) sampleCPU(ctx context.Context) cpuSample {
+	sample := r.sampleLocalCPU()
+	if !r.needsNodeStatus() {
+		return sample
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	status := c.administrator.GetClusterStatus(ctx, nil)
+	status := r.cluster.administrator.GetClusterStatus(ctx, nil)
 	sample.shards = status.Shards
 	sample.storageNodes = convertSlice(status.Nodes, func(node admin.NodeReport) processCPU {
 		return processCPU{
@@ -71,16 +89,6 @@ func (r *runner) sampleCPU(ctx context.Context) cpuSample {
 			isKnown: node.Status != nil, runID: node.Status.GetProcessId(),
 		}
 	})
-	for _, node := range status.Nodes {
-		if host, _, _ := net.SplitHostPort(node.Address); node.Status != nil {
-			sample.disks[host+" "+node.Status.DiskDevice] = diskstat.Counters{
-				ReadCount: node.Status.DiskReadCount, ReadBytes: node.Status.DiskReadBytes, WrittenBytes: node.Status.DiskWrittenBytes,
-			}
-		}
-	}
-	for _, node := range c.config.Coordinators {
-		sample.coordinators = append(sample.coordinators, processCPU{name: fmt.Sprintf("coordinator-%d", node.ID)})
-	}
 	return sample
 }
 
@@ -105,7 +113,7 @@ func subtractSamples(after, before cpuSample) CPUUsage {
 			case first.isKnown && last.isKnown && first.runID == last.runID:
 				seconds += last.seconds - first.seconds
 				continue
-			case first.isKnown && last.isKnown: // Only the run since the restart is known.
+			case first.isKnown && last.isKnown: // The time around the restart is missing.
 				seconds += last.seconds
 			}
 			usage.NotCounted = append(usage.NotCounted, last.name)

@@ -133,7 +133,7 @@ func (r *runner) runDistributed(ctx context.Context) (*Result, error) {
 
 func (r *runner) openLeader(ctx context.Context, config *topology.Config) (plan *leader, closeLeader func(), err error) {
 	directory := r.options.Distribution.Directory
-	plan = &leader{runner: &runner{options: r.options, logf: r.logf}}
+	plan = &leader{runner: &runner{options: r.options, logf: r.logf, accountant: r.accountant}}
 	for _, phase := range r.options.Distribution.Phases {
 		if len(phase.FaultedShards) > 0 && slices.Max(phase.FaultedShards) >= config.ShardCount {
 			return nil, nil, fmt.Errorf("%w: shards %v of a phase are outside 0 to %d", ErrInvalidOptions, phase.FaultedShards, config.ShardCount-1)
@@ -182,9 +182,11 @@ func (l *leader) loadDataSet(filePath, clusterID string) (*dataSet, error) {
 func (l *leader) runWithMember(ctx context.Context, m *member) (*Result, error) {
 	var phases []*Result
 	var report *history.Report
+	var planEndTime time.Time
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		phases, err = l.runPlan(ctx)
+		planEndTime = time.Now()
 		return err
 	})
 	group.Go(func() (err error) {
@@ -193,6 +195,7 @@ func (l *leader) runWithMember(ctx context.Context, m *member) (*Result, error) 
 	})
 	err := group.Wait()
 	if report != nil {
+		l.runner.accountant.addOwnStep("check, which all processes end together", planEndTime)
 		l.writeLine(map[string]any{"check": report})
 	}
 	l.runner.violations.explanations = l.hub.violations.takeExplanations()

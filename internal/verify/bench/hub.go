@@ -47,6 +47,8 @@ type Step struct {
 	Phase     Phase
 	StartTime time.Time
 	Warmup    time.Duration
+	// SampledFraction is 0 without time accounting.
+	SampledFraction float64
 }
 
 // JoinRequest introduces a process that has just started, or started again.
@@ -61,6 +63,9 @@ type StepReport struct {
 	Delta         *meterDelta
 	// CPUSeconds is the time used in the window since the previous report, over ElapsedSeconds.
 	CPUSeconds, ElapsedSeconds float64
+
+	// Times is set in the last report of a step with a SampledFraction.
+	Times *ClientTimes
 
 	IsFinished bool
 	Error      string
@@ -100,6 +105,8 @@ type Hub struct {
 
 	mutex         sync.Mutex
 	lastSeenTimes []time.Time
+	// joinDurations has the time from startTime to the first heartbeat of each process.
+	joinDurations map[int]time.Duration
 	inboxes       [][]MovedToken
 	current       *stepState
 }
@@ -108,6 +115,10 @@ type Hub struct {
 type stepState struct {
 	Step
 	pending map[int]bool
+	// durations has the time from beganAt to the end of each member that has finished.
+	beganAt     time.Time
+	durations   map[int]time.Duration
+	clientTimes map[int]*ClientTimes
 	// lost lists the members that died or failed in the step, and errs has the reasons.
 	lost []int
 	errs []error
@@ -122,7 +133,7 @@ type stepState struct {
 
 func newHub(ctx context.Context, config workload.Config, logf func(string, ...any)) *Hub {
 	return &Hub{
-		ctx: ctx, logf: logf, config: config, startTime: time.Now(), current: &stepState{},
+		ctx: ctx, logf: logf, config: config, startTime: time.Now(), current: &stepState{}, joinDurations: map[int]time.Duration{},
 		lastSeenTimes: make([]time.Time, config.ProcessCount), inboxes: make([][]MovedToken, config.ProcessCount),
 	}
 }
@@ -200,6 +211,7 @@ func (h *Hub) ReportStep(report StepReport, _ *bool) error {
 	if report.Error != "" {
 		h.dropMember(report.Index, errors.New(report.Error))
 	} else if report.IsFinished {
+		step.durations[report.Index], step.clientTimes[report.Index] = time.Since(step.beganAt), report.Times
 		delete(step.pending, report.Index)
 	}
 	return nil
@@ -209,7 +221,9 @@ func (h *Hub) ReportStep(report StepReport, _ *bool) error {
 func (h *Hub) SendHeartbeat(heartbeat Heartbeat, reply *HeartbeatReply) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lastSeenTimes[heartbeat.Index] = time.Now()
+	if h.lastSeenTimes[heartbeat.Index] = time.Now(); h.joinDurations[heartbeat.Index] == 0 {
+		h.joinDurations[heartbeat.Index] = time.Since(h.startTime)
+	}
 	step := h.current
 	*reply = HeartbeatReply{step.Number, step.shouldStop, slices.Collect(maps.Keys(step.affectedShards)), h.inboxes[heartbeat.Index]}
 	h.inboxes[heartbeat.Index] = nil
@@ -248,6 +262,7 @@ func (h *Hub) runStep(ctx context.Context, step *stepState) error {
 	h.mutex.Lock()
 	step.Number, step.Members = h.current.Number+1, h.listMembers(true)
 	step.pending, step.recentCores = map[int]bool{}, map[int]float64{}
+	step.beganAt, step.durations, step.clientTimes = time.Now(), map[int]time.Duration{}, map[int]*ClientTimes{}
 	for _, index := range step.Members {
 		step.pending[index] = true
 	}

@@ -42,6 +42,10 @@ func (l *leader) runPlan(ctx context.Context) (results []*Result, err error) {
 	if err := l.hub.waitForAllMembers(ctx, options.RecoveryTimeout); err != nil {
 		return nil, err
 	}
+	var joinDurations map[int]time.Duration
+	l.hub.updateStep(func() { joinDurations = maps.Clone(l.hub.joinDurations) })
+	l.runner.accountant.addStep("start", options.Workload.ProcessCount, joinDurations)
+	l.runner.accountant.measureRoundTrips(ctx, l.runner.cluster)
 	if l.onPreloaded != nil {
 		if err := l.runRequiredStep(ctx, "preload", stepPreload); err != nil {
 			return nil, err
@@ -96,6 +100,7 @@ func (l *leader) runRequiredStep(ctx context.Context, name string, kind stepKind
 	if err := l.hub.runStep(ctx, step); err != nil {
 		return err
 	}
+	l.runner.accountant.addStep(name, len(step.Members), step.durations)
 	if err := errors.Join(step.errs...); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -127,6 +132,7 @@ func (l *leader) runPhase(ctx context.Context, phase Phase) (result *Result, err
 	phase.Rate *= r.options.LoadFactor
 	result, step := r.newResult(phase.Rate), l.newLoadStep(phase, r.options.Warmup)
 	result.Phase, result.Workload, result.DurationSeconds = phase.Name, phase.Workload, phase.Duration.Seconds()
+	step.SampledFraction = r.accountant.getSampledFraction(phase.Rate, phase.Duration)
 	r.logf("phase %s: %s at %.0f transactions/s, timed for %s from %s", phase.Name, phase.Workload, phase.Rate, phase.Duration,
 		step.StartTime.Format(time.TimeOnly+".000"))
 	group, groupContext := errgroup.WithContext(ctx)
@@ -151,6 +157,7 @@ func (l *leader) runPhase(ctx context.Context, phase Phase) (result *Result, err
 	result.CPU.Bench, result.ProcessCount, result.LostProcesses = step.cpuSeconds, len(step.Members), step.lost
 	l.hub.updateStep(func() { result.AffectedShards = slices.Sorted(maps.Keys(step.affectedShards)) })
 	r.completeResult(result, step.meter)
+	r.accountant.addPhase(result, step.Members, step.clientTimes)
 	summary := *result
 	summary.Timeline = nil
 	l.writeLine(map[string]any{"phase": phase.Name, "result": summary})

@@ -34,6 +34,8 @@ type job struct {
 	// fault applies if the transaction is abandoned.
 	fault         commitfault.Fault
 	shouldHandOff bool
+	// trace is set if the time accounting samples the call.
+	trace *callTrace
 }
 
 // load is one open-loop run at a constant rate. Arrivals form a Poisson process, and never wait for
@@ -86,6 +88,7 @@ func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *mete
 		gap := r.random.ExpFloat64() * float64(stepCount) / currentRate
 		next = next.Add(time.Duration(min(gap, meter.end.Sub(next).Seconds()+1) * float64(time.Second)))
 	}
+	meter.sampler.recordLoadEnd()
 	l.endWorkers()
 	l.group.Wait()
 	return context.Cause(ctx)
@@ -178,8 +181,12 @@ func (l *load) executeChain(current *caller, scheduled job) *caller {
 		if transaction.EnclosingRead != nil && len(l.runner.libraries) > 0 {
 			return l.executeChainInClosure(current, transaction)
 		}
+		if l.runner.options.Via == ViaLibrary {
+			scheduled.trace = l.meter.sampler.startTrace(&scheduled)
+		}
 		result := l.executeJob(current, scheduled)
 		endTime := time.Now()
+		l.meter.sampler.addReply(&scheduled, &result, endTime)
 		l.meter.addReply(transaction, &result, scheduled.scheduledTime, endTime)
 		if transaction.ShouldRepeat && result.outcome != history.OutcomeOK {
 			l.runner.repeater.enqueueWrites(transaction.Writes)
@@ -217,7 +224,7 @@ func (l *load) executeChainInClosure(current *caller, first *workload.Transactio
 
 func (l *load) executeJob(current *caller, scheduled job) reply {
 	r, transaction := l.runner, scheduled.transaction
-	ctx := l.deadlines.getContext(scheduled.scheduledTime.Add(r.options.Timeout + scheduled.fault.CommitDelay))
+	ctx := scheduled.trace.attachTo(l.deadlines.getContext(scheduled.scheduledTime.Add(r.options.Timeout + scheduled.fault.CommitDelay)))
 	switch {
 	case transaction.Kind == workload.Read:
 		return current.read(ctx, transaction)

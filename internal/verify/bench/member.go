@@ -155,6 +155,10 @@ func (m *member) runLoad(ctx context.Context, step *Step, report *StepReport) er
 	defer m.onHeartbeat.Store(nil)
 	var background sync.WaitGroup
 	background.Go(func() { m.reportSeconds(ctx, loadContext, step.Number, meter) })
+	if step.SampledFraction > 0 {
+		meter.attachSampler(step.SampledFraction)
+		background.Go(func() { meter.sampler.measureProcess(loadContext) })
+	}
 	if period := min(step.Phase.RestartPeriod, step.Phase.Duration); period > 0 {
 		background.Go(func() { m.restartClients(loadContext, meter.start, period) })
 	}
@@ -162,7 +166,7 @@ func (m *member) runLoad(ctx context.Context, step *Step, report *StepReport) er
 		_ = m.offerLoad(loadContext, step.Phase.Rate*share, share, meter) // The leader stopped it, or ctx ended.
 	}
 	background.Wait()
-	report.Delta = meter.takeDelta()
+	report.Delta, report.Times = meter.takeDelta(), meter.sampler.getTimes()
 	return context.Cause(ctx)
 }
 

@@ -91,6 +91,8 @@ type meter struct {
 	// affected, if set, receives instead the transactions that touch affectedShards.
 	affected       *meter
 	affectedShards atomic.Pointer[shardSet]
+	// sampler, if set, measures the load for the time accounting.
+	sampler *callSampler
 	// windows belongs to reportProgress until that returns.
 	windows windowTracker
 

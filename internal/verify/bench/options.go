@@ -106,6 +106,10 @@ type Options struct {
 	ReadBackFraction float64
 	// CPUProfilePath, if set, names the file for a CPU profile of this process during the timed run.
 	CPUProfilePath string
+	// TimeAccountingPath, if set, fills Result.TimeAccounting, and saves it after each step to this path with the endings .md and .json.
+	TimeAccountingPath string
+	// NullSystem is the text of accounting.Report.NullSystem.
+	NullSystem string
 	// Log receives progress lines. Default: none.
 	Log io.Writer
 	// ShowProgress logs every second of the timed run instead of every tenth. Faults and Distribution imply it.
@@ -189,6 +193,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("read-back fraction %v is outside 0 to 1", o.ReadBackFraction)
 	case o.System != nil && (o.GetServerCPUTime == nil || len(o.Faults) > 0):
 		return errors.New("option System needs GetServerCPUTime, and supports no faults")
+	case o.TimeAccountingPath != "" && o.GetServerCPUTime != nil:
+		return errors.New("time accounting cannot be combined with option GetServerCPUTime")
 	case len(o.Faults) > 0 && o.ConfigPath != "":
 		return fmt.Errorf("faults are injected only into a temporary cluster, not into that of config %q", o.ConfigPath)
 	case slices.Contains(o.Faults, faults.KillCoordinator) && len(o.Faults) == 1 && o.Cluster.CoordinatorCount == 0:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/diskstat"
+	"jubilee.example/jubilee/internal/verify/accounting"
 	"jubilee.example/jubilee/internal/verify/faults"
 	"jubilee.example/jubilee/internal/verify/history"
 )
@@ -96,6 +97,8 @@ type CPUUsage struct {
 	Nodes      *NodeLoad `json:"nodes,omitempty"`
 
 	disks diskstat.Counters
+	// machines has the storage nodes, if they were polled.
+	machines []*accounting.Machine
 }
 
 // StorageCost is what all storage nodes together spent on one transaction. The disk figures need Linux, and
@@ -118,9 +121,14 @@ func (u CPUUsage) getStorageCost(transactionCount, commitCount int64) StorageCos
 
 func (u CPUUsage) getTotal() float64 { return u.Bench + u.StorageNodes + u.Coordinators }
 
-// getPerCoreRate returns the transactions per core-second, or 0 if no CPU time was measured.
+// lacksServerTime reports whether the time of a process other than a coordinator is missing.
+func (u CPUUsage) lacksServerTime() bool {
+	return slices.ContainsFunc(u.NotCounted, func(name string) bool { return !strings.HasPrefix(name, coordinatorPrefix) })
+}
+
+// getPerCoreRate returns the transactions per core-second, or 0 if that is unknown.
 func (u CPUUsage) getPerCoreRate(rate float64, duration time.Duration) float64 {
-	if u.getTotal() == 0 {
+	if u.getTotal() == 0 || u.lacksServerTime() {
 		return 0
 	}
 	return rate * duration.Seconds() / u.getTotal()
@@ -163,6 +171,8 @@ type Result struct {
 	ClosedLoops []ClosedLoopResult `json:"closed_loops,omitempty"`
 	Feed        *FeedResult        `json:"feed,omitempty"`
 
+	TimeAccounting *accounting.Report `json:"time_accounting,omitempty"`
+
 	// The rest describes a distributed run. Its Result repeats the last of Phases, and has a nil Report
 	// if the check is left for later.
 	Phases        []*Result `json:"phases,omitempty"`
@@ -176,6 +186,13 @@ type Result struct {
 
 // String returns the result as a table.
 func (r *Result) String() string {
+	if r.TimeAccounting != nil {
+		return r.formatFigures() + "\n\n" + strings.TrimSuffix(r.TimeAccounting.FormatMarkdown(), "\n")
+	}
+	return r.formatFigures()
+}
+
+func (r *Result) formatFigures() string {
 	switch {
 	case len(r.Phases) == 0:
 		return fmt.Sprintf("%s\n%-12s%d transactions, %d violations, %d outcomes still unknown",
@@ -203,8 +220,11 @@ func (r *Result) formatPhase() string {
 	addRow("workload", "%s via %s, %s IDs, %d keys, seed %d", r.Workload, r.Via, r.IDs, r.KeyCount, r.Seed)
 	addRow("cluster", "%d storage nodes, %d shards", r.StorageNodeCount, r.ShardCount)
 	addRow("offered", "%.0f transactions/s for %.0f s; within the limits: %t", r.OfferedRate, r.DurationSeconds, r.MeetsLimits)
-	addRow("throughput", "%.0f transactions/s, %.0f commits/s, %.0f transactions/s per core",
-		r.TransactionsPerSecond, r.CommitsPerSecond, r.TransactionsPerCoreSecond)
+	perCoreRate := fmt.Sprintf("%.0f", r.TransactionsPerCoreSecond)
+	if r.CPU.lacksServerTime() {
+		perCoreRate = "unknown"
+	}
+	addRow("throughput", "%.0f transactions/s, %.0f commits/s, %s transactions/s per core", r.TransactionsPerSecond, r.CommitsPerSecond, perCoreRate)
 	addRow("commits", "p50 %.1f ms, p99 %.1f ms, max %.1f ms", r.CommitP50Ms, r.CommitP99Ms, r.CommitMaxMs)
 	addRow("reads", "p50 %.1f ms, p99 %.1f ms, max %.1f ms; %.1f%% in one round",
 		r.ReadP50Ms, r.ReadP99Ms, r.ReadMaxMs, 100*r.OneRoundReadFraction)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/verify/accounting"
 	"jubilee.example/jubilee/internal/verify/faults"
 )
 
@@ -54,6 +56,13 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 		phases.attachTo(meter)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if fraction := r.accountant.getSampledFraction(rate, options.Duration); fraction > 0 {
+		meter.attachSampler(fraction)
+		group.Go(func() error {
+			meter.sampler.measureProcess(ctx)
+			return nil
+		})
+	}
 	group.Go(func() error { return r.offerLoad(ctx, rate, 1, meter) })
 	if wait.ForDuration(ctx, time.Until(meter.start)) == nil {
 		if options.OnTimedRunStart != nil {
@@ -86,6 +95,7 @@ func (r *runner) runTimed(ctx context.Context, rate float64) (*Result, error) {
 	if r.completeResult(result, meter); phases != nil {
 		result.Scenario = phases.summarize()
 	}
+	r.accountant.addPhase(result, []int{0}, map[int]*ClientTimes{0: meter.sampler.getTimes()})
 	return result, nil
 }
 
@@ -107,7 +117,18 @@ func (r *runner) profileCPU(ctx context.Context, endTime time.Time) (usage CPUUs
 
 // measureCPU returns the CPU time from now until endTime, or until ctx ends.
 func (r *runner) measureCPU(ctx context.Context, endTime time.Time) CPUUsage {
-	before := r.sampleCPU(ctx)
+	var polls sync.WaitGroup
+	var pollers []*nodePoller
+	if r.needsNodeStatus() || r.accountant != nil {
+		polls.Go(func() { pollers = r.cluster.pollNodes(ctx, endTime) })
+	}
+	before := r.sampleLocalCPU()
 	_ = wait.ForDuration(ctx, time.Until(endTime))
-	return subtractSamples(r.sampleCPU(ctx), before)
+	after := r.sampleLocalCPU()
+	if polls.Wait(); r.needsNodeStatus() {
+		addPolledNodes(&after, &before, pollers)
+	}
+	usage := subtractSamples(after, before)
+	usage.machines = convertSlice(pollers, func(poller *nodePoller) *accounting.Machine { return poller.machine })
+	return usage
 }

@@ -590,6 +590,8 @@ type StatusOptions struct {
 	ProbePeers bool `protobuf:"varint,4,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
 	// Fills NodeStatus.data_evidence.
 	IncludeDataEvidence bool `protobuf:"varint,20,opt,name=include_data_evidence,json=includeDataEvidence,proto3" json:"include_data_evidence,omitempty"`
+	// Fills NodeStatus.time_counters. The node then omits agents that do not answer soon. Releases before 0.5.1 ignore it.
+	IncludeTimeCounters bool `protobuf:"varint,49,opt,name=include_time_counters,json=includeTimeCounters,proto3" json:"include_time_counters,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -655,6 +657,13 @@ func (x *StatusOptions) GetProbePeers() bool {
 func (x *StatusOptions) GetIncludeDataEvidence() bool {
 	if x != nil {
 		return x.IncludeDataEvidence
+	}
+	return false
+}
+
+func (x *StatusOptions) GetIncludeTimeCounters() bool {
+	if x != nil {
+		return x.IncludeTimeCounters
 	}
 	return false
 }
@@ -938,8 +947,10 @@ type NodeStatus struct {
 	Key          *KeyStatus         `protobuf:"bytes,41,opt,name=key,proto3" json:"key,omitempty"`
 	Version      *VersionStatus     `protobuf:"bytes,130,opt,name=version,proto3" json:"version,omitempty"`
 	// In ascending order of name.
-	Credentials   []*CredentialLoad `protobuf:"bytes,160,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	ReadHotKeys   []*ReadHotKey     `protobuf:"bytes,161,rep,name=read_hot_keys,json=readHotKeys,proto3" json:"read_hot_keys,omitempty"`
+	Credentials []*CredentialLoad `protobuf:"bytes,160,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	ReadHotKeys []*ReadHotKey     `protobuf:"bytes,161,rep,name=read_hot_keys,json=readHotKeys,proto3" json:"read_hot_keys,omitempty"`
+	// Set if it was requested.
+	TimeCounters  *TimeCounters `protobuf:"bytes,149,opt,name=time_counters,json=timeCounters,proto3,oneof" json:"time_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1258,66 @@ func (x *NodeStatus) GetReadHotKeys() []*ReadHotKey {
 	return nil
 }
 
+func (x *NodeStatus) GetTimeCounters() *TimeCounters {
+	if x != nil {
+		return x.TimeCounters
+	}
+	return nil
+}
+
+// TimeCounters is a timecounters.Sample, for benchmarks. The names of its values may change in any release.
+type TimeCounters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cores         []uint32               `protobuf:"varint,1,rep,packed,name=cores,proto3" json:"cores,omitempty"`
+	Values        map[string]float64     `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeCounters) Reset() {
+	*x = TimeCounters{}
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeCounters) ProtoMessage() {}
+
+func (x *TimeCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeCounters.ProtoReflect.Descriptor instead.
+func (*TimeCounters) Descriptor() ([]byte, []int) {
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TimeCounters) GetCores() []uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return nil
+}
+
+func (x *TimeCounters) GetValues() map[string]float64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 // DataEvidence is what a node knows of earlier writes, apart from the logs of its replicas.
 type DataEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1260,7 +1331,7 @@ type DataEvidence struct {
 
 func (x *DataEvidence) Reset() {
 	*x = DataEvidence{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1343,7 @@ func (x *DataEvidence) String() string {
 func (*DataEvidence) ProtoMessage() {}
 
 func (x *DataEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1356,7 @@ func (x *DataEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataEvidence.ProtoReflect.Descriptor instead.
 func (*DataEvidence) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DataEvidence) GetTraces() []string {
@@ -1313,7 +1384,7 @@ type VersionState struct {
 
 func (x *VersionState) Reset() {
 	*x = VersionState{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1396,7 @@ func (x *VersionState) String() string {
 func (*VersionState) ProtoMessage() {}
 
 func (x *VersionState) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1409,7 @@ func (x *VersionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionState.ProtoReflect.Descriptor instead.
 func (*VersionState) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionState) GetMinNodeVersion() uint32 {
@@ -1371,7 +1442,7 @@ type VersionStatus struct {
 
 func (x *VersionStatus) Reset() {
 	*x = VersionStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1454,7 @@ func (x *VersionStatus) String() string {
 func (*VersionStatus) ProtoMessage() {}
 
 func (x *VersionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1467,7 @@ func (x *VersionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionStatus.ProtoReflect.Descriptor instead.
 func (*VersionStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionStatus) GetRelease() string {
@@ -1449,7 +1520,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1532,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1545,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CertificateStatus) GetIssuer() string {
@@ -1511,7 +1582,7 @@ type KeyStatus struct {
 
 func (x *KeyStatus) Reset() {
 	*x = KeyStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1594,7 @@ func (x *KeyStatus) String() string {
 func (*KeyStatus) ProtoMessage() {}
 
 func (x *KeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1607,7 @@ func (x *KeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyStatus.ProtoReflect.Descriptor instead.
 func (*KeyStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyStatus) GetBlockers() []*KeyBlocker {
@@ -1584,7 +1655,7 @@ type KeyBlocker struct {
 
 func (x *KeyBlocker) Reset() {
 	*x = KeyBlocker{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1667,7 @@ func (x *KeyBlocker) String() string {
 func (*KeyBlocker) ProtoMessage() {}
 
 func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1680,7 @@ func (x *KeyBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlocker.ProtoReflect.Descriptor instead.
 func (*KeyBlocker) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyBlocker) GetTransactionId() string {
@@ -1657,7 +1728,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1740,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1753,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ControllerStatus) GetPendingWork() string {
@@ -1739,7 +1810,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1822,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1835,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaStatus) GetShard() uint32 {
@@ -1968,7 +2039,7 @@ type AgentStatus struct {
 
 func (x *AgentStatus) Reset() {
 	*x = AgentStatus{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2051,7 @@ func (x *AgentStatus) String() string {
 func (*AgentStatus) ProtoMessage() {}
 
 func (x *AgentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2064,7 @@ func (x *AgentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentStatus.ProtoReflect.Descriptor instead.
 func (*AgentStatus) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AgentStatus) GetEpoch() uint64 {
@@ -2168,7 +2239,7 @@ type ItemUsage struct {
 
 func (x *ItemUsage) Reset() {
 	*x = ItemUsage{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2251,7 @@ func (x *ItemUsage) String() string {
 func (*ItemUsage) ProtoMessage() {}
 
 func (x *ItemUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2264,7 @@ func (x *ItemUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemUsage.ProtoReflect.Descriptor instead.
 func (*ItemUsage) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ItemUsage) GetKey() string {
@@ -2221,7 +2292,7 @@ type CredentialLoad struct {
 
 func (x *CredentialLoad) Reset() {
 	*x = CredentialLoad{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2304,7 @@ func (x *CredentialLoad) String() string {
 func (*CredentialLoad) ProtoMessage() {}
 
 func (x *CredentialLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2317,7 @@ func (x *CredentialLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CredentialLoad.ProtoReflect.Descriptor instead.
 func (*CredentialLoad) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CredentialLoad) GetName() string {
@@ -2284,7 +2355,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2367,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2380,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestCounts) GetRequests() uint64 {
@@ -2352,7 +2423,7 @@ type ReadHotKey struct {
 
 func (x *ReadHotKey) Reset() {
 	*x = ReadHotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2435,7 @@ func (x *ReadHotKey) String() string {
 func (*ReadHotKey) ProtoMessage() {}
 
 func (x *ReadHotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2448,7 @@ func (x *ReadHotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHotKey.ProtoReflect.Descriptor instead.
 func (*ReadHotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadHotKey) GetKey() string {
@@ -2411,7 +2482,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2494,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_jubilee_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2507,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_jubilee_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HotKey) GetKey() string {
@@ -2502,14 +2573,15 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\tis_commit\x18\x02 \x01(\bR\bisCommit\"c\n" +
 	"\tStoreHalt\x12+\n" +
 	"\x11acceptance_number\x18\x01 \x01(\x04R\x10acceptanceNumber\x12)\n" +
-	"\x10needs_acceptance\x18\x02 \x01(\bR\x0fneedsAcceptance\"\xd8\x01\n" +
+	"\x10needs_acceptance\x18\x02 \x01(\bR\x0fneedsAcceptance\"\x8c\x02\n" +
 	"\rStatusOptions\x120\n" +
 	"\x14count_status_records\x18\x01 \x01(\bR\x12countStatusRecords\x12.\n" +
 	"\x13include_path_counts\x18\x02 \x01(\bR\x11includePathCounts\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1f\n" +
 	"\vprobe_peers\x18\x04 \x01(\bR\n" +
 	"probePeers\x122\n" +
-	"\x15include_data_evidence\x18\x14 \x01(\bR\x13includeDataEvidence\"\xfc\x03\n" +
+	"\x15include_data_evidence\x18\x14 \x01(\bR\x13includeDataEvidence\x122\n" +
+	"\x15include_time_counters\x181 \x01(\bR\x13includeTimeCounters\"\xfc\x03\n" +
 	"\x06Faults\x12)\n" +
 	"\x10drop_probability\x18\x01 \x01(\x01R\x0fdropProbability\x123\n" +
 	"\x15duplicate_probability\x18\x02 \x01(\x01R\x14duplicateProbability\x12/\n" +
@@ -2528,7 +2600,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eProfileOptions\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\xc7\x0e\n" +
+	"durationMs\"\xa4\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2579,8 +2651,16 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18) \x01(\v2\x1b.jubilee.admin.v1.KeyStatusR\x03key\x12:\n" +
 	"\aversion\x18\x82\x01 \x01(\v2\x1f.jubilee.admin.v1.VersionStatusR\aversion\x12C\n" +
 	"\vcredentials\x18\xa0\x01 \x03(\v2 .jubilee.admin.v1.CredentialLoadR\vcredentials\x12A\n" +
-	"\rread_hot_keys\x18\xa1\x01 \x03(\v2\x1c.jubilee.admin.v1.ReadHotKeyR\vreadHotKeysB\x1a\n" +
-	"\x18_saved_placement_version\"Q\n" +
+	"\rread_hot_keys\x18\xa1\x01 \x03(\v2\x1c.jubilee.admin.v1.ReadHotKeyR\vreadHotKeys\x12I\n" +
+	"\rtime_counters\x18\x95\x01 \x01(\v2\x1e.jubilee.admin.v1.TimeCountersH\x01R\ftimeCounters\x88\x01\x01B\x1a\n" +
+	"\x18_saved_placement_versionB\x10\n" +
+	"\x0e_time_counters\"\xa3\x01\n" +
+	"\fTimeCounters\x12\x14\n" +
+	"\x05cores\x18\x01 \x03(\rR\x05cores\x12B\n" +
+	"\x06values\x18\x02 \x03(\v2*.jubilee.admin.v1.TimeCounters.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"Q\n" +
 	"\fDataEvidence\x12\x16\n" +
 	"\x06traces\x18\x01 \x03(\tR\x06traces\x12)\n" +
 	"\x10committed_shards\x18\x02 \x03(\rR\x0fcommittedShards\"a\n" +
@@ -2719,7 +2799,7 @@ func file_jubilee_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_jubilee_admin_v1_admin_proto_rawDescData
 }
 
-var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_jubilee_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*Request)(nil),             // 0: jubilee.admin.v1.Request
 	(*Reply)(nil),               // 1: jubilee.admin.v1.Reply
@@ -2732,24 +2812,26 @@ var file_jubilee_admin_v1_admin_proto_goTypes = []any{
 	(*PurgeOptions)(nil),        // 8: jubilee.admin.v1.PurgeOptions
 	(*ProfileOptions)(nil),      // 9: jubilee.admin.v1.ProfileOptions
 	(*NodeStatus)(nil),          // 10: jubilee.admin.v1.NodeStatus
-	(*DataEvidence)(nil),        // 11: jubilee.admin.v1.DataEvidence
-	(*VersionState)(nil),        // 12: jubilee.admin.v1.VersionState
-	(*VersionStatus)(nil),       // 13: jubilee.admin.v1.VersionStatus
-	(*CertificateStatus)(nil),   // 14: jubilee.admin.v1.CertificateStatus
-	(*KeyStatus)(nil),           // 15: jubilee.admin.v1.KeyStatus
-	(*KeyBlocker)(nil),          // 16: jubilee.admin.v1.KeyBlocker
-	(*ControllerStatus)(nil),    // 17: jubilee.admin.v1.ControllerStatus
-	(*ReplicaStatus)(nil),       // 18: jubilee.admin.v1.ReplicaStatus
-	(*AgentStatus)(nil),         // 19: jubilee.admin.v1.AgentStatus
-	(*ItemUsage)(nil),           // 20: jubilee.admin.v1.ItemUsage
-	(*CredentialLoad)(nil),      // 21: jubilee.admin.v1.CredentialLoad
-	(*RequestCounts)(nil),       // 22: jubilee.admin.v1.RequestCounts
-	(*ReadHotKey)(nil),          // 23: jubilee.admin.v1.ReadHotKey
-	(*HotKey)(nil),              // 24: jubilee.admin.v1.HotKey
-	nil,                         // 25: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
-	nil,                         // 26: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	nil,                         // 27: jubilee.admin.v1.AgentStatus.PathCountsEntry
-	(*topologypb.Change)(nil),   // 28: jubilee.topology.v1.Change
+	(*TimeCounters)(nil),        // 11: jubilee.admin.v1.TimeCounters
+	(*DataEvidence)(nil),        // 12: jubilee.admin.v1.DataEvidence
+	(*VersionState)(nil),        // 13: jubilee.admin.v1.VersionState
+	(*VersionStatus)(nil),       // 14: jubilee.admin.v1.VersionStatus
+	(*CertificateStatus)(nil),   // 15: jubilee.admin.v1.CertificateStatus
+	(*KeyStatus)(nil),           // 16: jubilee.admin.v1.KeyStatus
+	(*KeyBlocker)(nil),          // 17: jubilee.admin.v1.KeyBlocker
+	(*ControllerStatus)(nil),    // 18: jubilee.admin.v1.ControllerStatus
+	(*ReplicaStatus)(nil),       // 19: jubilee.admin.v1.ReplicaStatus
+	(*AgentStatus)(nil),         // 20: jubilee.admin.v1.AgentStatus
+	(*ItemUsage)(nil),           // 21: jubilee.admin.v1.ItemUsage
+	(*CredentialLoad)(nil),      // 22: jubilee.admin.v1.CredentialLoad
+	(*RequestCounts)(nil),       // 23: jubilee.admin.v1.RequestCounts
+	(*ReadHotKey)(nil),          // 24: jubilee.admin.v1.ReadHotKey
+	(*HotKey)(nil),              // 25: jubilee.admin.v1.HotKey
+	nil,                         // 26: jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	nil,                         // 27: jubilee.admin.v1.TimeCounters.ValuesEntry
+	nil,                         // 28: jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	nil,                         // 29: jubilee.admin.v1.AgentStatus.PathCountsEntry
+	(*topologypb.Change)(nil),   // 30: jubilee.topology.v1.Change
 }
 var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: jubilee.admin.v1.Request.get_status:type_name -> jubilee.admin.v1.StatusOptions
@@ -2757,34 +2839,36 @@ var file_jubilee_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: jubilee.admin.v1.Request.get_profile:type_name -> jubilee.admin.v1.ProfileOptions
 	8,  // 3: jubilee.admin.v1.Request.purge:type_name -> jubilee.admin.v1.PurgeOptions
 	4,  // 4: jubilee.admin.v1.Request.accept_store_loss:type_name -> jubilee.admin.v1.StoreLossAcceptance
-	28, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
+	30, // 5: jubilee.admin.v1.Request.change_membership:type_name -> jubilee.topology.v1.Change
 	2,  // 6: jubilee.admin.v1.Request.bootstrap:type_name -> jubilee.admin.v1.BootstrapOptions
 	3,  // 7: jubilee.admin.v1.Request.force_configuration:type_name -> jubilee.admin.v1.ForcedConfiguration
-	12, // 8: jubilee.admin.v1.Request.raise_version_state:type_name -> jubilee.admin.v1.VersionState
+	13, // 8: jubilee.admin.v1.Request.raise_version_state:type_name -> jubilee.admin.v1.VersionState
 	10, // 9: jubilee.admin.v1.Reply.status:type_name -> jubilee.admin.v1.NodeStatus
-	25, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
+	26, // 10: jubilee.admin.v1.BootstrapOptions.expected_generations:type_name -> jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntry
 	5,  // 11: jubilee.admin.v1.NodeStatus.store_halt:type_name -> jubilee.admin.v1.StoreHalt
-	11, // 12: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
-	18, // 13: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
-	17, // 14: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
-	14, // 15: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
-	15, // 16: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
-	13, // 17: jubilee.admin.v1.NodeStatus.version:type_name -> jubilee.admin.v1.VersionStatus
-	21, // 18: jubilee.admin.v1.NodeStatus.credentials:type_name -> jubilee.admin.v1.CredentialLoad
-	23, // 19: jubilee.admin.v1.NodeStatus.read_hot_keys:type_name -> jubilee.admin.v1.ReadHotKey
-	26, // 20: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
-	16, // 21: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
-	19, // 22: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
-	24, // 23: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
-	20, // 24: jubilee.admin.v1.AgentStatus.largest_item:type_name -> jubilee.admin.v1.ItemUsage
-	27, // 25: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
-	22, // 26: jubilee.admin.v1.CredentialLoad.total:type_name -> jubilee.admin.v1.RequestCounts
-	22, // 27: jubilee.admin.v1.CredentialLoad.per_second:type_name -> jubilee.admin.v1.RequestCounts
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 12: jubilee.admin.v1.NodeStatus.data_evidence:type_name -> jubilee.admin.v1.DataEvidence
+	19, // 13: jubilee.admin.v1.NodeStatus.replicas:type_name -> jubilee.admin.v1.ReplicaStatus
+	18, // 14: jubilee.admin.v1.NodeStatus.controller:type_name -> jubilee.admin.v1.ControllerStatus
+	15, // 15: jubilee.admin.v1.NodeStatus.certificates:type_name -> jubilee.admin.v1.CertificateStatus
+	16, // 16: jubilee.admin.v1.NodeStatus.key:type_name -> jubilee.admin.v1.KeyStatus
+	14, // 17: jubilee.admin.v1.NodeStatus.version:type_name -> jubilee.admin.v1.VersionStatus
+	22, // 18: jubilee.admin.v1.NodeStatus.credentials:type_name -> jubilee.admin.v1.CredentialLoad
+	24, // 19: jubilee.admin.v1.NodeStatus.read_hot_keys:type_name -> jubilee.admin.v1.ReadHotKey
+	11, // 20: jubilee.admin.v1.NodeStatus.time_counters:type_name -> jubilee.admin.v1.TimeCounters
+	27, // 21: jubilee.admin.v1.TimeCounters.values:type_name -> jubilee.admin.v1.TimeCounters.ValuesEntry
+	28, // 22: jubilee.admin.v1.CertificateStatus.outdated_peers:type_name -> jubilee.admin.v1.CertificateStatus.OutdatedPeersEntry
+	17, // 23: jubilee.admin.v1.KeyStatus.blockers:type_name -> jubilee.admin.v1.KeyBlocker
+	20, // 24: jubilee.admin.v1.ReplicaStatus.agent:type_name -> jubilee.admin.v1.AgentStatus
+	25, // 25: jubilee.admin.v1.AgentStatus.hot_keys:type_name -> jubilee.admin.v1.HotKey
+	21, // 26: jubilee.admin.v1.AgentStatus.largest_item:type_name -> jubilee.admin.v1.ItemUsage
+	29, // 27: jubilee.admin.v1.AgentStatus.path_counts:type_name -> jubilee.admin.v1.AgentStatus.PathCountsEntry
+	23, // 28: jubilee.admin.v1.CredentialLoad.total:type_name -> jubilee.admin.v1.RequestCounts
+	23, // 29: jubilee.admin.v1.CredentialLoad.per_second:type_name -> jubilee.admin.v1.RequestCounts
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_admin_v1_admin_proto_init() }
@@ -2804,14 +2888,14 @@ func file_jubilee_admin_v1_admin_proto_init() {
 		(*Request_RaiseVersionState)(nil),
 	}
 	file_jubilee_admin_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
-	file_jubilee_admin_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
+	file_jubilee_admin_v1_admin_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_admin_v1_admin_proto_rawDesc), len(file_jubilee_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

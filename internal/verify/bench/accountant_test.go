@@ -1,0 +1,113 @@
+package bench_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/cluster/admin/adminpb"
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/internal/tools/localcluster"
+	"jubilee.example/jubilee/internal/verify/accounting"
+	"jubilee.example/jubilee/internal/verify/bench"
+	"jubilee.example/jubilee/internal/verify/testbinary"
+	"jubilee.example/jubilee/internal/verify/testtier"
+)
+
+func TestCPUTimeOfNodesThatAnswerLateIsCounted(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster := startCluster(t)
+	options := newShortOptions(t, "boards")
+	options.ConfigPath, options.Duration = cluster.ConfigPath, 8*time.Second
+	options.OnTimedRunStart = func() {
+		for _, node := range cluster.StorageNodes {
+			assert.NoError(t, node.Pause())
+			time.AfterFunc(3*time.Second, func() { assert.NoError(t, node.Resume()) })
+		}
+	}
+	result, err := bench.Run(t.Context(), options)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"coordinator-1"}, result.CPU.NotCounted)
+	assert.Positive(t, result.CPU.StorageNodes)
+	assert.Positive(t, result.TransactionsPerCoreSecond)
+}
+
+func TestDeadNodeLeavesNoRatePerCore(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster := startCluster(t)
+	options := newShortOptions(t, "boards")
+	options.ConfigPath, options.Duration = cluster.ConfigPath, 5*time.Second
+	options.OnTimedRunStart = func() { assert.NoError(t, cluster.StorageNodes[0].Kill()) }
+	result, err := bench.Run(t.Context(), options)
+	require.NoError(t, err)
+	assert.Contains(t, result.CPU.NotCounted, "storage-1")
+	assert.Zero(t, result.TransactionsPerCoreSecond)
+	assert.Contains(t, result.String(), "unknown transactions/s per core")
+}
+
+func TestTimeAccountingFindsADelayedNode(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{BinaryPath: testbinary.GetPath(t), ShardCount: 6, EnableFaultHooks: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, cluster.Close()) })
+	config, err := topology.Load(cluster.ConfigPath)
+	require.NoError(t, err)
+	administrator, err := admin.NewClient(config)
+	require.NoError(t, err)
+	defer administrator.Close()
+	options := newShortOptions(t, "boards")
+	options.ConfigPath, options.Rate, options.Duration = cluster.ConfigPath, 300, 5*time.Second
+	options.TimeAccountingPath, options.NullSystem = filepath.Join(t.TempDir(), "accounting"), "commits=1/2/3"
+	options.OnTimedRunStart = func() {
+		assert.NoError(t, administrator.SetFaults(t.Context(), 2, &adminpb.Faults{DelayProbability: 1, MaxDelayMs: 500}))
+	}
+	result, err := bench.Run(t.Context(), options)
+	require.NoError(t, err)
+	markdown, err := os.ReadFile(options.TimeAccountingPath + ".md")
+	require.NoError(t, err)
+	assert.Contains(t, result.String()+"\n", string(markdown))
+	assert.Contains(t, string(markdown), "Null system on the same machines: commits=1/2/3")
+	assert.Regexp(t, `\| storage-2 \|.*\*\*(fault|slower machine)\*\*`, string(markdown))
+	for _, group := range result.TimeAccounting.Phases[0].Calls {
+		assert.GreaterOrEqual(t, group.PartsMs["Unattributed"], 0.0, "the parts of %s overlap", group.Name)
+	}
+}
+
+func TestTimeAccountingMergesProcesses(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster, path := startCluster(t), filepath.Join(t.TempDir(), "accounting")
+	newProcessGroup(t, cluster.ConfigPath).runAll(0, nil, "bench", "--phase=name=a,rate=300,duration=3s", "--time-accounting", path)
+	content, err := os.ReadFile(path + ".json")
+	require.NoError(t, err)
+	var report accounting.Report
+	require.NoError(t, json.Unmarshal(content, &report))
+	assert.Contains(t, report.Status, "no violation")
+	finishedCounts := map[string]int{}
+	for _, step := range report.Steps {
+		finishedCounts[step.Name] = step.FinishedCount
+	}
+	assert.Equal(t, map[string]int{
+		"start": 3, "preload": 3, "warm-up of phase a": 3, "load of phase a": 3, "drain of phase a": 3, "settlement": 3, "read-back": 3,
+		"check, which all processes end together": 1,
+	}, finishedCounts)
+	require.Len(t, report.Phases, 1)
+	phase := report.Phases[0]
+	assert.NotEmpty(t, phase.Calls)
+	assert.Positive(t, phase.Limit.RoundTripMs)
+	assert.Positive(t, phase.Limit.SyncMs)
+	require.Len(t, phase.Nodes, len(cluster.StorageNodes))
+	require.Len(t, phase.Clients, processCount)
+	for _, machine := range append(phase.Nodes, phase.Clients...) {
+		assert.Positive(t, machine.Coverage, machine.Name)
+	}
+}
