@@ -82,6 +82,8 @@ type incarnation struct {
 	balancer    loadBalancer
 	readProber  readProber
 	syncTimer   syncTimer
+	// stalledDuration is the result of Node.GetStalledDuration.
+	stalledDuration atomic.Int64
 	// admissionInterval is that of the event loop.
 	admissionInterval time.Duration
 	// largeWriteEndTick is the tick by which a slow but healthy disk has written the large entries so far.

@@ -5,6 +5,9 @@ import "time"
 // maxIdleOperationRate is the rate, per second, below which a node counts as idle.
 const maxIdleOperationRate = 200
 
+// minStallDuration is the least delay of a tick that GetStalledDuration counts.
+const minStallDuration = 500 * time.Millisecond
+
 // tickSchedule is the next expiry of the Raft clock.
 type tickSchedule struct {
 	dueTime time.Time
@@ -15,6 +18,9 @@ type tickSchedule struct {
 // handleDueTicks takes the ticks that are due. Waking the process is most of an idle node's cost, so
 // such a node takes the ticks of one heartbeat interval together.
 func (inc *incarnation) handleDueTicks() {
+	if delay := time.Since(inc.ticks.dueTime); delay >= minStallDuration && inc.tickCount > 0 {
+		inc.stalledDuration.Add(int64(delay))
+	}
 	for range inc.ticks.tickCount {
 		inc.handleTick()
 		inc.refillCatchUpLimiters()
@@ -24,6 +30,14 @@ func (inc *incarnation) handleDueTicks() {
 	} else {
 		inc.scheduleTicks(1)
 	}
+}
+
+// GetStalledDuration returns the sum of the long delays of ticks since the disk was opened, as by pauses of the process.
+func (n *Node) GetStalledDuration() time.Duration {
+	if current := n.current.Load(); current != nil {
+		return time.Duration(current.stalledDuration.Load())
+	}
+	return 0
 }
 
 func (inc *incarnation) scheduleTicks(tickCount int) {

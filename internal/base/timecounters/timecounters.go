@@ -31,6 +31,8 @@ const (
 	LoopBusy, LoopWait, LoopTasks = "loop_busy_seconds", "loop_wait_seconds", "loop_tasks"
 	SyncTime, Syncs               = "sync_seconds", "syncs"
 	ForwardedRequests             = "forwarded_requests"
+	// Stalled is the sum of the delays of 500 ms or more of the node's timer.
+	Stalled = "stalled_seconds"
 	// ShortestSync is no counter, but the least duration of any sync.
 	ShortestSync = "shortest_sync_seconds"
 )

@@ -35,7 +35,7 @@ func (n *Node) readTimeCounters() *adminpb.TimeCounters {
 	if n.config.External.Store == nil {
 		count, totalDuration, shortestDuration := n.store.Load().GetSyncStatistics()
 		values[timecounters.Syncs], values[timecounters.SyncTime] = float64(count), totalDuration.Seconds()
-		values[timecounters.ShortestSync] = shortestDuration.Seconds()
+		values[timecounters.ShortestSync], values[timecounters.Stalled] = shortestDuration.Seconds(), n.store.Load().GetStalledDuration().Seconds()
 	}
 	return &adminpb.TimeCounters{Cores: sample.Cores, Values: values}
 }

@@ -94,7 +94,7 @@ func newNode(id uint32, changes map[string]float64) *Machine {
 	values := map[string]float64{
 		timecounters.Elapsed: 10, timecounters.User: 6, timecounters.GC: 1, timecounters.System: 2, timecounters.CoreBusy: 12, timecounters.CoreInterrupts: 1,
 		timecounters.CoreSteal: 2, timecounters.CoreIOWait: 1, timecounters.CoreIdle: 4.8, timecounters.Syncs: 1000, timecounters.SyncTime: 1,
-		Requests: 50_000, Frames: 100_000,
+		Requests: 50_000, Frames: 100_000, timecounters.Stalled: 0,
 	}
 	maps.Copy(values, changes)
 	node := NewMachine(fmt.Sprint("storage-", id), fmt.Sprint("host-", id))
@@ -161,6 +161,7 @@ func TestFindingsAmong1400Machines(t *testing.T) {
 	var nodes, clients []*Machine
 	changes := map[uint32]map[string]float64{
 		1: {timecounters.CoreSteal: 10}, 2: {timecounters.SyncTime: 9}, 3: {timecounters.User: 14},
+		7: {timecounters.Stalled: 4},
 		4: {Requests: 120_000}, 5: {Frames: 10_000}, // An idle node pays more for a frame, but is not slower.
 	}
 	for id := uint32(1); id <= 400; id++ {
@@ -175,6 +176,8 @@ func TestFindingsAmong1400Machines(t *testing.T) {
 			switch span.LastNodeID {
 			case 7: // It was silent, and its successor answered.
 				span.LastNodeID, span.LastSentAt, span.AnsweredAt, span.EndedAt = 9, 980*ms, time.Second, time.Second
+			case 10:
+				span.LastSentAt, span.AnsweredAt, span.EndedAt = 80*ms, 100*ms, 100*ms
 			case 8:
 				span.HasWaited, span.ServiceTime, span.AnsweredAt, span.EndedAt = true, 90*ms, 100*ms, 100*ms
 			}
@@ -184,7 +187,7 @@ func TestFindingsAmong1400Machines(t *testing.T) {
 	}
 	clients[1] = &Machine{Name: "process-1"}
 	phase := AnalyzePhase(Load{Seconds: 10}, nodes, clients)
-	expected := map[int]string{1: CauseSlowerMachine, 2: CauseSlowerMachine, 3: CauseSlowerMachine, 4: CauseMoreWork, 6: CauseFault, 7: CauseFault, 8: CauseWaiting}
+	expected := map[int]string{1: CauseSlowerMachine, 2: CauseSlowerMachine, 3: CauseSlowerMachine, 4: CauseMoreWork, 6: CauseFault, 7: CauseFault, 8: CauseWaiting, 10: CauseRemoteFault}
 	for index, node := range phase.Nodes {
 		assert.Equal(t, expected[index+1], strings.Join(listCauses(node), ", "), node.Name)
 	}

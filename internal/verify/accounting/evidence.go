@@ -12,7 +12,9 @@ const (
 	CauseSlowerMachine = "slower machine"
 	CauseMoreWork      = "more work"
 	CauseFault         = "fault"
-	CauseWaiting       = "waiting for others"
+	// CauseRemoteFault replaces CauseFault for a machine that shows only its effects, as do the peers of a paused node.
+	CauseRemoteFault = "fault of a peer or a link"
+	CauseWaiting     = "waiting for others"
 )
 
 // minSampleCount is the number of sampled rounds or calls below which a machine has no mean of them.
@@ -37,6 +39,7 @@ const (
 	metricHottestWrites = "Writes/s of the hottest key"
 	metricHottestReads  = "Reads/s of the hottest key"
 	metricRestarts      = "Restarts"
+	metricStalled       = "Stalls of 500 ms or more, s in all"
 	metricFailedPolls   = "Unanswered polls"
 	metricSlowestPoll   = "Slowest answer to a poll, ms"
 	metricLeaderships   = "Leaderships ended by an election or a handover"
@@ -71,10 +74,11 @@ var metricCriteria = []criterion{
 	{metricHottestWrites, CauseMoreWork, 3, 50, ""},
 	{metricHottestReads, CauseMoreWork, 3, 50, ""},
 	{metricRestarts, CauseFault, 1, 1, ""},
+	{metricStalled, CauseFault, 3, 0.5, ""},
 	{metricFailedPolls, CauseFault, 2, 1, ""},
 	{metricSlowestPoll, CauseFault, 3, 1000, ""},
-	{metricLeaderships, CauseFault, 3, 3, ""},
-	{metricRetransmitted, CauseFault, 3, 1, ""},
+	{metricLeaderships, CauseRemoteFault, 3, 3, ""},
+	{metricRetransmitted, CauseRemoteFault, 3, 1, ""},
 	{name: metricDropped},
 }
 
@@ -83,7 +87,7 @@ var shareCriteria = []criterion{{shareSteal, CauseSlowerMachine, 2, 10, ""}, {sh
 var partCriteria = []criterion{
 	{partNames[partGenerator], CauseSlowerMachine, 2, 2, ""},
 	{partNames[partAdmission], CauseWaiting, 2, 2, ""},
-	{partNames[partRetransmission], CauseFault, 3, 2, ""},
+	{partNames[partRetransmission], CauseRemoteFault, 3, 2, ""},
 	{partNames[partTransit], CauseSlowerMachine, 2, 2, ""},
 	{partNames[partWaiting], CauseWaiting, 2, 2, ""},
 	{partNames[partStore], CauseWaiting, 2, 2, ""},
@@ -161,6 +165,9 @@ func computeMetrics(m *Machine) map[string]float64 {
 	addRatio(metricLoopWait, 1000*deltas[timecounters.LoopWait], deltas[timecounters.LoopTasks])
 	addRatio(metricSyncShare, 100*deltas[timecounters.SyncTime], elapsed)
 	addRatio(metricSyncTime, 1000*deltas[timecounters.SyncTime], deltas[timecounters.Syncs])
+	if stalled, isMeasured := deltas[timecounters.Stalled]; isMeasured {
+		metrics[metricStalled] = stalled
+	}
 	if m.RoundTrip > 0 {
 		metrics[metricRoundTrip] = convertToMilliseconds(m.RoundTrip)
 	}
@@ -186,6 +193,14 @@ func collectValues(machines []*MachineReport, selectValues valueSelector, name s
 	return values
 }
 
+// addFinding requires that the findings with CauseFault come first.
+func (m *MachineReport) addFinding(cause, evidence string) {
+	if cause == CauseRemoteFault && slices.ContainsFunc(m.Findings, func(finding Finding) bool { return finding.Cause == CauseFault }) {
+		cause = CauseFault
+	}
+	m.Findings = append(m.Findings, Finding{cause, evidence})
+}
+
 // addFindings compares each of machines with their median.
 func addFindings(machines []*MachineReport) {
 	applyCriteria := func(criteria []criterion, selectValues valueSelector, unit string) {
@@ -196,7 +211,7 @@ func addFindings(machines []*MachineReport) {
 				value := selectValues(machine)[c.name]
 				if c.cause != "" && value > 0 && value >= c.minRatio*median && value-median >= c.minExcess && machine.Metrics[c.divisorName] >= minDivisor {
 					evidence := fmt.Sprintf("%s%s %s (median %s)", c.name, unit, formatNumber(value), formatNumber(median))
-					machine.Findings = append(machine.Findings, Finding{c.cause, evidence})
+					machine.addFinding(c.cause, evidence)
 				}
 			}
 		}

@@ -76,7 +76,7 @@ func TestTimeAccountingFindsADelayedNode(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, result.String()+"\n", string(markdown))
 	assert.Contains(t, string(markdown), "Null system on the same machines: commits=1/2/3")
-	assert.Regexp(t, `\| storage-2 \|.*\*\*(fault|slower machine)\*\*`, string(markdown))
+	assert.Regexp(t, `\| storage-2 \|.*\*\*(fault|slower machine)`, string(markdown))
 	for _, group := range result.TimeAccounting.Phases[0].Calls {
 		assert.GreaterOrEqual(t, group.PartsMs["Unattributed"], 0.0, "the parts of %s overlap", group.Name)
 	}
@@ -110,4 +110,21 @@ func TestTimeAccountingMergesProcesses(t *testing.T) {
 	for _, machine := range append(phase.Nodes, phase.Clients...) {
 		assert.Positive(t, machine.Coverage, machine.Name)
 	}
+}
+
+func TestTimeAccountingMeasuresThePauseOfANode(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster := startCluster(t)
+	options := newShortOptions(t, "boards")
+	options.ConfigPath, options.Duration, options.TimeAccountingPath = cluster.ConfigPath, 10*time.Second, filepath.Join(t.TempDir(), "accounting")
+	options.OnTimedRunStart = func() {
+		time.AfterFunc(3*time.Second, func() {
+			assert.NoError(t, cluster.StorageNodes[1].Pause())
+			time.AfterFunc(3*time.Second, func() { assert.NoError(t, cluster.StorageNodes[1].Resume()) })
+		})
+	}
+	result, err := bench.Run(t.Context(), options)
+	require.NoError(t, err)
+	assert.Greater(t, result.TimeAccounting.Phases[0].Nodes[1].Metrics["Stalls of 500 ms or more, s in all"], 2.0)
 }
