@@ -119,8 +119,9 @@ run_bench() {
   "$binary" bench "${flags[@]}" "${@:3}" >"$output_directory/$name.log" 2>&1 || exit_code=$?
   if is_first_load_host; then
     stop_process monitor TERM
-    gzip -c "$state_directory/$name.metrics" >"$output_directory/$name.metrics.gz"
-    cp "$history_directory/results.jsonl" "$output_directory/$name.jsonl"
+    # A run that failed at once has neither file, and other steps wait for its exit code.
+    [ ! -f "$state_directory/$name.metrics" ] || gzip -c "$state_directory/$name.metrics" >"$output_directory/$name.metrics.gz"
+    [ ! -f "$history_directory/results.jsonl" ] || cp "$history_directory/results.jsonl" "$output_directory/$name.jsonl"
     ((exit_code == 0)) || tail -n 3 "$output_directory/$name.log"
   fi
   echo "$exit_code" >"$output_directory/$name.exit-code"

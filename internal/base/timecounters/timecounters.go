@@ -18,19 +18,28 @@ const (
 	// Elapsed is the monotonic time since the start of the process.
 	Elapsed = "elapsed_seconds"
 	// User and System are the CPU times of the process. GC is the Go runtime's estimate of a part of User.
-	User, System, GC = "user_seconds", "system_seconds", "gc_seconds"
+	User   = "user_seconds"
+	System = "system_seconds"
+	GC     = "gc_seconds"
 	// Runnable is the time that the threads of the process have waited for a core.
 	Runnable = "runnable_seconds"
 	// These are sums over Sample.Cores, for all processes. CoreBusy includes CoreInterrupts.
-	CoreBusy, CoreInterrupts        = "core_busy_seconds", "core_interrupt_seconds"
-	CoreSteal, CoreIOWait, CoreIdle = "core_steal_seconds", "core_iowait_seconds", "core_idle_seconds"
+	CoreBusy       = "core_busy_seconds"
+	CoreInterrupts = "core_interrupt_seconds"
+	CoreSteal      = "core_steal_seconds"
+	CoreIOWait     = "core_iowait_seconds"
+	CoreIdle       = "core_idle_seconds"
 	// These count the TCP segments of the network namespace.
-	SentSegments, RetransmittedSegments = "sent_segments", "retransmitted_segments"
+	SentSegments          = "sent_segments"
+	RetransmittedSegments = "retransmitted_segments"
 
 	// A storage node adds the rest. LoopWait is the time from the scheduling of its LoopTasks to their start.
-	LoopBusy, LoopWait, LoopTasks = "loop_busy_seconds", "loop_wait_seconds", "loop_tasks"
-	SyncTime, Syncs               = "sync_seconds", "syncs"
-	ForwardedRequests             = "forwarded_requests"
+	LoopBusy          = "loop_busy_seconds"
+	LoopWait          = "loop_wait_seconds"
+	LoopTasks         = "loop_tasks"
+	SyncTime          = "sync_seconds"
+	Syncs             = "syncs"
+	ForwardedRequests = "forwarded_requests"
 	// Stalled is the sum of the delays of 500 ms or more of the node's timer.
 	Stalled = "stalled_seconds"
 	// ShortestSync is no counter, but the least duration of any sync.

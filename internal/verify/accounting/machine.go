@@ -9,13 +9,17 @@ import (
 
 // The counters that a benchmark adds to a timecounters.Sample. Requests counts the calls of a client.
 const (
-	Requests, Frames, DroppedFrames = "requests", "frames", "dropped_frames"
+	Requests      = "requests"
+	Frames        = "frames"
+	DroppedFrames = "dropped_frames"
 )
 
 // The names in Machine.Gauges.
 const (
-	Leaders, PendingRequests          = "leaders", "pending_requests"
-	HottestKeyWrites, HottestKeyReads = "hottest_key_writes_per_second", "hottest_key_reads_per_second"
+	Leaders          = "leaders"
+	PendingRequests  = "pending_requests"
+	HottestKeyWrites = "hottest_key_writes_per_second"
+	HottestKeyReads  = "hottest_key_reads_per_second"
 )
 
 // Machine collects the measurements of one process, and of the cores that it may use, in one timed run. Fields are exported for encoding/gob.
