@@ -27,3 +27,18 @@ Two further faults have their own files: [late Prepares](bug-retraction-overtake
 - Under an overload in which most calls are refused, the oldest one is often about to give up, and priority is seldom used.
 - Every credential may send Status, so one without write access can reserve capacity.
 - Clients before 0.5.1 do not reserve. They can fill half of the queue's memory, and newer clients then get only the grants by priority.
+
+## The rate of 1,024 callers
+
+The target is 80% of the rate of four callers. Three nodes and all callers shared three cores of a busy host, on tmpfs. Each figure is one run of 15 s, in commits per second.
+
+| Timeout of a call | 4 callers | c06a2b86 | With the fixes above | Also with `retry_delay_ms` |
+|---|---|---|---|---|
+| 10 s, the default | 9.3 | 4.7 | 4.4; 4.2 | 4.8 |
+| 60 s, so that no call is refused | 8.3 | | 5.9 | 6.7 |
+
+With the default timeout the callers take 1.2 of the three cores. Three quarters of that go to copying and hashing the values of the 120 calls per second that are refused, which no admission can prevent.
+Computing the digest only after the grant would stall the client's event loop for each large commit, so it was not built.
+
+The waiting calls also cost the nodes their time. A refusal now requests a delay that grows with the rate of refusals, except for the oldest transaction (`TestManyRefusalsDelayAllButTheOldestTransaction`).
+Asking only the node that has refused would save more messages, but the other nodes would then forget the oldest transaction.

@@ -4430,6 +4430,8 @@ type Failure struct {
 	LacksCapacity bool `protobuf:"varint,40,opt,name=lacks_capacity,json=lacksCapacity,proto3" json:"lacks_capacity,omitempty"`
 	// With lacks_capacity: as in StatusReply.
 	BulkLatencyMs uint32 `protobuf:"varint,41,opt,name=bulk_latency_ms,json=bulkLatencyMs,proto3" json:"bulk_latency_ms,omitempty"`
+	// With lacks_capacity: how long the writer should wait before it asks again. It grows with the rate of refusals.
+	RetryDelayMs  uint32 `protobuf:"varint,42,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4551,6 +4553,13 @@ func (x *Failure) GetLacksCapacity() bool {
 func (x *Failure) GetBulkLatencyMs() uint32 {
 	if x != nil {
 		return x.BulkLatencyMs
+	}
+	return 0
+}
+
+func (x *Failure) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
 	}
 	return 0
 }
@@ -4949,7 +4958,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
 	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
-	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\x91\x06\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xb7\x06\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -4966,7 +4975,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0eretry_after_us\x18\r \x01(\rR\fretryAfterUs\x125\n" +
 	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\x12%\n" +
 	"\x0elacks_capacity\x18( \x01(\bR\rlacksCapacity\x12&\n" +
-	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\"\x98\x02\n" +
+	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\x12$\n" +
+	"\x0eretry_delay_ms\x18* \x01(\rR\fretryDelayMs\"\x98\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +

@@ -4209,6 +4209,13 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.BulkLatencyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulkLatencyMs))
 		i--
@@ -6086,6 +6093,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.BulkLatencyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulkLatencyMs))
+	}
+	if m.RetryDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14946,6 +14956,25 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BulkLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

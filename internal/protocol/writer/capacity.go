@@ -14,7 +14,7 @@ import (
 const (
 	// capacityShortageDuration is how long commits reserve capacity after the latest refusal.
 	capacityShortageDuration = 10 * time.Second
-	// The delay between two rounds of reservations doubles between these bounds.
+	// The delay between two rounds of reservations doubles between these bounds, unless a node requests more.
 	minCapacityDelay, maxCapacityDelay = 10 * time.Millisecond, 500 * time.Millisecond
 )
 
@@ -23,6 +23,8 @@ type capacityWait struct {
 	// refusal is the latest one, and refusalCount their number.
 	refusal      error
 	refusalCount int
+	// retryDelay is the one that the latest refusal has requested.
+	retryDelay time.Duration
 	// mayHoldCapacity means that a node may have a reservation that no Prepare has followed. isGranted means that all have one.
 	mayHoldCapacity, isGranted bool
 	// isAttemptGranted means that the current attempt has started with those reservations.
@@ -94,7 +96,7 @@ func (c *Commit) handleCapacityRefusal(r *request, failure *message.Failure) err
 		c.capacity = &capacityWait{}
 	}
 	c.recordShortage(failure.BulkLatencyMs)
-	c.capacity.refusal = r.convertRefusal(failure)
+	c.capacity.refusal, c.capacity.retryDelay = r.convertRefusal(failure), time.Duration(failure.RetryDelayMs)*time.Millisecond
 	return c.capacity.refusal
 }
 
@@ -139,9 +141,9 @@ func (c *Commit) continueReservation() {
 func (c *Commit) waitForCapacity() {
 	w := c.writer
 	delay := doubleDuration(minCapacityDelay, c.capacity.refusalCount, maxCapacityDelay)
-	wakeAt := w.now + delay/2 + w.drawDuration(delay/2)
 	maxWait, attemptDuration := bulk.GetQueueTimeout(c.call.Deadline-c.startedAt), 2*time.Duration(c.capacity.bulkLatencyMs)*time.Millisecond
-	if wakeAt > max(min(c.startedAt+maxWait, c.call.Deadline-attemptDuration), c.call.Deadline-maxWait) {
+	lastRoundAt := max(min(c.startedAt+maxWait, c.call.Deadline-attemptDuration), c.call.Deadline-maxWait)
+	if w.now+delay/2 > lastRoundAt {
 		c.finishRefused(c.failure)
 		return
 	}
@@ -149,7 +151,8 @@ func (c *Commit) waitForCapacity() {
 	c.capacity.refusalCount++
 	c.failure = nil // A cancellation reports its own cause.
 	c.enterPhase(phaseBackingOff)
-	c.sleepUntil(wakeAt)
+	delay = max(delay, c.capacity.retryDelay)
+	c.sleepUntil(min(w.now+delay/2+w.drawDuration(delay/2), lastRoundAt))
 }
 
 // releaseCapacity ends the reservations that no Prepare will follow. They also expire.

@@ -168,3 +168,14 @@ func TestRefusalByTheBulkQueueDelaysNoSmallRequests(t *testing.T) {
 		require.Equal(t, !hasWaited, recorder.sample.IsRefused)
 	}
 }
+
+func TestCommitWaitsAsLongAsItsNodeRequestsUntilItsLastRound(t *testing.T) {
+	h := newHarness(t)
+	commit := h.startReservingCommit(newLargeCommit())
+	refusal := &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: true, RetryDelayMs: uint32(2 * testTimeout.Milliseconds())}
+	h.replyFailure(h.expectMessages("Probe 1", "Probe 2")[0], refusal)
+	h.waitForRetry()
+	require.Equal(t, testTimeout/4*3, h.now)
+	h.replyFailure(h.expectMessages("Probe 1", "Probe 2")[0], refusal)
+	require.ErrorIs(t, commit.Err, ErrOverloaded)
+}

@@ -1,7 +1,6 @@
 package agenthost
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,9 +56,8 @@ type bulkQueue struct {
 	// priorityID has last exceeded the capacity.
 	oldestID, priorityID     record.ID
 	oldestSince, oldestUntil time.Time
-	// recentBytes is the result of getRecentBytes at lastResultAt.
-	recentBytes  float64
-	lastResultAt time.Time
+	// recentBytes counts the Prepares that have succeeded, and recentRefusals the refusals.
+	recentBytes, recentRefusals decayingSum
 }
 
 type bulkRequest struct {
@@ -98,20 +96,13 @@ func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, siz
 	added := &bulkRequest{from: from, requestID: prepare.RequestId, message: prepare, sizeBytes: sizeBytes, arrivedAt: time.Now()}
 	index, _ := slices.BinarySearchFunc(q.waiting, added, compareBulkRequests)
 	if !q.acceptsPrepare(prepare, index < (len(q.waiting)+1)/2) {
-		return q.newCapacityRefusal(prepare), false
+		return q.newCapacityRefusal(prepare, added.getAttempt().ID, added.arrivedAt), false
 	}
 	q.isInUse.Store(true)
 	q.waiting = slices.Insert(q.waiting, index, added)
 	q.quota.AddBytes(int64(sizeBytes))
 	q.task.Schedule()
 	return nil, false
-}
-
-func (q *bulkQueue) newCapacityRefusal(request *message.Message) *message.Message {
-	detail := fmt.Sprintf("%d bytes of large writes are waiting on the node", q.quota.GetUsedBytes()+q.reservedBytes)
-	refusal := newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: true, BulkLatencyMs: q.latency.reportedMs.Load(), Detail: detail})
-	refusal.HasWaited = true // As in observeReply.
-	return refusal
 }
 
 // observeSmallRequest rarely writes, since all receivers call it.
@@ -203,7 +194,7 @@ func (q *bulkQueue) endRequest(from agent.Address, reply *message.Message) (wasS
 	}
 	r.isAnswered = reply.GetFailure().GetReason() != message.Failure_IN_PROGRESS
 	if q.latency.observeResult(r, reply, now); reply.GetFailure() == nil {
-		q.recentBytes, q.lastResultAt = q.getRecentBytes(now)+float64(r.sizeBytes), now
+		q.recentBytes.addValue(float64(r.sizeBytes), now)
 	}
 	q.task.Schedule()
 	return true

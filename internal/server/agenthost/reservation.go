@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	minGrantedBytes  = 2 * maxActiveBulkBytes
 	// priorityDelay exceeds the longest delay between two requests of a waiting writer.
 	priorityDelay = time.Second
+	// With retryDelayMsPerRefusal, 20 waiting writers ask about 50 times per second, and 1,000 about 400 times.
+	retryDelayMsPerRefusal = 20
 	// unreservedFactor multiplies that amount for the Prepares without a reservation, until shortageDuration after a refusal.
 	unreservedFactor, shortageDuration = 2, time.Second
 )
@@ -33,18 +36,32 @@ type reservation struct {
 	leaseEndsAt time.Time
 }
 
+// decayingSum estimates the sum of the values that were added within maxQueueDuration.
+type decayingSum struct {
+	value     float64
+	updatedAt time.Time
+}
+
+func (s *decayingSum) getValue(now time.Time) float64 {
+	return s.value * math.Exp(-float64(now.Sub(s.updatedAt))/float64(maxQueueDuration))
+}
+
+func (s *decayingSum) addValue(value float64, now time.Time) {
+	s.value, s.updatedAt = s.getValue(now)+value, now
+}
+
 // reserveCapacity grants the reservation in request, or returns the refusal. A copy renews the reservation.
 func (q *bulkQueue) reserveCapacity(request *message.Message) *message.Message {
 	requested := request.GetStatus().Reservation
-	id, now := requested.Attempt.Decode().ID, time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	id, now := requested.Attempt.Decode().ID, time.Now()
 	q.takeReservation(id, request.Shard, now)
 	pool := q.host.config.MemoryPool
 	isFull := pool.GetQuota(memory.SmallRequests).IsFull() || pool.GetQuota(memory.LargeRequests).IsFull()
 	if isFull || !q.canGrant(id, 1, now) && !q.takePriority(id, now) {
 		q.shortageUntil = now.Add(shortageDuration)
-		return q.newCapacityRefusal(request)
+		return q.newCapacityRefusal(request, id, now)
 	}
 	sizeBytes := min(max(int64(requested.SizeBytes), message.MinReservedBytes), q.quota.GetLimit()/2)
 	leaseEndsAt := now.Add(reservationLease + time.Duration(q.latency.reportedMs.Load())*time.Millisecond)
@@ -98,12 +115,22 @@ func (q *bulkQueue) canGrant(id record.ID, factor float64, now time.Time) bool {
 	}
 	minBytes := float64(q.latency.scaleBytes(minGrantedBytes))
 	//mutation:C14.queueDuration true 2 of 2
-	return q.hasCapacity(false) && float64(q.quota.GetUsedBytes()+q.reservedBytes) < factor*max(q.getRecentBytes(now), minBytes)
+	return q.hasCapacity(false) && float64(q.quota.GetUsedBytes()+q.reservedBytes) < factor*max(q.recentBytes.getValue(now), minBytes)
 }
 
-// getRecentBytes estimates the size of the Prepares that have succeeded within maxQueueDuration.
-func (q *bulkQueue) getRecentBytes(now time.Time) float64 {
-	return q.recentBytes * math.Exp(-float64(now.Sub(q.lastResultAt))/float64(maxQueueDuration))
+// newCapacityRefusal slows down the waiting writers when there are many, since their requests would take the time of the node.
+// The oldest must keep asking to get its priority.
+func (q *bulkQueue) newCapacityRefusal(request *message.Message, id record.ID, now time.Time) *message.Message {
+	failure := &message.Failure{
+		Reason: message.Failure_OVERLOADED, LacksCapacity: true, BulkLatencyMs: q.latency.reportedMs.Load(),
+		Detail: fmt.Sprintf("%d bytes of large writes are waiting on the node", q.quota.GetUsedBytes()+q.reservedBytes),
+	}
+	if q.recentRefusals.addValue(1, now); id != q.oldestID {
+		failure.RetryDelayMs = uint32(q.recentRefusals.getValue(now) * retryDelayMsPerRefusal)
+	}
+	refusal := newRefusal(request, failure)
+	refusal.HasWaited = true // As in observeReply.
+	return refusal
 }
 
 // hasCapacity keeps half of the capacity for the transactions that have priority.

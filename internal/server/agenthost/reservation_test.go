@@ -108,3 +108,18 @@ func TestEmptyReservationsUseCapacity(t *testing.T) {
 		require.True(t, f.bulk.reserveCapacity(newReservation(10_000, 0)).HasWaited)
 	})
 }
+
+func TestManyRefusalsDelayAllButTheOldestTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHostFixture(t)
+		require.Nil(t, f.bulk.reserveCapacity(newReservation(1, minGrantedBytes)))
+		getDelayMs := func(timeMs int64) uint32 {
+			return f.bulk.reserveCapacity(newReservation(timeMs, 1)).GetFailure().GetRetryDelayMs()
+		}
+		for timeMs := range int64(100) {
+			getDelayMs(10 + timeMs)
+		}
+		require.Greater(t, getDelayMs(11), uint32(1000))
+		require.Zero(t, getDelayMs(10))
+	})
+}
