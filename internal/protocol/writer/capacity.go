@@ -3,7 +3,6 @@ package writer
 import (
 	"time"
 
-	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -141,7 +140,7 @@ func (c *Commit) continueReservation() {
 func (c *Commit) waitForCapacity() {
 	w := c.writer
 	delay := doubleDuration(minCapacityDelay, c.capacity.refusalCount, maxCapacityDelay)
-	maxWait, attemptDuration := bulk.GetQueueTimeout(c.call.Deadline-c.startedAt), 2*time.Duration(c.capacity.bulkLatencyMs)*time.Millisecond
+	maxWait, attemptDuration := (c.call.Deadline-c.startedAt)/4*3, 2*time.Duration(c.capacity.bulkLatencyMs)*time.Millisecond
 	lastRoundAt := max(min(c.startedAt+maxWait, c.call.Deadline-attemptDuration), c.call.Deadline-maxWait)
 	if w.now+delay/2 > lastRoundAt {
 		c.finishRefused(c.failure)
