@@ -38,7 +38,8 @@ var (
 	// Such an error also matches ErrInvalidArgument.
 	ErrItemFull = writer.ErrItemFull
 	// ErrInvalidToken means that a session token is malformed, forged or from another cluster, or that the
-	// [Session] itself is from another cluster. Such an error also matches ErrInvalidArgument.
+	// [Session] itself is from another cluster. It also means that an operator has discarded a part of the history
+	// of either. Such an error also matches ErrInvalidArgument.
 	ErrInvalidToken = token.ErrInvalid
 	// ErrPermissionDenied means that the credential of Options.CredentialName does not permit a key of the call, or is
 	// revoked. The call had no effect.

@@ -17,7 +17,8 @@ import (
 //
 // Its history belongs to one cluster. Once the client has switched to another, such as a restored one that
 // may lack the session's commits, every call fails with [ErrInvalidToken]. Only its reads
-// continue, once a watch of the session has reported the switch.
+// continue, once a watch of the session has reported the switch. The same holds once an operator has discarded
+// the state from which its last reply came.
 type Session struct {
 	client   *Client
 	state    writer.Session
@@ -31,7 +32,7 @@ func (s *Session) GetToken() Token {
 }
 
 // MergeToken adds the history of token to the session. It returns [ErrInvalidToken], and changes
-// nothing, unless this cluster issued every part of token. It can wait for a run of [Session.RunReadOnly].
+// nothing, unless this cluster issued every part of token, and is not known to have lost one. It can wait for a run of [Session.RunReadOnly].
 func (s *Session) MergeToken(token Token) error {
 	host := s.client.getHost()
 	if err := s.enterCluster(host); err != nil {

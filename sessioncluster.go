@@ -36,6 +36,9 @@ func (s *Session) enterCluster(host *writerhost.Host) error {
 		return fmt.Errorf("%w: %w: the session's history is of cluster %s, and may be missing in the client's current cluster %s; start a new session",
 			ErrInvalidArgument, ErrInvalidToken, s.cluster.tokens.GetClusterID(), host.GetTokens().GetClusterID())
 	}
+	if tokens := s.cluster.tokens; tokens != nil && tokens.GetClusterID() != host.GetTokens().GetClusterID() {
+		s.state.Evidence.ClearLastPosition(s.state.Evidence.GetLastPosition())
+	}
 	s.cluster.tokens = host.GetTokens()
 	s.cluster.callCount++
 	return nil

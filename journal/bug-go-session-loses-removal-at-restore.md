@@ -1,6 +1,6 @@
 # A Go session follows the switch to a restored cluster
 
-State: fixed for a restore into a cluster with another ID. 0.5.0 has it.
+State: fixed. 0.5.0 has it.
 
 Found by a model following the runbook. A session removed a member after the backup, the client switched to the restored cluster, and the session posted a card that the member read.
 A session also brought the old cluster's timestamp into the new one, which made the retention delete a feed's transactions.
@@ -16,8 +16,7 @@ A session also brought the old cluster's timestamp into the new one, which made 
 **Fix.** A session with a history, or with a call in progress, is refused by any other cluster with `ErrInvalidToken`, and its token stays that of the old one. A watch reports an interruption that matches that error.
 It continues in a new session without a timestamp, which then also makes the reads. A coordinator ends the stream instead, since a new token would replace the caller's. TypeScript behaves like Go.
 
-**What remains.** A restore into the same cluster ID, after `node bootstrap`, leaves sessions and tokens valid, and so does an accepted loss. A token has the history ID of one shard,
-but that also changes when `accept-loss` loses nothing, and tokens are promised to survive that. Telling the two apart needs the history of the restore in every reply, which was not built.
+[Another entry](bug-same-id-restore-keeps-sessions.md) covers a restore under the same cluster ID, and an accepted loss.
 
 **Cost.** Two uncontended lock operations per call. An application with a long-lived session must replace it after a restore.
 

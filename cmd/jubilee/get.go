@@ -73,7 +73,7 @@ func (c *getCommand) Run(ctx context.Context, env *environment) error {
 	for index := range request.Keys {
 		request.Keys[index].ReferencedKeyPrefix, request.Keys[index].ReferencesByValue = c.ReferencedKeyPrefix, c.ReferencesByValue
 	}
-	return c.runInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
+	return c.readInSession(ctx, env, func(ctx context.Context, session *jubilee.Session) error {
 		snapshot, err := session.Read(ctx, request)
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/server/coordinator"
 )
 
@@ -39,6 +40,15 @@ func (f *sessionFlags) recordUnknownCommits() (clusterID string, err error) {
 
 // runInSession runs operation, and gives a library error its exit code and API error code.
 func (f *sessionFlags) runInSession(ctx context.Context, env *environment, operation sessionOperation) error {
+	return f.runOperation(ctx, env, operation, false)
+}
+
+// readInSession is runInSession, but continues without a stored session whose history is lost. The next write still fails for it.
+func (f *sessionFlags) readInSession(ctx context.Context, env *environment, operation sessionOperation) error {
+	return f.runOperation(ctx, env, operation, true)
+}
+
+func (f *sessionFlags) runOperation(ctx context.Context, env *environment, operation sessionOperation, isReadOnly bool) error {
 	if err := checkFlagMinimum("timeout", &f.Timeout, time.Millisecond); err != nil {
 		return withExitCode(exitUsage, err)
 	}
@@ -59,7 +69,11 @@ func (f *sessionFlags) runInSession(ctx context.Context, env *environment, opera
 	defer cancel()
 	storeErr := f.store.loadSession(clusterID, session)
 	err = operation(ctx, session)
-	if storeErr == nil {
+	if isReadOnly && len(f.SessionToken) == 0 && errors.Is(err, router.ErrHistoryLost) {
+		env.Logger.Warn("reading without the stored session", "error", err)
+		session = client.NewSession()
+		err = operation(ctx, session)
+	} else if storeErr == nil {
 		storeErr = f.store.saveSession(session, err)
 	}
 	if storeErr = errors.Join(storeErr, f.store.running.removeFile()); storeErr != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/token"
@@ -176,8 +177,10 @@ func (s *sessionStore) planSave(session *jubilee.Session, operationErr error) (s
 			createdContents = append(createdContents, content)
 		}
 	}
-	for _, element := range s.selectTokenElements(session.GetToken()) {
-		createdContents = append(createdContents, tokenFilePrefix+element)
+	if !errors.Is(operationErr, router.ErrHistoryLost) { // That error ends the stored session, which the user cannot replace.
+		for _, element := range s.selectTokenElements(session.GetToken()) {
+			createdContents = append(createdContents, tokenFilePrefix+element)
+		}
 	}
 	nonce := rand.Text()
 	for _, content := range createdContents {

@@ -17,7 +17,7 @@ type watchCommand struct {
 }
 
 func (c *watchCommand) Run(ctx context.Context, env *environment) error {
-	return c.runInSession(ctx, env, func(firstReadContext context.Context, session *jubilee.Session) error {
+	return c.readInSession(ctx, env, func(firstReadContext context.Context, session *jubilee.Session) error {
 		// Only this read fails at --timeout. A watch that has started waits for the cluster.
 		if _, err := session.Read(firstReadContext, c.buildRequest()); err != nil {
 			return err

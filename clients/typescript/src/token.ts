@@ -39,6 +39,9 @@ const joinTokens = (entries: readonly TokenEntry[]): string => entries.map(({ te
 
 export const isInvalidTokenError = (error: unknown): boolean => error instanceof JubileeError && error.code === "invalid_argument" && error.message.includes("invalid session token");
 
+/** Such a token is authentic, so a later one does not cover it. */
+const isLostHistoryError = (error: unknown): boolean => error instanceof JubileeError && error.message.includes("has lost a part of the session's history");
+
 /** The tokens of a session. Only a coordinator can verify a token's evidence of a rollback, so each stays until a call that sent it gets a token. */
 export class TokenSet {
   /** The first has the highest timestamp. */
@@ -94,7 +97,7 @@ export class TokenSet {
     try {
       result = await sendEntries(sent);
     } catch (error) {
-      if (!isInvalidTokenError(error) || sent.length <= 1) throw error;
+      if (!isInvalidTokenError(error) || isLostHistoryError(error) || sent.length <= 1) throw error;
       const valid = await this.#filterValidEntries(sent, context);
       if (!valid.some(({ timestamp }) => timestamp === sent[0]?.timestamp)) throw error;
       result = await sendEntries(valid);
@@ -105,7 +108,7 @@ export class TokenSet {
 
   async isValidElement(element: string, context: CallContext): Promise<boolean> {
     return this.verifyToken(element, context).then(() => true, (error: unknown) => {
-      if (!isInvalidTokenError(error)) throw error;
+      if (!isInvalidTokenError(error) || isLostHistoryError(error)) throw error;
       return false;
     });
   }

@@ -75,6 +75,16 @@ test("a valid token supersedes an invalid one with an equal timestamp, in both o
   }
 });
 
+test("a later token does not supersede one whose history is lost", async (t) => {
+  const message = "sessionToken: invalid session token: the cluster has lost a part of the session's history";
+  const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message } };
+  const [lost, later] = [createToken(1), createToken(2)];
+  const { session } = await startSession(t, (tokens) => (tokens.includes(lost) ? refusal : createReply(later)));
+  session.mergeToken(`${lost},${later}`);
+  await assert.rejects(session.read({ keys: ["key"] }), { code: "invalid_argument" });
+  assert.ok(session.getToken().includes(lost));
+});
+
 test("a failed call keeps the tokens that its reply may omit", async (t) => {
   const truncatedToken = Array.from({ length: 8 }, (_, index) => createToken(100 - index)).join(".");
   const failure: MockResponse = { case: "error", value: { code: "invalid_argument", sessionToken: truncatedToken } };

@@ -1,11 +1,12 @@
 package router
 
 import (
+	"errors"
 	"fmt"
-	"jubilee.example/jubilee/internal/base/version"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/continuity"
+	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -15,6 +16,17 @@ import (
 const tableRequestInterval = 20 * time.Millisecond
 
 var relayedQueryFeature = version.Feature{Name: "a leader query through a relay", Version: 5}
+
+// ErrHistoryLost means that an operator has started a history of a shard that lacks a position. The TypeScript client matches its text.
+var ErrHistoryLost = errors.New("the cluster has lost a part of the session's history")
+
+// GetHistoryID returns the highest history ID in the accepted replies of all shards.
+func (c *Client) GetHistoryID() uint64 { return c.positions.historyID.Load() }
+
+// IsCurrentHistory reports whether no history may have started since evidence, as far as the client knows.
+func (c *Client) IsCurrentHistory(evidence continuity.Evidence) bool {
+	return c.GetHistoryID() == 0 || c.positions.isCurrentHistory(evidence)
+}
 
 // GetEvidence returns what the client knows of the placement table and of shard, which may be out of range.
 func (c *Client) GetEvidence(shard int) continuity.Evidence {

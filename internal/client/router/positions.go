@@ -20,7 +20,9 @@ type positionTable struct {
 	rollbackCount atomic.Int32
 	// tableVersion is that of the last placement table that a node has sent.
 	tableVersion atomic.Uint64
-	logger       *slog.Logger
+	// historyID is the highest HistoryID of all shards.
+	historyID atomic.Uint64
+	logger    *slog.Logger
 }
 
 // shardPosition holds the highest values in the accepted replies of one shard.
@@ -31,6 +33,8 @@ type shardPosition struct {
 	lookups leaderLookups
 	// tableGeneration is that of the shard's configuration in the placement table.
 	tableGeneration uint64
+	// clusterHistoryID is positionTable.historyID at the last accepted reply. If that has grown since, this shard may have a later history too.
+	clusterHistoryID uint64
 	// isStale means that the last reply was from an earlier configuration or term. It may merely have been delayed.
 	isStale bool
 	// rollbackErr is set from a reply that proves a loss, until one of a later history, or one that provably continues Position.
@@ -89,7 +93,11 @@ func (t *positionTable) refusesReply(reply *message.Message, sendQuery func(cont
 	}
 	if isNewHistory {
 		seen.HistoryID, seen.CommitIndex = reply.HistoryId, 0
+		for highest := t.historyID.Load(); highest < reply.HistoryId && !t.historyID.CompareAndSwap(highest, reply.HistoryId); {
+			highest = t.historyID.Load()
+		}
 	}
+	seen.clusterHistoryID = t.historyID.Load()
 	seen.leader, seen.Term, seen.LeaderID = leader, leader.Term, leader.ID
 	seen.Generation, seen.CommitIndex = max(seen.Generation, generation), max(seen.CommitIndex, reply.CommitIndex)
 	return false
@@ -116,12 +124,32 @@ func (t *positionTable) verifyPosition(known continuity.Evidence, sendQuery func
 	seen.mutex.Lock()
 	defer seen.mutex.Unlock()
 	switch {
-	case known.Term == 0 || seen.HistoryID > known.HistoryID || seen.Term == known.Term && seen.LeaderID == known.LeaderID:
+	case known.Term == 0:
+		return nil
+	//mutation:history.freshReply false
+	case seen.clusterHistoryID < t.historyID.Load():
+		return ErrLookupPending
+	case seen.HistoryID > known.HistoryID:
+		err := seen.lookups.verifyContinuity(known.Shard, known.Position, seen.leader, false, sendQuery)
+		//mutation:history.compare before err = nil
+		if err != nil && !errors.Is(err, ErrLookupPending) {
+			return fmt.Errorf("%w: shard %d was restarted without log index %d of term %d", ErrHistoryLost, known.Shard, known.CommitIndex, known.Term)
+		}
+		return err
+	case seen.Term == known.Term && seen.LeaderID == known.LeaderID:
 		return nil
 	case seen.Term < known.Term || seen.Generation < known.Generation:
 		return fmt.Errorf("shard %d has term %d and configuration %d, but had %d and %d", known.Shard, seen.Term, seen.Generation, known.Term, known.Generation)
 	}
 	return seen.lookups.verifyContinuity(known.Shard, known.Position, seen.leader, false, sendQuery)
+}
+
+// isCurrentHistory reports whether the shard of known was in the same history at a reply since the latest history of any shard was seen.
+func (t *positionTable) isCurrentHistory(known continuity.Evidence) bool {
+	seen := &t.shards[known.Shard]
+	seen.mutex.Lock()
+	defer seen.mutex.Unlock()
+	return seen.HistoryID == known.HistoryID && seen.clusterHistoryID == t.historyID.Load()
 }
 
 // receiveAnswer reports whether replies have been dropped while answer was pending.

@@ -120,3 +120,34 @@ func TestOnlyTheDirectSuccessorOfTheKnownLeaderNeedsNoLookup(t *testing.T) {
 		require.Equal(t, !test.isAccepted, table.refusesReply(reply, func(continuity.Query) {}), name)
 	}
 }
+
+func TestLaterHistoryMustContinueAPosition(t *testing.T) {
+	const historyID = 1 << 30
+	known := continuity.Evidence{Position: continuity.Position{Generation: 5, Term: 3, LeaderID: 1, CommitIndex: 100}}
+	for name, test := range map[string]struct {
+		firstLeader continuity.Leader
+		expectedErr error
+	}{
+		"no loss":         {continuity.Leader{StartIndex: 101, PreviousTerm: 3}, nil},
+		"last entry lost": {continuity.Leader{StartIndex: 100, PreviousTerm: 3}, ErrHistoryLost},
+		"whole term lost": {continuity.Leader{StartIndex: 150, PreviousTerm: 2}, ErrHistoryLost},
+		"empty shard":     {continuity.Leader{StartIndex: 1}, ErrHistoryLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			table := newPositionTable(2, nil)
+			require.False(t, isRefused(table, newPositionReply(0, 5, 3, 1, 90)))
+			require.NoError(t, table.verifyPosition(known, nil))
+			require.False(t, isRefused(table, &message.Message{Shard: 1, HistoryId: historyID, TermOffset: 1, TermStartIndex: 1, CommitIndex: 1}))
+			require.ErrorIs(t, table.verifyPosition(known, nil), ErrLookupPending, "shard 0 may have a later history too")
+			require.False(t, table.isCurrentHistory(known))
+
+			require.False(t, isRefused(table, newPositionReply(historyID, 0, 4, 2, 900)))
+			answer := continuity.Answer{Current: continuity.Leader{Term: historyID + 4, ID: 2, StartIndex: 900}}
+			require.ErrorIs(t, table.verifyPosition(known, func(query continuity.Query) { answer.Query = query }), ErrLookupPending)
+			answer.Recorded[0] = test.firstLeader
+			answer.Recorded[0].Term = historyID + 1
+			table.receiveAnswer(answer)
+			require.ErrorIs(t, table.verifyPosition(known, nil), test.expectedErr)
+		})
+	}
+}

@@ -40,10 +40,12 @@ func (h *Host) FormatToken(session *writer.Session) string {
 func (h *Host) formatEvidence(session *writer.Session, timestamp uint64, maxCount int) string {
 	codec := h.cluster.Tokens
 	last := token.SignedEvidence{Key: codec.GetCurrentKey()}
-	requirements := slices.DeleteFunc(slices.Clone(session.Evidence.GetRequirements()), func(r writer.Requirement) bool { return r.ClusterID != codec.GetClusterID() })
 	if client, isClient := h.router.(*router.Client); isClient {
 		last.Evidence = client.GetEvidence(session.Evidence.GetLastShard())
+		//mutation:history.export skip
+		h.requireLastPosition(client, session)
 	}
+	requirements := slices.DeleteFunc(slices.Clone(session.Evidence.GetRequirements()), func(r writer.Requirement) bool { return r.ClusterID != codec.GetClusterID() })
 	if len(requirements) == 0 {
 		return codec.FormatWithEvidence(timestamp, last)
 	}
@@ -136,13 +138,18 @@ func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) 
 		return 0, err
 	}
 	client, isClient := h.router.(*router.Client)
+	if isClient {
+		if err := h.findLostEvidence(client, merged.Evidence); err != nil {
+			return 0, err
+		}
+	}
 	for _, evidence := range merged.Evidence {
 		switch {
 		case !isClient || int(evidence.Shard) >= h.cluster.ShardCount: // A restore has changed the shard count.
 		case !client.HasVerified(evidence.Evidence):
 			session.Evidence.AddRequirement(writer.Requirement{SignedEvidence: evidence, ClusterID: h.cluster.Tokens.GetClusterID()})
 		case evidence.Term != 0:
-			session.Evidence.SetLastShard(evidence.Shard)
+			h.setLastPosition(client, session, evidence.Evidence)
 		}
 	}
 	session.RaiseToken(merged.Timestamp)
@@ -150,14 +157,13 @@ func (h *Host) MergeToken(session *writer.Session, text string) (uint64, error) 
 	return merged.Timestamp, nil
 }
 
-// verifyEvidence returns an error if the cluster is older than a token that the session of operation has merged.
+// verifyEvidence returns an error if the cluster is older than a token that the session of operation has merged, or has lost a part of its history.
 func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) error {
-	session := writer.GetSession(operation)
-	client, isClient := c.stripe.host.router.(*router.Client)
-	if !isClient || session == nil || len(session.Evidence.GetRequirements()) == 0 {
-		return nil
-	}
-	shards := writer.GetQueriedShards(operation, c.stripe.host.cluster.ShardCount)
+	return c.verifySession(ctx, writer.GetSession(operation), func() []int { return writer.GetQueriedShards(operation, c.stripe.host.cluster.ShardCount) })
+}
+
+// verifyRequirements compares the requirements of session with the cluster, for an operation that uses shards.
+func (c *Call) verifyRequirements(ctx context.Context, client *router.Client, session *writer.Session, shards []int) error {
 	var deadline time.Duration
 	for _, required := range session.Evidence.GetRequirements() {
 		shard := int(required.Shard)
@@ -167,7 +173,9 @@ func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) e
 		}
 		isOptional := required.IsDeferred && usedIndex < 0
 		if isOptional && client.VerifyTable(required.Evidence) == nil { // The operation must not wait, since its transaction may hold locks.
-			if session.Evidence.GetLastShard() >= 0 && client.VerifyPosition(required.Evidence) == nil {
+			if err := client.VerifyPosition(required.Evidence); errors.Is(err, router.ErrHistoryLost) {
+				return recordRefusal(session, required, newLostHistoryError(err))
+			} else if err == nil && session.Evidence.GetLastShard() >= 0 {
 				session.Evidence.RemoveRequirement(required)
 			}
 			continue
@@ -197,7 +205,7 @@ func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) e
 			session.Evidence.DeferRequirement(required)
 		default:
 			if required.Term != 0 {
-				session.Evidence.SetLastShard(required.Shard)
+				c.stripe.host.setLastPosition(client, session, required.Evidence)
 			}
 			session.Evidence.RemoveRequirement(required)
 		}
@@ -208,7 +216,7 @@ func (c *Call) verifyEvidence(ctx context.Context, operation writer.Operation) e
 
 // recordRefusal returns err, the result of verifying required.
 func recordRefusal(session *writer.Session, required writer.Requirement, err error) error {
-	if errors.Is(err, errOlderThanToken) {
+	if errors.Is(err, errOlderThanToken) || errors.Is(err, router.ErrHistoryLost) {
 		required.IsRefused, required.IsDeferred = true, false
 		session.Evidence.AddRequirement(required)
 	}
@@ -241,6 +249,9 @@ func (c *Call) waitForPosition(ctx context.Context, client *router.Client, evide
 		err := client.VerifyPosition(evidence)
 		if err == nil {
 			return true, nil
+		}
+		if errors.Is(err, router.ErrHistoryLost) {
+			return false, newLostHistoryError(err)
 		}
 		if refusal = nil; hasReply && !errors.Is(err, router.ErrLookupPending) {
 			refusal = newEvidenceError(evidence, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -55,11 +56,30 @@ func (g *GuardedStore) markHalt(ctx context.Context, shard int) (hasLaterAccepta
 			return true
 		}
 		wasHalted := current.IsHalted
+		//mutation:history.halt false
+		if !wasHalted && g.recordHalt(ctx, number, &current) != nil {
+			return false
+		}
 		result, err := executeOperation(ctx, g.store, shard, current.newRelease(number, true).newSwap(version))
 		if err != nil || !result.Mismatch || wasHalted {
 			return false
 		}
 	}
+}
+
+// GetHaltKey returns the key of the halt that precedes the terms from firstTerm on, which include their HistoryID. Its value is a continuity.Leader.
+func GetHaltKey(firstTerm uint64) string {
+	return fmt.Sprintf("%shalts/%016x", kv.ControlKeyPrefix, firstTerm)
+}
+
+// recordHalt stores the first write count that a client may have received with a lost write, before marks raise the count of current.
+// That is the previous one, since the holder states a count only once it has the result of that renewal.
+func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, current *leaseRecord) error {
+	halt := continuity.Leader{Term: getFirstHistoryID(acceptanceNumber + 1), StartIndex: max(current.WriteCount, 1) - 1}
+	ctx, cancel := renewTimeout(ctx)
+	defer cancel()
+	_, err := executeOperation(ctx, g.store, int(current.Shard), kv.Operation{Kind: kv.CompareAndSwap, Key: GetHaltKey(halt.Term), Value: continuity.EncodeValue(halt)})
+	return err // After a mismatch, the key has an earlier count.
 }
 
 // newRelease returns the successor of r that has no holder, and at least acceptanceNumber.

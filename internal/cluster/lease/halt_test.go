@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/verify/testtier"
+	"jubilee.example/jubilee/kv"
 )
 
 // haltOnOlderCopy starts all nodes on an older copy, so that they halt at their first read and report no position.
@@ -270,5 +272,32 @@ func TestDelayedMarkDoesNotHaltRestartedAgents(t *testing.T) {
 		require.NoError(t, err)
 		restartAcceptedNodes(nodes)
 		requireNoHalt(t, nodes)
+	})
+}
+
+func TestHaltRecordsTheWriteCountBeforeItsMarks(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		getPosition := func() continuity.Position {
+			held := nodes[0].getGuard().GetHeldTerm(0)
+			return continuity.Position{Term: held.Term, CommitIndex: held.WriteCount}
+		}
+		intact := getPosition()
+		time.Sleep(2 * pollInterval)
+		duringRenewal := getPosition()
+		for getPosition() == duringRenewal {
+			time.Sleep(time.Millisecond)
+		}
+		older := copyStore(t, nodes[0])
+		time.Sleep(time.Second)
+		setStore(nodes, older)
+		requireHalt(t, nodes...)
+		time.Sleep(10 * time.Second)
+
+		result, err := executeOperation(t.Context(), older, 0, kv.Operation{Kind: kv.Get, Key: GetHaltKey(getFirstHistoryID(1))})
+		require.NoError(t, err)
+		halt, err := continuity.DecodeValue[continuity.Leader](result.Value)
+		require.NoError(t, err)
+		require.False(t, halt.Contradicts(intact))
+		require.True(t, halt.Contradicts(duringRenewal))
 	})
 }

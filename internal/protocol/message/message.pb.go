@@ -430,6 +430,8 @@ const (
 	Failure_FEED_TRIMMED Failure_Reason = 21
 	// The request's credential does not permit it, or is revoked (A3, A4). `key` completes `detail`. Nothing was executed.
 	Failure_PERMISSION_DENIED Failure_Reason = 30
+	// The shard's history_id is not below the request's history_limit. Nothing was executed.
+	Failure_LATER_HISTORY Failure_Reason = 40
 )
 
 // Enum value maps for Failure_Reason.
@@ -450,6 +452,7 @@ var (
 		20: "FEED_NOT_FOUND",
 		21: "FEED_TRIMMED",
 		30: "PERMISSION_DENIED",
+		40: "LATER_HISTORY",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -467,6 +470,7 @@ var (
 		"FEED_NOT_FOUND":     20,
 		"FEED_TRIMMED":       21,
 		"PERMISSION_DENIED":  30,
+		"LATER_HISTORY":      40,
 	}
 )
 
@@ -541,6 +545,8 @@ type Message struct {
 	// In the first minute of a term: its distance from the previous term in the leader's log, and the recorded leader of that one.
 	PreviousTermDistance uint64 `protobuf:"varint,76,opt,name=previous_term_distance,json=previousTermDistance,proto3" json:"previous_term_distance,omitempty"`
 	PreviousLeaderId     uint32 `protobuf:"fixed32,77,opt,name=previous_leader_id,json=previousLeaderId,proto3" json:"previous_leader_id,omitempty"`
+	// In a request of a session: a shard whose history_id is at or above it refuses the request. 0 means no limit.
+	HistoryLimit uint64 `protobuf:"varint,78,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Read
@@ -757,6 +763,13 @@ func (x *Message) GetPreviousTermDistance() uint64 {
 func (x *Message) GetPreviousLeaderId() uint32 {
 	if x != nil {
 		return x.PreviousLeaderId
+	}
+	return 0
+}
+
+func (x *Message) GetHistoryLimit() uint64 {
+	if x != nil {
+		return x.HistoryLimit
 	}
 	return 0
 }
@@ -4568,7 +4581,7 @@ var File_jubilee_message_v1_message_proto protoreflect.FileDescriptor
 
 const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
-	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xb2\x14\n" +
+	" jubilee/message/v1/message.proto\x12\x12jubilee.message.v1\x1a\x1ejubilee/record/v1/record.proto\"\xd7\x14\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -4597,7 +4610,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x10term_start_index\x18J \x01(\x04R\x0etermStartIndex\x12!\n" +
 	"\fcommit_index\x18K \x01(\x04R\vcommitIndex\x124\n" +
 	"\x16previous_term_distance\x18L \x01(\x04R\x14previousTermDistance\x12,\n" +
-	"\x12previous_leader_id\x18M \x01(\aR\x10previousLeaderId\x125\n" +
+	"\x12previous_leader_id\x18M \x01(\aR\x10previousLeaderId\x12#\n" +
+	"\rhistory_limit\x18N \x01(\x04R\fhistoryLimit\x125\n" +
 	"\x04read\x18\x04 \x01(\v2\x1f.jubilee.message.v1.ReadRequestH\x00R\x04read\x12>\n" +
 	"\aprepare\x18\x05 \x01(\v2\".jubilee.message.v1.PrepareRequestH\x00R\aprepare\x128\n" +
 	"\x05begin\x18\x06 \x01(\v2 .jubilee.message.v1.BeginRequestH\x00R\x05begin\x12;\n" +
@@ -4958,7 +4972,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
 	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
-	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xb7\x06\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xca\x06\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +
@@ -4976,7 +4990,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x17inherited_start_time_us\x18\x0e \x01(\x06R\x14inheritedStartTimeUs\x12%\n" +
 	"\x0elacks_capacity\x18( \x01(\bR\rlacksCapacity\x12&\n" +
 	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\x12$\n" +
-	"\x0eretry_delay_ms\x18* \x01(\rR\fretryDelayMs\"\x98\x02\n" +
+	"\x0eretry_delay_ms\x18* \x01(\rR\fretryDelayMs\"\xab\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x0f\n" +
@@ -4994,7 +5008,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bCONFLICT\x10\v\x12\x12\n" +
 	"\x0eFEED_NOT_FOUND\x10\x14\x12\x10\n" +
 	"\fFEED_TRIMMED\x10\x15\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x1e*;\n" +
+	"\x11PERMISSION_DENIED\x10\x1e\x12\x11\n" +
+	"\rLATER_HISTORY\x10(*;\n" +
 	"\fTrafficClass\x12\x0e\n" +
 	"\n" +
 	"FOREGROUND\x10\x00\x12\x0e\n" +

@@ -79,6 +79,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.HistoryLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryLimit))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.PreviousLeaderId != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PreviousLeaderId))
@@ -4382,6 +4389,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.PreviousLeaderId != 0 {
 		n += 6
 	}
+	if m.HistoryLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryLimit))
+	}
 	if m.CredentialId != 0 {
 		n += 10
 	}
@@ -7228,6 +7238,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PreviousLeaderId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 78:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLimit", wireType)
+			}
+			m.HistoryLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Watch", wireType)

@@ -109,6 +109,8 @@ type Call struct {
 	CredentialID uint64
 	// Admission may be nil. A parked operation then resumes by itself.
 	Admission Admission
+	// OnLaterHistory may be nil. It reports that a shard refuses a request until EvidenceSet.PermitHistories covers it, and must not block.
+	OnLaterHistory func()
 	// Observations may be nil. The operation then publishes its observations itself.
 	Observations *CallObservations
 	// SendRequest, if set, replaces that of the Environment for the messages of this operation.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/token"
 )
@@ -24,6 +25,10 @@ type EvidenceSet struct {
 	requirements atomic.Pointer[[]Requirement]
 	// lastShard is 0, or 1 plus the shard of the session's latest reply or verified requirement.
 	lastShard atomic.Uint32
+	// lastPosition is that of lastShard, or zero once it has become a requirement. mutex guards it.
+	lastPosition continuity.Evidence
+	// historyLimit is the message.Message.HistoryLimit of the session's requests.
+	historyLimit atomic.Uint64
 }
 
 // GetRequirements returns a slice that the caller must not modify.
@@ -73,14 +78,53 @@ func (e *EvidenceSet) RemoveRequirement(verified Requirement) {
 	e.requirements.Store(new(slices.DeleteFunc(slices.Clone(e.GetRequirements()), func(other Requirement) bool { return other == verified })))
 }
 
-// SetLastShard selects the shard whose position the session's next token has.
-func (e *EvidenceSet) SetLastShard(shard uint32) { e.lastShard.Store(shard + 1) }
+// SetLastPosition selects the shard whose position the session's next token has. A later history must continue position.
+func (e *EvidenceSet) SetLastPosition(shard uint32, position continuity.Position) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.lastShard.Store(shard + 1)
+	e.lastPosition = continuity.Evidence{Shard: shard, Position: position}
+}
 
-// GetLastShard returns -1 before the first SetLastShard.
+// GetLastPosition returns a zero Term if there is none.
+func (e *EvidenceSet) GetLastPosition() continuity.Evidence {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.lastPosition
+}
+
+// ClearLastPosition has no effect if another position has replaced expected.
+func (e *EvidenceSet) ClearLastPosition(expected continuity.Evidence) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lastPosition == expected {
+		e.lastPosition = continuity.Evidence{}
+	}
+}
+
+// PermitHistories lets the shards whose history ID is at most historyID execute the session's requests. Before the first call, all do.
+func (e *EvidenceSet) PermitHistories(historyID uint64) { raiseTimestamp(&e.historyLimit, historyID+1) }
+
+// recordReply makes the position in reply the last one.
+func (e *EvidenceSet) recordReply(reply *message.Message) {
+	e.SetLastPosition(reply.Shard, continuity.Position{
+		HistoryID: reply.HistoryId, Generation: reply.HistoryId + reply.GenerationOffset, Term: reply.HistoryId + reply.TermOffset,
+		LeaderID: reply.LeaderId, CommitIndex: reply.CommitIndex,
+	})
+}
+
+// GetLastShard returns -1 before the first SetLastPosition.
 func (e *EvidenceSet) GetLastShard() int { return int(e.lastShard.Load()) - 1 }
 
 // GetSession returns nil if operation has none.
 func GetSession(operation Operation) *Session { return operation.getTask().session }
+
+// ConvertCancellation makes CancelCause the Refusal, if operation can be refused.
+func (c *Call) ConvertCancellation(operation Operation) {
+	if _, isAdmitted := operation.(admittedOperation); isAdmitted {
+		c.Refusal, c.CancelCause = c.CancelCause, nil
+	}
+}
 
 // GetQueriedShards returns the shards of the keys and transaction IDs of operation, which has not started.
 // Unlike AppendShards, it includes those of requests that are exempt from admission.

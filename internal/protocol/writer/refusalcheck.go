@@ -40,7 +40,7 @@ func (c *Commit) startRefusalCheck() {
 	}
 	c.failure, c.shouldAbortID, c.refusalCheck = nil, false, read
 	c.writer.startTask(read, Call{
-		Deadline: c.call.Deadline, CredentialID: c.call.CredentialID, Observations: c.call.Observations,
+		Deadline: c.call.Deadline, CredentialID: c.call.CredentialID, Observations: c.call.Observations, OnLaterHistory: c.call.OnLaterHistory,
 		Done: func() { c.finishRefusalCheck(read.Err, refusal, shouldAbortID) },
 	})
 }

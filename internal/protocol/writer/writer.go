@@ -175,7 +175,7 @@ func (w *Writer) Receive(reply *message.Message) {
 		r.task.endBlockage()
 	}
 	if session := r.task.session; session != nil {
-		session.Evidence.SetLastShard(reply.Shard)
+		session.Evidence.recordReply(reply)
 	}
 	r.peer = nil // It is not abandoned.
 	r.retireRequest()

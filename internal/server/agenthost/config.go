@@ -68,6 +68,9 @@ type Config struct {
 	GetClusterTimeMs func() int64
 	// GetLeaderHint returns the node to name in a NOT_OWNER reply. The default returns 0.
 	GetLeaderHint func(shard int) uint32
+	// GetHistoryID returns the history of a shard that has an agent, and AddPosition completes a reply with its position. Both or neither are nil.
+	GetHistoryID func(shard int) uint64
+	AddPosition  func(reply *message.Message)
 	// GetSyncTime returns the service time of the sync that a write to shard waits for. The default returns 0, for unknown.
 	GetSyncTime func(shard int) time.Duration
 	// IsShardCutOff is a fault hook: every message to or from the agent of such a shard is dropped.

@@ -163,6 +163,14 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 	if target == nil {
 		return h.newNotOwnerRefusal(request)
 	}
+	//mutation:history.refusal false
+	if limit := request.HistoryLimit; limit != 0 && h.config.GetHistoryID != nil && h.config.GetHistoryID(int(request.Shard)) >= limit {
+		refusal := newRefusal(request, &message.Failure{Reason: message.Failure_LATER_HISTORY})
+		if refusal != nil {
+			h.config.AddPosition(refusal)
+		}
+		return refusal
+	}
 	if !target.postMessage(from, request, sizeBytes) {
 		lacksCapacity := request.GetPrepare() != nil || request.GetStatus().GetReservation() != nil
 		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: lacksCapacity, Detail: "the requests of the node exceed its budget"})

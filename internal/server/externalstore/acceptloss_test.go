@@ -107,6 +107,7 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 			c.waitUntilServing("the third agent has resumed")
 			runOnCluster(0, "status", "--check")
 			require.Contains(t, runOnCluster(0, "get", "card/1", "--timeout=1m"), "restored")
+			require.Contains(t, runOnCluster(exitUsage, "put", "card/1", "refused", "--timeout=1m"), "has lost a part of the session's history")
 		}
 	})
 }
@@ -131,6 +132,7 @@ func TestAcceptedLossExpiresFeedCursors(t *testing.T) {
 	runOnCluster(0, "node", "accept-loss", "--store")
 
 	require.Contains(t, runOnCluster(1, "feed", "read", "cards", "--cursor", cursor), "accepted a loss")
+	require.Contains(t, runOnCluster(exitUsage, "put", "card/1", "refused"), "has lost a part of the session's history")
 	runOnCluster(0, "put", "card/1", "later")
 	require.Regexp(t, `^.*"restored"\n.*"later"\n$`, runOnCluster(0, "feed", "read", "cards"))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/continuity"
+	"jubilee.example/jubilee/internal/cluster/lease"
 	"jubilee.example/jubilee/internal/network/transport"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/storage"
@@ -36,6 +37,14 @@ func (n *Node) addPosition(reply *message.Message) {
 	if previous := n.predecessors[reply.Shard].Load(); previous != nil && previous.successorTerm == served.Term && previous.Term == served.PreviousTerm {
 		reply.PreviousTermDistance, reply.PreviousLeaderId = served.Term-previous.Term, previous.ID
 	}
+}
+
+// getHistoryID returns the history of a shard for which the node runs an agent. Unlike the served position, it is current before the agent's first result.
+func (n *Node) getHistoryID(shard int) uint64 {
+	if store := n.store.Load(); store != nil {
+		return store.GetHistoryID(shard)
+	}
+	return n.getServedPosition(shard).HistoryID
 }
 
 // publishPredecessor ignores a missing record.
@@ -103,7 +112,7 @@ func (n *Node) handleLeaderQuery(connection *transport.Connection, payload []byt
 	}
 }
 
-// answerLeaderQuery answers with no leaders if it cannot read them. Agent nodes record none, since they check their leases themselves.
+// answerLeaderQuery answers with no leaders if it cannot read them. Agent nodes record only their halts, since they check their leases themselves.
 func (n *Node) answerLeaderQuery(payload []byte, sendAnswer func([]byte)) error {
 	query, err := continuity.DecodeValue[continuity.Query](payload)
 	if err == nil && int(query.Shard) >= len(n.leaders) {
@@ -115,8 +124,11 @@ func (n *Node) answerLeaderQuery(payload []byte, sendAnswer func([]byte)) error 
 	current := n.getServedPosition(int(query.Shard)).GetLeader()
 	answer := continuity.Answer{Query: query, Current: current}
 	answer.Current.PreviousTerm = 0
-	request := kv.ScanRequest{Start: getLeaderKey(query.FirstTerm), End: getLeaderKey(current.Term), Limit: len(answer.Recorded)}
-	n.store.Scan(int(query.Shard), request, func(page kv.ScanResult, err error) {
+	request, scan := kv.ScanRequest{Start: getLeaderKey(query.FirstTerm), End: getLeaderKey(current.Term), Limit: len(answer.Recorded)}, n.store.Scan
+	if n.guardedStore != nil {
+		request.Start, request.End, scan = lease.GetHaltKey(query.FirstTerm), lease.GetHaltKey(current.Term), n.guardedStore.Scan
+	}
+	scan(int(query.Shard), request, func(page kv.ScanResult, err error) {
 		if err == nil && len(page.Entries) < len(answer.Recorded) { // Its own record may not be stored yet.
 			answer.Recorded[len(page.Entries)] = current
 		}

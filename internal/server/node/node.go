@@ -221,6 +221,8 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		ExpectedAgentCount: max(len(placement.GetShards(config.NodeID))/topology.GetReplicaCount(placement.GetTable()), cluster.ShardCount/len(placement.GetNodes())) + 1,
 		CacheBytes:         int(GetCacheSizes(config.CacheBytes).AgentBytes),
 		GetClusterTimeMs:   n.clusterTime.GetClusterTimeMs,
+		GetHistoryID:       n.getHistoryID,
+		AddPosition:        n.addPosition,
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
 			agentConfig.VersionGate = n.transport.GetVersionGate()
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs

@@ -1,6 +1,6 @@
 package main
 
-// dataLossMutations break the rules of docs/recovery.md for --discard-writes, and for the origin of sync records.
+// dataLossMutations break the rules of docs/recovery.md for --discard-writes, for the sessions of a lost history, and for the origin of sync records.
 var dataLossMutations = []mutation{
 	{name: "origin.inMemory", detector: "TestRestoredSyncRecordDoesNotConfirmACopy", testPackage: storagePackage},
 	{name: "origin.identity", detector: "TestRestoredSyncRecordDoesNotConfirmACopy", testPackage: storagePackage},
@@ -34,4 +34,12 @@ var dataLossMutations = []mutation{
 	{name: "offline.proposedConfiguration", detector: "TestOfflineSelectionIsIncompleteIfAnotherConfigurationMayHaveCommitted", testPackage: storagePackage},
 	{name: "discard.bootstrap", detector: "TestOnlyTheFirstBootstrapWorksWithoutDiscardingWrites", testPackage: nodePackage},
 	{name: "discard.acceptLoss", detector: "TestAcceptLossOfTwoErasedReplicasRequiresDiscardingWrites", testPackage: nodePackage},
+	{name: "history.freshReply", detector: "TestLaterHistoryMustContinueAPosition", testPackage: "./internal/client/router"},
+	{name: "history.compare", detector: "TestLaterHistoryMustContinueAPosition", testPackage: "./internal/client/router"},
+	{name: "history.refusal", detector: "TestLaterHistoryRefusesARequestWithALimit", testPackage: "./internal/server/agenthost"},
+	{name: "history.halt", detector: "TestHaltRecordsTheWriteCountBeforeItsMarks", testPackage: leasePackage},
+	{name: "history.merge", detector: "TestRestoreUnderTheSameClusterIDRefusesEarlierSessions", testPackage: "./internal/cluster/placement/placementtest"},
+	{name: "history.call", detector: "TestRestoreUnderTheSameClusterIDRefusesEarlierSessions", testPackage: "./internal/cluster/placement/placementtest"},
+	{name: "history.limit", detector: "TestRestoreUnderTheSameClusterIDRefusesEarlierSessions", testPackage: "./internal/cluster/placement/placementtest"},
+	{name: "history.export", detector: "TestRestoreUnderTheSameClusterIDRefusesEarlierSessions", testPackage: "./internal/cluster/placement/placementtest"},
 }

@@ -183,7 +183,12 @@ func (c *testCluster) runUnderLoad(transactionTimeout time.Duration, scenario fu
 // runNodeCommand runs `jubilee node`, which must succeed, and returns its standard output.
 func (c *testCluster) runNodeCommand(arguments ...any) string {
 	c.t.Helper()
-	command := exec.CommandContext(c.ctx, testbinary.GetPath(c.t), "node")
+	return c.runCommand(append([]any{"node"}, arguments...)...)
+}
+
+func (c *testCluster) runCommand(arguments ...any) string {
+	c.t.Helper()
+	command := exec.CommandContext(c.ctx, testbinary.GetPath(c.t))
 	for _, argument := range arguments {
 		command.Args = append(command.Args, fmt.Sprint(argument))
 	}
