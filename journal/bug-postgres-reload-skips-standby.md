@@ -27,6 +27,9 @@ A commit that is queued for a standby turns the cancellation into a warning from
 **Cost.** One more column in the barrier's result, which was not timed. After a reload each open connection is delayed by some tens of milliseconds once, and the server logs the cancellation. The role needs PL/pgSQL, which every role has by default.
 Service now stays paused until the checkpointer has applied the setting.
 
+**A regression.** A model testing this fix found that no session opened while each commit waited 2.6 s for the standby: a new session made two commits within its 5 s. It now proves the wait first, and commits once
+(`TestNewSessionMakesOneCommitThatWaitsForTheStandby`). The probe also no longer raises the count of commits that reveals a loss. On such a server, a reload still fails one batch per connection.
+
 **Tests.** `TestNoResultBeforeCommitsWaitForTheStandby` pauses the checkpointer, for writes, reads and new sessions, and enables the setting twice.
 `TestReadAfterAWriteReturnsNoUnconfirmedCommit` got one read before its scenario, since it needs the first commit of its batch to be the last. Its steps and assertions are unchanged.
 The reproduction allowed 15 s for a pause that now lasts the 20 s of its sync. With 35 s it passed 3 of 3 runs, and release 0.5.0 still lost 5 of 5 commits.

@@ -47,6 +47,13 @@ func (s *server) prepareSession(ctx context.Context, connection *pgconn.PgConn) 
 		return err
 	}
 	connection.CustomData()[generationKey] = previous
+	reloadID, err := queryValue(ctx, connection, "SELECT "+reloadIDSQL)
+	if err == nil { // A slow standby leaves time for only one commit.
+		err = s.adoptReloadID(ctx, connection, reloadID)
+	}
+	if err != nil {
+		return err
+	}
 	const reloadIDColumn = 2
 	results, err := connection.Exec(ctx, s.statements.barrier).ReadAll()
 	if err == nil {

@@ -35,14 +35,22 @@ func (s *server) confirmStandbyWait(ctx context.Context, connection *pgconn.PgCo
 	if reloadID == "" || data[reloadIDKey] == reloadID || data[generationKey] == nil {
 		return nil
 	}
-	if s.provenReloadID.Load() != reloadID { // New sessions inherit the reload ID of the postmaster.
+	if err := s.adoptReloadID(ctx, connection, reloadID); err != nil {
+		return err
+	}
+	return connection.Exec(ctx, s.statements.barrier).Close()
+}
+
+// adoptReloadID returns once the later commits of a session with reloadID are known to wait for the synchronous standbys, if any.
+func (s *server) adoptReloadID(ctx context.Context, connection *pgconn.PgConn, reloadID string) error {
+	if reloadID != "" && s.provenReloadID.Load() != reloadID { // New sessions inherit the reload ID of the postmaster.
 		if err := s.proveStandbyWait(ctx, connection); err != nil {
 			return err
 		}
 		s.provenReloadID.Store(reloadID)
 	}
-	data[reloadIDKey] = reloadID
-	return connection.Exec(ctx, s.statements.barrier).Close()
+	connection.CustomData()[reloadIDKey] = reloadID
+	return nil
 }
 
 // proveStandbyWait commits in a loop until statement_timeout expires. Only a commit that waits for a standby turns that
@@ -68,7 +76,7 @@ func (s *server) proveStandbyWait(ctx context.Context, connection *pgconn.PgConn
 
 // formatProbe returns a block, because a timeout does not interrupt the statement COMMIT. Its RESET leaves the timer running.
 func (s *statements) formatProbe(timeoutMs int) string {
-	body := fmt.Sprintf(`DECLARE result record; BEGIN RESET statement_timeout;
-		WHILE clock_timestamp() < statement_timestamp() + interval '%d ms' LOOP %s INTO result; COMMIT; END LOOP; END`, timeoutMs, s.barrier)
+	body := fmt.Sprintf(`BEGIN RESET statement_timeout;
+		WHILE clock_timestamp() < statement_timestamp() + interval '%d ms' LOOP %s; COMMIT; END LOOP; END`, timeoutMs, s.probe)
 	return writeMarker + "DO E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(body) + "'"
 }

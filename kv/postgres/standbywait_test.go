@@ -54,3 +54,19 @@ func TestNoResultBeforeCommitsWaitForTheStandby(t *testing.T) {
 	require.NoError(t, s.pool.QueryRow(t.Context(), "SHOW statement_timeout").Scan(&timeout))
 	require.Equal(t, "0", timeout)
 }
+
+// Each commit may wait for the standby for more than half of connectTimeout.
+func TestNewSessionMakesOneCommitThatWaitsForTheStandby(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	primary := storeserver.StartPostgres(t)
+	primary.StartStandby()
+	s := openServer(t, "127.0.0.1:"+primary.ExecuteSQL("SHOW port"), primary)
+	primary.ExecuteSQL("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	require.Eventually(t, func() bool { return primary.ExecuteSQL("SELECT sync_state FROM pg_stat_replication") == "sync" }, time.Minute, 20*time.Millisecond)
+	primary.ExecuteSQL("CHECKPOINT")
+	for _, expectedCount := range []string{"2", "3"} { // The first session also has to prove the wait.
+		require.NoError(t, s.prepareServer(t.Context(), &Config{}))
+		require.Equal(t, expectedCount, primary.ExecuteSQL("SELECT sum(('x' || encode(value, 'hex'))::bit(64)::bigint) FROM jubilee WHERE shard < 0"))
+	}
+}

@@ -23,7 +23,7 @@ const (
 )
 
 // statements holds the SQL for one table.
-type statements struct{ createTable, checkSequence, checkCommits, barrier, confirm, read, scan, insert, update, remove string }
+type statements struct{ createTable, checkSequence, checkCommits, barrier, confirm, probe, read, scan, insert, update, remove string }
 
 // newStatements takes versions from the table's sequence, so they do not repeat after a deletion.
 // The fill factor leaves room for updates that need no index entry, and the TOAST target keeps
@@ -57,6 +57,9 @@ func newStatements(quotedTable string) statements {
 		barrier: newBarrier("true"),
 		// It fails on a read-only server even if it writes no row.
 		confirm: newBarrier("current_setting('synchronous_standby_names') <> ''"),
+		// It leaves the count of commits alone, which reveals a loss.
+		probe: expand(`INSERT INTO {table} (shard, key, value) VALUES (-1 - pg_backend_pid() % 1024, '', int8send(0))
+			ON CONFLICT (shard, key) DO UPDATE SET version = DEFAULT`),
 		// OFFSET 0 keeps the subquery a lookup by primary key, whatever the statistics say.
 		read: expand(`SELECT request.position, found.version, found.value
 			FROM unnest($1::integer[], $2::bytea[]) WITH ORDINALITY request (shard, key, position),

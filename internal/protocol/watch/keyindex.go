@@ -31,6 +31,8 @@ type tableEntry struct {
 	throttleQueue *throttleQueue
 	delayElement  *list.Element
 	reportedAt    time.Duration
+	// ageElement is its element in keyIndex.throttledByAge meanwhile.
+	ageElement *list.Element
 }
 
 // throttleQueue holds the invalidated entries of one key and first name that wait for the rate limit, oldest first (W6).
@@ -56,6 +58,9 @@ type keyIndex struct {
 	// throttled holds the non-empty queues in the order of their turns, and throttleQueues holds them by class.
 	throttled      list.List
 	throttleQueues map[throttleClass]*throttleQueue
+	// throttledByAge holds the entries of all queues, oldest first. isOldestNext gives the first of them the next turn.
+	throttledByAge list.List
+	isOldestNext   bool
 	// refilledAt is the time from which a whole burst is permitted again.
 	refilledAt time.Duration
 	hasTimer   bool
@@ -84,7 +89,8 @@ func (e *tableEntry) unlinkEntry() {
 	}
 	if queue := e.throttleQueue; queue != nil {
 		e.subscriber.throttled.Remove(e.delayElement)
-		if e.throttleQueue, e.delayElement = nil, nil; queue.entries.Len() == 0 {
+		e.index.throttledByAge.Remove(e.ageElement)
+		if e.throttleQueue, e.delayElement, e.ageElement = nil, nil, nil; queue.entries.Len() == 0 {
 			e.index.throttled.Remove(queue.element)
 			delete(e.index.throttleQueues, e.getThrottleClass())
 		}
@@ -145,10 +151,15 @@ func (e *tableEntry) throttleEntry(now time.Duration) {
 	}
 	e.moveToQueue(&queue.entries)
 	e.throttleQueue, e.delayElement, e.reportedAt = queue, e.subscriber.throttled.PushBack(e), now
+	e.ageElement = index.throttledByAge.PushBack(e)
 }
 
 // takeTurn returns the oldest entry of the next queue, so that a busy selection does not delay the removal of another name.
+// Every second turn goes to the oldest entry of the key instead, so that many busy names do not starve a long queue.
 func (k *keyIndex) takeTurn() *tableEntry {
+	if k.isOldestNext = !k.isOldestNext; !k.isOldestNext {
+		return getFirstEntry(&k.throttledByAge)
+	}
 	queue := k.throttled.Front().Value.(*throttleQueue)
 	k.throttled.MoveToBack(queue.element)
 	return getFirstEntry(&queue.entries)

@@ -215,6 +215,28 @@ func TestBusySelectionsDoNotDelayAnotherName(t *testing.T) {
 	require.Equal(t, 1, l.countReads(member))
 }
 
+func TestManyBusyNamesDoNotStarveASharedSelection(t *testing.T) {
+	l := newTestLink(t)
+	var shared []*Watcher
+	for range 100 {
+		shared = append(shared, l.addWatcher())
+	}
+	for index := range 2000 {
+		l.addWatcher(fmt.Sprint(index))
+	}
+	for round := range 20 {
+		for index := range 2000 {
+			l.writeName(fmt.Sprint(index), ItemSize{})
+		}
+		l.advanceTime(500 * time.Millisecond)
+		l.exchangeRequests()
+		if round == 9 { // The first burst is over.
+			l.countReads(shared...)
+		}
+	}
+	require.Equal(t, len(shared), l.countReads(shared...))
+}
+
 func TestDelayedInvalidationIsReportedUntilItIsSent(t *testing.T) {
 	l := newTestLink(t)
 	first, second := l.addWatcher(), l.addWatcher()

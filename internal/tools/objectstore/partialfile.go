@@ -96,13 +96,22 @@ func (f *PartialFile) Publish() error {
 	if err := f.CheckName(); err != nil {
 		return err
 	}
+	written, err := f.Stat()
+	if err != nil {
+		return err
+	}
 	if err := atomicfile.Rename(f.Name(), f.FinalPath); err != nil {
 		return err
 	}
-	if current, err := os.Stat(f.FinalPath); err == nil && !os.SameFile(f.identity, current) { // It was replaced just before the rename.
+	if current, err := os.Stat(f.FinalPath); err == nil && !mayBeRenamed(written, current) { // It was replaced just before the rename.
 		return errors.Join(fmt.Errorf("%w %s", ErrReplaced, f.Name()), atomicfile.Rename(f.FinalPath, f.Name()))
 	}
 	return nil
+}
+
+// mayBeRenamed also accepts an equal size, since a rename changes the inode number on some FUSE file systems.
+func mayBeRenamed(before, after fs.FileInfo) bool {
+	return os.SameFile(before, after) || before.Size() == after.Size()
 }
 
 // Remove deletes the file, unless its name denotes another one.
