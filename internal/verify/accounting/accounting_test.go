@@ -135,6 +135,7 @@ func TestLimitCountsASharedCoreOnce(t *testing.T) {
 	phase := AnalyzePhase(Load{Seconds: 10, ReadRate: 500, CommitRate: 500, ReadP50Ms: 6, CommitP50Ms: 10}, nodes, nil)
 	markdown := (&Report{Phases: []*Phase{phase}}).FormatMarkdown()
 	assert.Contains(t, markdown, "have 4 cores, of which the hosts withheld 0.40. The processes used 2.4, or 2400 µs per transaction")
+	assert.Contains(t, markdown, "the syncs of 1 machines")
 	assert.Contains(t, markdown, "nothing is shared | 1290 | 3101 | 2791 | 3.2 | 3.1 | 1.9 |")
 	assert.Contains(t, markdown, "| Read | 6.0 | 0 | 2.0 | 3.0 |")
 	assert.Contains(t, markdown, "| Commit | 10.0 | 0 | 5.0 | 2.0 |")
@@ -207,4 +208,9 @@ func TestPhaseWithoutMeasurementsHasOnlyFiniteFigures(t *testing.T) {
 	_, err := json.Marshal(report)
 	require.NoError(t, err)
 	assert.NotRegexp(t, "NaN|Inf", report.FormatMarkdown())
+}
+
+func TestNodeOfAnEarlierReleaseCountsWithItsCPUTime(t *testing.T) {
+	limit := computeLimit([]*Machine{{NodeID: 1, Deltas: map[string]float64{timecounters.Elapsed: 10, CPU: 5}}}, nil)
+	assert.Equal(t, Limit{UsedCores: 0.5, IncompleteCount: 1}, limit)
 }

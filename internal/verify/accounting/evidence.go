@@ -142,7 +142,7 @@ func computeMetrics(m *Machine) map[string]float64 {
 		}
 	}
 	deltas := m.Deltas
-	elapsed, cpuMicroseconds := deltas[timecounters.Elapsed], 1e6*(deltas[timecounters.User]+deltas[timecounters.System])
+	elapsed, cpuMicroseconds := deltas[timecounters.Elapsed], 1e6*m.getCPUSeconds()
 	addRatio(metricRunnable, 100*deltas[timecounters.Runnable], elapsed*float64(len(m.Cores)))
 	addRatio(metricRetransmitted, 100*deltas[timecounters.RetransmittedSegments], deltas[timecounters.SentSegments])
 	if m.NodeID == 0 {

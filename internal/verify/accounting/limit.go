@@ -29,6 +29,8 @@ type Limit struct {
 	StolenCores float64 `json:"stolen_cores"`
 	// UsedCores is the CPU time of those processes per second.
 	UsedCores float64 `json:"used_cores"`
+	// IncompleteCount is the number of machines whose cores or CPU time are missing in these figures.
+	IncompleteCount int `json:"incomplete_machines"`
 	// RoundTripMs and SyncMs are the medians of each node's least value. They are 0 if none was measured.
 	RoundTripMs float64 `json:"round_trip_ms"`
 	SyncMs      float64 `json:"sync_ms"`
@@ -42,7 +44,10 @@ func computeLimit(nodes, clients []*Machine) (limit Limit) {
 	stolenShares := map[coreKey]float64{}
 	var roundTrips, syncTimes []float64
 	for _, machine := range slices.Concat(nodes, clients) {
-		limit.UsedCores += machine.GetRate(timecounters.User) + machine.GetRate(timecounters.System)
+		limit.UsedCores += divideOrZero(machine.getCPUSeconds(), machine.Deltas[timecounters.Elapsed])
+		if !machine.IsMeasured() || len(machine.Cores) == 0 {
+			limit.IncompleteCount++
+		}
 		for _, index := range machine.Cores {
 			stolenShares[coreKey{machine.Host, index}] = machine.getCorePercent(timecounters.CoreSteal) / 100
 		}

@@ -1,6 +1,7 @@
 package accounting
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	Requests      = "requests"
 	Frames        = "frames"
 	DroppedFrames = "dropped_frames"
+	// CPU is the user and system time of a node, which releases before 0.5.1 report too.
+	CPU = "cpu_seconds"
 )
 
 // The names in Machine.Gauges.
@@ -74,6 +77,10 @@ func (m *Machine) IsMeasured() bool { return m.Deltas[timecounters.Elapsed] > 0 
 // GetRate returns the growth of a counter per measured second.
 func (m *Machine) GetRate(name string) float64 {
 	return divideOrZero(m.Deltas[name], m.Deltas[timecounters.Elapsed])
+}
+
+func (m *Machine) getCPUSeconds() float64 {
+	return cmp.Or(m.Deltas[timecounters.User]+m.Deltas[timecounters.System], m.Deltas[CPU])
 }
 
 // The shares of the time of a machine's cores.

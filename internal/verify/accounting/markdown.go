@@ -72,6 +72,9 @@ func (d *document) addLimits(phase *Phase, nullSystem string) {
 	d.addParagraph("Offered %.0f/s for %s s, and done %.0f/s. Failed: %.3f%%%s.", phase.OfferedRate, formatNumber(phase.Seconds), rate, 100*phase.FailedFraction, failures)
 	d.addParagraph("The measured machines have %d cores, of which the hosts withheld %s. The processes used %s, or %s µs per transaction.",
 		limit.CoreCount, formatNumber(limit.StolenCores), formatNumber(limit.UsedCores), formatRatio(1e6*limit.UsedCores, rate))
+	if limit.IncompleteCount > 0 {
+		d.addParagraph("**The limits are incomplete: they lack the cores, the CPU time or the syncs of %d machines.**", limit.IncompleteCount)
+	}
 	d.startTable("CPU roofline of `boards`, for", "µs per transaction", "Highest rate: cores / cost", "Without stolen cores", "Least time for this work, s",
 		"Time / least time", "Used CPU / cost")
 	for _, model := range cpuModels {

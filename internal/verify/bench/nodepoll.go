@@ -27,7 +27,6 @@ const (
 
 // The counters that every release reports in its status.
 const (
-	counterCPU                                                      = "cpu_seconds"
 	counterDiskReads, counterDiskReadBytes, counterDiskWrittenBytes = "disk_reads", "disk_read_bytes", "disk_written_bytes"
 )
 
@@ -85,7 +84,7 @@ func (p *nodePoller) pollNode(ctx context.Context, c *cluster) {
 
 func (p *nodePoller) addCounters(status *adminpb.NodeStatus) {
 	values := map[string]float64{
-		timecounters.Elapsed: status.UptimeSeconds, counterCPU: status.CpuSeconds,
+		timecounters.Elapsed: status.UptimeSeconds, accounting.CPU: status.CpuSeconds,
 		accounting.Frames: float64(status.ReceivedFrameCount), accounting.DroppedFrames: float64(status.DroppedFrameCount),
 		counterDiskReads: float64(status.DiskReadCount), counterDiskReadBytes: float64(status.DiskReadBytes), counterDiskWrittenBytes: float64(status.DiskWrittenBytes),
 	}
@@ -140,7 +139,7 @@ func addPolledNodes(after, before *cpuSample, pollers []*nodePoller) {
 		machine := poller.machine
 		estimate := func(name string) float64 { return machine.GetRate(name) * after.time.Sub(before.time).Seconds() }
 		before.storageNodes = append(before.storageNodes, processCPU{name: machine.Name, isKnown: true})
-		after.storageNodes = append(after.storageNodes, processCPU{machine.Name, estimate(counterCPU), machine.IsMeasured(), uint32(machine.RestartCount)})
+		after.storageNodes = append(after.storageNodes, processCPU{machine.Name, estimate(accounting.CPU), machine.IsMeasured(), uint32(machine.RestartCount)})
 		if device := machine.Host + " " + poller.diskDevice; machine.IsMeasured() {
 			before.disks[device], after.disks[device] = diskstat.Counters{}, diskstat.Counters{
 				ReadCount: uint64(estimate(counterDiskReads)), ReadBytes: uint64(estimate(counterDiskReadBytes)), WrittenBytes: uint64(estimate(counterDiskWrittenBytes)),
