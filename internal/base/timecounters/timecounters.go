@@ -44,6 +44,9 @@ const (
 	Stalled = "stalled_seconds"
 	// ShortestSync is no counter, but the least duration of any sync.
 	ShortestSync = "shortest_sync_seconds"
+	// Queueing and ThrottledShare are no counters either, but what the node now reports to its clients.
+	Queueing       = "queueing_seconds"
+	ThrottledShare = "throttled_share"
 )
 
 var startTime = time.Now()

@@ -26,6 +26,8 @@ func (n *Node) readTimeCounters() *adminpb.TimeCounters {
 	sample, loop := timecounters.ReadSample(), n.transport.GetLoop().GetStatistics()
 	values := sample.Values
 	values[timecounters.LoopBusy], values[timecounters.ForwardedRequests] = loop.BusyTime.Seconds(), float64(n.relays.GetForwardedCount())
+	admittedShare, _ := n.agents.GetAdmittedShare()
+	values[timecounters.Queueing], values[timecounters.ThrottledShare] = n.agents.GetQueueing().Seconds(), 1-admittedShare
 	for _, stage := range loop.Stages {
 		values[timecounters.LoopWait] += stage.WaitTime.Seconds()
 		for _, count := range stage.WaitCounts {

@@ -168,6 +168,9 @@ func TestFindingsAmong1400Machines(t *testing.T) {
 	for id := uint32(1); id <= 400; id++ {
 		nodes = append(nodes, newNode(id, changes[id]))
 	}
+	for index, node := range nodes {
+		node.AddGauge(timecounters.ThrottledShare, map[int]float64{10: 0.3}[index])
+	}
 	nodes[5] = &Machine{Name: "storage-6", NodeID: 6}
 	for index := range 1000 {
 		client := newNode(0, nil)
@@ -188,7 +191,7 @@ func TestFindingsAmong1400Machines(t *testing.T) {
 	}
 	clients[1] = &Machine{Name: "process-1"}
 	phase := AnalyzePhase(Load{Seconds: 10}, nodes, clients)
-	expected := map[int]string{1: CauseSlowerMachine, 2: CauseSlowerMachine, 3: CauseSlowerMachine, 4: CauseMoreWork, 6: CauseFault, 7: CauseFault, 8: CauseWaiting, 10: CauseRemoteFault}
+	expected := map[int]string{1: CauseSlowerMachine, 2: CauseSlowerMachine, 3: CauseSlowerMachine, 4: CauseMoreWork, 6: CauseFault, 7: CauseFault, 8: CauseWaiting, 10: CauseRemoteFault, 11: CauseSaturation}
 	for index, node := range phase.Nodes {
 		assert.Equal(t, expected[index+1], strings.Join(listCauses(node), ", "), node.Name)
 	}

@@ -12,6 +12,8 @@ const (
 	CauseSlowerMachine = "slower machine"
 	CauseMoreWork      = "more work"
 	CauseFault         = "fault"
+	// CauseSaturation marks a node because of which calls wait for admission. Its other findings say why.
+	CauseSaturation = "saturation"
 	// CauseRemoteFault replaces CauseFault for a machine that shows only its effects, as do the peers of a paused node.
 	CauseRemoteFault = "fault of a peer or a link"
 	CauseWaiting     = "waiting for others"
@@ -28,6 +30,8 @@ const (
 	metricSyncShare     = "Log sync in progress, % of the time"
 	metricSyncTime      = "Duration of a log sync, ms"
 	metricRoundTrip     = "Shortest round trip before the load, ms"
+	metricQueueing      = "Reported queueing, ms"
+	metricThrottled     = "New calls that it throttles, %"
 	metricPending       = "Requests in progress"
 	metricCPUPerFrame   = "CPU time per frame, µs"
 	metricCPUPerCall    = "CPU time per call, µs"
@@ -63,6 +67,8 @@ var metricCriteria = []criterion{
 	{name: metricSyncShare},
 	{metricSyncTime, CauseSlowerMachine, 3, 2, ""},
 	{metricRoundTrip, CauseSlowerMachine, 3, 1, ""},
+	{metricQueueing, CauseSaturation, 2, 40, ""},
+	{metricThrottled, CauseSaturation, 2, 5, ""},
 	{name: metricPending},
 	{metricCPUPerFrame, CauseSlowerMachine, 1.5, 0, metricFrames},
 	{metricCPUPerCall, CauseSlowerMachine, 1.5, 0, metricCalls},
@@ -160,6 +166,8 @@ func computeMetrics(m *Machine) map[string]float64 {
 	} {
 		addRatio(name, sumValues(m.Gauges[gauge]), float64(len(m.Gauges[gauge])))
 	}
+	addRatio(metricQueueing, 1000*sumValues(m.Gauges[timecounters.Queueing]), float64(len(m.Gauges[timecounters.Queueing])))
+	addRatio(metricThrottled, 100*sumValues(m.Gauges[timecounters.ThrottledShare]), float64(len(m.Gauges[timecounters.ThrottledShare])))
 	addRatio(metricCPUPerFrame, cpuMicroseconds, deltas[Frames])
 	addRatio(metricLoopBusy, 100*deltas[timecounters.LoopBusy], elapsed)
 	addRatio(metricLoopWait, 1000*deltas[timecounters.LoopWait], deltas[timecounters.LoopTasks])

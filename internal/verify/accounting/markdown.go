@@ -170,7 +170,7 @@ func (d *document) addSlowest(machines []*MachineReport) {
 
 func formatFindings(findings []Finding) string {
 	var sentences []string
-	for _, cause := range []string{CauseFault, CauseSlowerMachine, CauseMoreWork, CauseRemoteFault, CauseWaiting} {
+	for _, cause := range []string{CauseFault, CauseSlowerMachine, CauseMoreWork, CauseSaturation, CauseRemoteFault, CauseWaiting} {
 		var evidence []string
 		for _, finding := range findings {
 			if finding.Cause == cause {

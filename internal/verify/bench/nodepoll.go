@@ -92,10 +92,11 @@ func (p *nodePoller) addCounters(status *adminpb.NodeStatus) {
 		values[accounting.Requests] += float64(load.Total.GetRequests())
 	}
 	for name, value := range status.TimeCounters.GetValues() {
-		if name != timecounters.ShortestSync {
-			values[name] = value
-		} else if value > 0 {
+		switch {
+		case name == timecounters.Queueing, name == timecounters.ThrottledShare, name == timecounters.ShortestSync && value > 0:
 			p.machine.AddGauge(name, value)
+		case name != timecounters.ShortestSync:
+			values[name] = value
 		}
 	}
 	p.diskDevice = status.DiskDevice
