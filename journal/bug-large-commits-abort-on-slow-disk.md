@@ -20,12 +20,18 @@ A node that takes over 0.5 s requires reservations, and reports its latency. The
 | The lease, the least grant and the timeouts follow the latency; the oldest refused transaction has priority at once | 0.33. Calls took 4 to 8 s, and 9 failed without a refusal. |
 | **Also the window; priority only after 1 s** | 0.50, as with four callers. 4 failed without a refusal. |
 
+Three further runs gave 0.40, 0.40 and 0.47, against 0.37 with four callers in the same phase, and 0 with 398f0573. 256 callers got 0.50. At 10 MiB/s with a timeout of 30 s, 24 callers got 0.16 after 0.24 with four.
+
+With conditions on two further keys, 24 callers first got only 0.20. Longer guards gave 0.20 and 0.33, which is within the noise. Each validation (V4) also waited in the queue again, and its quick reply counted as capacity.
+With validations passing the queue they got 0.43 and 0.33, against 0.43 with four callers.
+
 Not built: a lease without an end, since one shard whose store hangs would stop the large commits of all others. For that reason a timeout does not lengthen the lease either.
 Long timeouts for every large commit would delay the settlement of orphans on fast disks too.
 
-**Why it is safe.** Only admission and timeouts change. A version stores its maxCommitTs, whatever the commit window. Older processes ignore `bulk_latency_ms`, and keep their timeouts.
+**Why it is safe.** Only admission and timeouts change. A version stores its maxCommitTs, whatever the commit window, and the ceiling covers a guard of any length before the reply (O2). Older processes ignore `bulk_latency_ms`, and keep their timeouts.
 
 **Cost.** On a slow node each large commit needs the round trip of a reservation, and a client's first one uploads its values twice. Its orphan is aborted after 1 s plus three times the latency.
+Its guards raise the ceiling by up to 8 s, like those of a slow store, and a takeover then advances the clocks that far.
 A store with a latency of over 0.5 s but a high bandwidth gets fewer large Prepares at once than before; that was not measured. A call whose timeout is below twice the latency can still time out.
 
-**Tests.** `bulklatency_test.go` of the agent host, `TestAttemptWithASlowNodeGetsLongerTimeouts` and `TestCommitStopsWaitingWhileASlowAttemptStillFits`, with the mutations C14.lease, C14.timeouts and C14.overdueCopy.
+**Tests.** `bulklatency_test.go` of the agent host, `TestAttemptWithASlowNodeGetsLongerTimeouts`, `TestGuardOfAnAttemptWithASlowNodeLastsLonger` and `TestCommitStopsWaitingWhileASlowAttemptStillFits`, with the mutations C14.lease, C14.guard, C14.timeouts and C14.overdueCopy.

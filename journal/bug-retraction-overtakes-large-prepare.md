@@ -15,7 +15,7 @@ A write that followed the failed calls did not always free its field, because a 
 | Option | Verdict |
 |---|---|
 | The node's queue remembers 256 retractions while it is in use (c06a2b86) | It passes the 100 commits, but 127 of 1,000 keys with 100 KB stay blocked. Deleted. |
-| **The agent remembers retractions and aborts, and a Resolve also goes to the silent leader** | Chosen. |
+| **The agent remembers retractions and aborts, and a Resolve also goes to the silent leader** | Chosen. No key stayed blocked, in three runs of each size. |
 | Acknowledge retractions, or repeat one after a late reply | The shard would still write the version, and a closed client repeats nothing. Not built. |
 | Remove the Prepare from the client's connection too | It saves only the upload. Not built. |
 

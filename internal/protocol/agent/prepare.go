@@ -275,7 +275,7 @@ func (r *prepareRequest) executeKeys() {
 	r.extendTimeouts()
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	// C4: the reply has one bound for all guards, and addVersion moves the clock.
-	guardEndTs := a.getGuardEndTs(r.attempt.Number, a.locks.getSlowCommitLatency())
+	guardEndTs := a.getGuardEndTs(r.attempt.Number, a.locks.getSlowCommitLatency(), time.Duration(r.body.BulkLatencyMs)*time.Millisecond)
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {

@@ -113,3 +113,12 @@ func TestAttemptWithASlowNodeGetsLongerTimeouts(t *testing.T) {
 		require.Contains(t, h.events, "T1 aborted")
 	}
 }
+
+func TestGuardOfAnAttemptWithASlowNodeLastsLonger(t *testing.T) {
+	for latencyMs, extension := range map[uint32]time.Duration{2000: 4 * time.Second, 1 << 31: 8 * time.Second} {
+		h := newHarness(nil)
+		t1.sendPrepare(requireAbsent("a"), func(request *message.PrepareRequest) { request.BulkLatencyMs = latencyMs }).run(h)
+		duration := h.agent.clock.GetTimeUntil(h.lastReply.GetPrepareReply().MaxCommitTs)
+		require.InDelta(t, h.agent.config.GuardWindow+extension, duration, float64(time.Millisecond))
+	}
+}

@@ -90,3 +90,15 @@ func TestCopyOfAnOverduePrepareNeedsNoCapacity(t *testing.T) {
 		require.Zero(t, f.bulk.startedCount.Load())
 	})
 }
+
+func TestValidationNeitherWaitsInTheQueueNorCountsAsItsResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFixture(t)
+		f.startFakeAgent(1)
+		validation := newPrepare(3, maxActiveBulkBytes)
+		validation.Shard, validation.GetPrepare().IsValidation = 1, true
+		require.Empty(t, f.Deliver(clientAddress, []*message.Message{newPrepare(2, maxActiveBulkBytes), validation}))
+		require.EqualValues(t, 3, (<-f.replies).RequestId)
+		require.EqualValues(t, slowLatency.Milliseconds(), f.bulk.latency.reportedMs.Load())
+	})
+}

@@ -140,6 +140,7 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 	sizeBytes := request.SizeVT()
 	switch isPrepare := request.GetPrepare() != nil; {
 	case h.supervisors[shard].Load() == nil:
+	case request.GetPrepare().GetIsValidation() && sizeBytes > agent.MaxSmallItemBytes: // It finishes admitted work, and usually writes nothing (V4).
 	case isPrepare && (sizeBytes > agent.MaxSmallItemBytes || sizeBytes >= message.MinReservedBytes/2 && h.bulk.hasReservation(request)):
 		if refusal, isOverdue := h.bulk.addRequest(from, request, sizeBytes); !isOverdue {
 			return refusal

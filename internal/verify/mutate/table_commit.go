@@ -85,6 +85,7 @@ var commitMutations = []mutation{
 	{name: "C14.fixedID", detector: "TestGrantedAttemptHasTheReservedIDAndTheLatencyOfItsSlowestNode", testPackage: writerPackage},
 	{name: "C14.accepted", detector: "TestRepeatedLargePrepareNeedsNoReservation", testPackage: writerPackage},
 	{name: "C14.timeouts", detector: "TestAttemptWithASlowNodeGetsLongerTimeouts", testPackage: agentPackage},
+	{name: "C14.guard", detector: "TestGuardOfAnAttemptWithASlowNodeLastsLonger", testPackage: agentPackage},
 	{name: "C14.lease", detector: "TestSlowStoreGetsOneLargePrepareAtATime", testPackage: "./internal/server/agenthost"},
 	{name: "C14.overdueCopy", detector: "TestCopyOfAnOverduePrepareNeedsNoCapacity", testPackage: "./internal/server/agenthost"},
 	{name: "C14.oldest", detector: "TestOldestRefusedTransactionGetsCapacityAfterADelay", testPackage: "./internal/server/agenthost"},
