@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/tools/backup"
 	"jubilee.example/jubilee/internal/verify/backupcheck"
 	"jubilee.example/jubilee/internal/verify/history"
@@ -76,8 +77,9 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 type restoreCommand struct {
 	transferFlags
 	asOfFlag
-	Directory  string `arg:"" help:"Directory of the backup, or s3://BUCKET/PREFIX."`
-	ShardRange string `placeholder:"FIRST-LAST" help:"Restore only these shards of the backup. The cluster opens when other processes have restored the rest."`
+	DiscardWrites bool   `env:"-" help:"First start the shards of a cluster whose nodes are all erased. They serve nothing until the restore is complete."`
+	Directory     string `arg:"" help:"Directory of the backup, or s3://BUCKET/PREFIX."`
+	ShardRange    string `placeholder:"FIRST-LAST" help:"Restore only these shards of the backup. The cluster opens when other processes have restored the rest."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
@@ -88,6 +90,11 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	shards, err := parseShardRange(c.ShardRange, source.ShardCount)
 	if err != nil {
 		return err
+	}
+	if c.DiscardWrites {
+		if err := c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error { return client.BootstrapForRestore(ctx) }); err != nil {
+			return fmt.Errorf("start the erased shards: %w", err)
+		}
 	}
 	c.traffic.IsRestore = true
 	cluster, config, err := c.connectAsAdmin()

@@ -25,6 +25,7 @@ func TestOnlyTheDocumentedFlagsLackAVariable(t *testing.T) {
 	visitCommand(newParser(&globalFlags{}).Model.Node)
 	expected := []string{
 		"import --source", "bench --config", "export --shards", "accept-loss --store", "accept-loss --discard-writes", "bootstrap --discard-writes",
+		"restore --discard-writes",
 	}
 	require.ElementsMatch(t, expected, actual)
 }

@@ -72,7 +72,7 @@ func subtractNodes(nodes, excluded []NodeID) []NodeID {
 }
 
 func describeConfiguration(c *configuration) Configuration {
-	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId, QuorumSize: c.GetMinQuorumSize()}
+	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId, QuorumSize: c.GetMinQuorumSize(), AwaitsRestore: c.AwaitsRestore}
 	described.Voters, described.Learners = splitMembers(c)
 	described.IsStable = !c.IsJoint() && c.GetVoterSet().IsComplete() && len(described.Learners) == 0
 	if c.Generation > 0 {
@@ -125,7 +125,7 @@ func validateConfiguration(c *configuration) error {
 func newSuccessor(c *configuration) *configuration {
 	return &configuration{
 		Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion,
-		Members: c.Members, Voters: c.Voters, IsUnanimous: c.IsUnanimous, TrustedPosition: c.TrustedPosition,
+		Members: c.Members, Voters: c.Voters, IsUnanimous: c.IsUnanimous, TrustedPosition: c.TrustedPosition, AwaitsRestore: c.AwaitsRestore,
 	}
 }
 

@@ -53,6 +53,8 @@ type ShardBootstrap struct {
 	RequestTime        time.Time
 	// IsNewCluster means that no disk of an earlier history exists. The shard then keeps history ID 0.
 	IsNewCluster bool
+	// AwaitsRestore is only stored, in this and every later Configuration.
+	AwaitsRestore bool
 }
 
 // BootstrapShard starts an empty history of a shard whose status has IsAwaitingBootstrap. One of its nodes suffices.
@@ -61,6 +63,11 @@ func (n *Node) BootstrapShard(ctx context.Context, request ShardBootstrap) error
 		return fmt.Errorf("bootstrap shard %d on node %d: %w", request.Shard, n.config.NodeID, err)
 	}
 	return nil
+}
+
+// AwaitsRestore returns the Configuration.AwaitsRestore of a hosted shard.
+func (n *Node) AwaitsRestore(shard int) bool {
+	return n.shards[shard].getStatus().Configuration.AwaitsRestore
 }
 
 func (n *Node) runInControlTask(ctx context.Context, action func(*incarnation) error) error {
@@ -96,6 +103,7 @@ func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
 	slices.Sort(voters)
 	next := &configuration{
 		Position: storagepb.EncodePosition(r.log.last), ParentHistoryId: r.describeLog().GetHistoryID(), Voters: voters,
+		AwaitsRestore: r.configuration.AwaitsRestore,
 	}
 	//mutation:five.forcedQuorum skip
 	next.IsUnanimous = request.ThirdVoter != 0
@@ -109,6 +117,7 @@ func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
 	}
 	next := &configuration{
 		Voters: r.configuration.Voters, IsUnanimous: r.configuration.IsUnanimous, BootstrapIncarnations: r.recovery.listIncarnations(),
+		AwaitsRestore: request.AwaitsRestore,
 	}
 	if request.IsNewCluster && r.configuration.Generation == 0 {
 		next.Generation, next.Members = 1, r.configuration.Members

@@ -43,6 +43,8 @@ type Configuration struct {
 	QuorumSize int
 	// IsStable means that no move is in progress: there are no learners, and no voter is missing.
 	IsStable bool
+	// AwaitsRestore is that of the shard's last ShardBootstrap.
+	AwaitsRestore bool
 	// Encoded is the value for Assignment.Configuration. It is nil in generation 0.
 	Encoded []byte
 }

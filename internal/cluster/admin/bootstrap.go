@@ -12,20 +12,35 @@ import (
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
+type bootstrapMode int
+
+const (
+	bootstrapEmptyShards bootstrapMode = iota
+	bootstrapWithPermit
+	bootstrapForRestore
+)
+
 // Bootstrap starts the shards of which no replica has data as empty ones, and returns them once they
 // serve. It first waits for every node that is not marked dead, since one may know where their data is.
 // With KeepWrites, it refuses if any node has evidence of earlier writes, or cannot state that it has none.
 func (c *Client) Bootstrap(ctx context.Context, policy LossPolicy) (shards []int, err error) {
-	return c.bootstrapShards(ctx, policy, false)
+	return c.bootstrapShards(ctx, policy, bootstrapEmptyShards)
 }
 
 // BootstrapNewCluster is Bootstrap, but is refused unless it consumes a recent permit.
 func (c *Client) BootstrapNewCluster(ctx context.Context) error {
-	_, err := c.bootstrapShards(ctx, KeepWrites, true)
+	_, err := c.bootstrapShards(ctx, KeepWrites, bootstrapWithPermit)
 	return err
 }
 
-func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, requiresPermit bool) (shards []int, err error) {
+// BootstrapForRestore is Bootstrap with DiscardWrites, but the shards stay closed until a restore completes.
+// It is refused if only some shards are erased, since the restore would then be refused too.
+func (c *Client) BootstrapForRestore(ctx context.Context) error {
+	_, err := c.bootstrapShards(ctx, DiscardWrites, bootstrapForRestore)
+	return err
+}
+
+func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, mode bootstrapMode) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, fmt.Errorf("%w: a cluster with an outside store needs no bootstrap", ErrRefused)
 	}
@@ -40,7 +55,7 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, require
 			return fmt.Errorf("a node does not answer: %s", status.Nodes[index].Error)
 		}
 		switch directory := c.cluster.CredentialsDirectory; {
-		case !requiresPermit:
+		case mode != bootstrapWithPermit:
 			if err := status.checkUnknownNodes(); err != nil {
 				return err
 			}
@@ -64,6 +79,12 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, require
 				return err
 			}
 		}
+		if mode == bootstrapForRestore && len(selected) > 0 {
+			lastStartTimeUs := status.getLastStartTimeUs()
+			if index := slices.IndexFunc(status.Nodes, func(node NodeReport) bool { return hasEarlierData(node, requestedShards, lastStartTimeUs) }); index >= 0 {
+				return fmt.Errorf("%w: node %d still has data; erase the data directories of all nodes, or restore into a new cluster", ErrRefused, status.Nodes[index].ID)
+			}
+		}
 		// A cluster without data starts finalized, unless a node runs the previous release.
 		if len(selected) > 0 && !slices.ContainsFunc(status.Nodes, hasLogEntries) && len(listOldNodes(status.Nodes)) == 0 {
 			if err := c.finalizeNodes(ctx, c.GetPlacement(), status.Nodes); err != nil {
@@ -76,6 +97,7 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, require
 			}
 			options := &adminpb.BootstrapOptions{
 				ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro(), IsNewCluster: isNewCluster, IsLossChecked: true,
+				AwaitsRestore: mode == bootstrapForRestore,
 			}
 			if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: options}}); err != nil {
 				return fmt.Errorf("storage node %d: %w", node, err)

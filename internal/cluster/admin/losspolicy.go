@@ -55,14 +55,8 @@ func (s *ClusterStatus) checkBootstrapIsLossless(emptyShards, requestedShards []
 		if slices.ContainsFunc(evidence.GetCommittedShards(), func(shard uint32) bool { return slices.Contains(emptyShards, int(shard)) }) {
 			descriptions = append(descriptions, "a known commit of these shards")
 		}
-		for _, replica := range node.Status.GetReplicas() {
-			// A generation is at least the time of its bootstrap. One after the start of all processes is of an interrupted command.
-			//mutation:discard.otherShards false
-			//mutation:discard.interrupted replace replica.Generation => 0
-			if replica.LastIndex > 0 && replica.Generation <= lastStartTimeUs && !slices.Contains(requestedShards, int(replica.Shard)) {
-				descriptions = append(descriptions, "data of other shards")
-				break
-			}
+		if hasEarlierData(node, requestedShards, lastStartTimeUs) {
+			descriptions = append(descriptions, "data of other shards")
 		}
 		for _, description := range descriptions {
 			nodesByEvidence[description] = append(nodesByEvidence[description], node.ID)
@@ -76,8 +70,22 @@ func (s *ClusterStatus) checkBootstrapIsLossless(emptyShards, requestedShards []
 	for _, description := range slices.Sorted(maps.Keys(nodesByEvidence)) {
 		findings = append(findings, fmt.Sprintf("nodes %v have %s", nodesByEvidence[description], description))
 	}
-	return fmt.Errorf("%w: shards %s may have saved writes, which an empty start discards: %s. Check that the volumes are mounted, and each --data-dir. %s",
+	return fmt.Errorf("%w: shards %s may have saved writes, which an empty start discards: %s. Check that the volumes are mounted, and each --data-dir. %s. "+
+		"To restore a backup, run `jubilee restore --discard-writes` instead, which serves no empty cluster first",
 		ErrRefused, formatShards(emptyShards), strings.Join(findings[:min(len(findings), maxListedEvidence)], "; "), discardRemedy)
+}
+
+// hasEarlierData reports whether node has a replica with data that neither this bootstrap nor an interrupted one has started.
+func hasEarlierData(node NodeReport, requestedShards []int, lastStartTimeUs uint64) bool {
+	for _, replica := range node.Status.GetReplicas() {
+		// A generation is at least the time of its bootstrap. One after the start of all processes is of an interrupted command.
+		//mutation:discard.otherShards false
+		//mutation:discard.interrupted replace replica.Generation => 0
+		if replica.LastIndex > 0 && replica.Generation <= lastStartTimeUs && !slices.Contains(requestedShards, int(replica.Shard)) {
+			return true
+		}
+	}
+	return false
 }
 
 // getLastStartTimeUs returns the Unix time at which the youngest process started.

@@ -25,6 +25,8 @@ type Config struct {
 	ReportRefusal func(error)
 	// IsStoreFull reports whether the store says that it takes no new data of the shard (kv.SpaceReporter). It must not block.
 	IsStoreFull func() bool
+	// AwaitsRestore reports whether the shard was created for a restore (S8). It is called only once the agent is ready, and must not block.
+	AwaitsRestore func() bool
 
 	// GetOwnEstimateMs returns the node's own estimate of wall time in Unix milliseconds. It bounds IDs while there is no cluster time.
 	GetOwnEstimateMs func() int64
@@ -121,6 +123,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		ShardCount:               shardCount,
 		Owner:                    owner,
 		ReportRefusal:            func(error) {},
+		AwaitsRestore:            func() bool { return false },
 		IsStoreFull:              func() bool { return false },
 		GetOwnEstimateMs:         func() int64 { return 0 },
 		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },

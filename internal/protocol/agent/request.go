@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // requestKey identifies a request and its retransmissions.
@@ -60,6 +61,11 @@ type requestTable struct {
 	foregroundEndsAt time.Duration
 }
 
+// isClosed reports whether a restore is in progress, or the shard awaits its first one (S8).
+func (a *Agent) isClosed(shard *record.Shard) bool {
+	return shard.GetIsRestoring() || shard.GetRestoreTimeMs() == 0 && a.config.AwaitsRestore()
+}
+
 // acceptRequest validates m and makes it runnable, or refuses it.
 func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	if !a.IsReady() {
@@ -76,7 +82,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	}
 	isDataAccess := m.GetRead() != nil || m.GetPrepare() != nil
 	//mutation:S8.closed false
-	if a.proposedShard.IsRestoring && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || m.GetFeed() != nil || m.GetKeyScan() != nil || isSettleRequest(m)) { // S8
+	if a.isClosed(a.proposedShard) && m.TrafficClass != message.TrafficClass_RESTORE && (isDataAccess || m.GetSnapshot() != nil || m.GetFeed() != nil || m.GetKeyScan() != nil || isSettleRequest(m)) { // S8
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
 		return
 	}

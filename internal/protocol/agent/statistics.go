@@ -49,7 +49,7 @@ func (a *Agent) GetStatistics() Statistics {
 	statistics := Statistics{
 		Epoch:           a.getEpoch(),
 		IsScanned:       a.collector.isScanned(),
-		IsRestoring:     a.storedShard.GetIsRestoring(),
+		IsRestoring:     a.storedShard.GetIsRestoring() || a.IsReady() && a.isClosed(a.storedShard),
 		PendingRequests: a.requests.length,
 		CachedKeys:      a.keys.length,
 		CachedStatuses:  a.statuses.length,

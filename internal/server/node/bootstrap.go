@@ -42,7 +42,7 @@ func describeBootstrapWait(shards []storage.ShardStatus) string {
 	if index < 0 {
 		return ""
 	}
-	return fmt.Sprintf("no replica of shard %d has data; if the cluster is new, or no data directory can be restored, `jubilee node bootstrap` starts such shards empty", shards[index].Shard)
+	return fmt.Sprintf("no replica of shard %d has data; if the cluster is new, or no data directory can be restored, `jubilee node bootstrap` starts such shards empty, and `jubilee restore --discard-writes` fills an erased cluster", shards[index].Shard)
 }
 
 // getDataEvidence returns NodeStatus.DataEvidence.
@@ -53,6 +53,12 @@ func (n *Node) getDataEvidence(options *adminpb.StatusOptions) *adminpb.DataEvid
 		}
 	}
 	return nil
+}
+
+// awaitsRestore implements agent.Config.AwaitsRestore.
+func (n *Node) awaitsRestore(shard int) bool {
+	store := n.store.Load()
+	return store != nil && store.AwaitsRestore(shard)
 }
 
 // Bootstrap implements admin.Member.
@@ -69,6 +75,7 @@ func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions)
 	for shard, generation := range request.GetExpectedGenerations() {
 		errs = append(errs, store.BootstrapShard(ctx, storage.ShardBootstrap{
 			Shard: int(shard), ExpectedGeneration: generation, RequestTime: time.UnixMicro(request.UnixTimeUs), IsNewCluster: request.IsNewCluster,
+			AwaitsRestore: request.AwaitsRestore,
 		}))
 	}
 	return cmp.Or(errs...)

@@ -226,6 +226,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
 			agentConfig.VersionGate = n.transport.GetVersionGate()
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
+			agentConfig.AwaitsRestore = sync.OnceValue(func() bool { return n.awaitsRestore(agentConfig.Shard) })
 			if reporter, isReporter := config.External.Store.(kv.SpaceReporter); isReporter {
 				agentConfig.IsStoreFull = func() bool { return reporter.GetWriteRefusal(agentConfig.Shard) != nil }
 			}

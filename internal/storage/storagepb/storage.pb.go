@@ -165,8 +165,10 @@ type Configuration struct {
 	IsUnanimous bool `protobuf:"varint,11,opt,name=is_unanimous,json=isUnanimous,proto3" json:"is_unanimous,omitempty"`
 	// The same for `outgoing_voters`.
 	IsOutgoingUnanimous bool `protobuf:"varint,12,opt,name=is_outgoing_unanimous,json=isOutgoingUnanimous,proto3" json:"is_outgoing_unanimous,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The shard was bootstrapped for a restore, so its agent keeps it closed until one has begun (S8).
+	AwaitsRestore bool `protobuf:"varint,20,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -279,6 +281,13 @@ func (x *Configuration) GetIsUnanimous() bool {
 func (x *Configuration) GetIsOutgoingUnanimous() bool {
 	if x != nil {
 		return x.IsOutgoingUnanimous
+	}
+	return false
+}
+
+func (x *Configuration) GetAwaitsRestore() bool {
+	if x != nil {
+		return x.AwaitsRestore
 	}
 	return false
 }
@@ -1965,7 +1974,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"ShardState\x129\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xb5\x04\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xdc\x04\n" +
 	"\rConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1982,7 +1991,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x10trusted_position\x18\n" +
 	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0ftrustedPosition\x12!\n" +
 	"\fis_unanimous\x18\v \x01(\bR\visUnanimous\x122\n" +
-	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\"^\n" +
+	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\x12%\n" +
+	"\x0eawaits_restore\x18\x14 \x01(\bR\rawaitsRestore\"^\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
 	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\x12\x17\n" +

@@ -165,6 +165,18 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsRestore {
+		i--
+		if m.AwaitsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsOutgoingUnanimous {
 		i--
 		if m.IsOutgoingUnanimous {
@@ -1918,6 +1930,9 @@ func (m *Configuration) SizeVT() (n int) {
 	if m.IsOutgoingUnanimous {
 		n += 2
 	}
+	if m.AwaitsRestore {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3266,6 +3281,26 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOutgoingUnanimous = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -319,6 +319,8 @@ type BootstrapOptions struct {
 	IsNewCluster bool `protobuf:"varint,3,opt,name=is_new_cluster,json=isNewCluster,proto3" json:"is_new_cluster,omitempty"`
 	// As in ForcedConfiguration.
 	IsLossChecked bool `protobuf:"varint,4,opt,name=is_loss_checked,json=isLossChecked,proto3" json:"is_loss_checked,omitempty"`
+	// The shards stay closed until a restore has filled them.
+	AwaitsRestore bool `protobuf:"varint,5,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *BootstrapOptions) GetIsNewCluster() bool {
 func (x *BootstrapOptions) GetIsLossChecked() bool {
 	if x != nil {
 		return x.IsLossChecked
+	}
+	return false
+}
+
+func (x *BootstrapOptions) GetAwaitsRestore() bool {
+	if x != nil {
+		return x.AwaitsRestore
 	}
 	return false
 }
@@ -2549,13 +2558,14 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\xba\x02\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\xe1\x02\n" +
 	"\x10BootstrapOptions\x12n\n" +
 	"\x14expected_generations\x18\x01 \x03(\v2;.jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntryR\x13expectedGenerations\x12 \n" +
 	"\funix_time_us\x18\x02 \x01(\x03R\n" +
 	"unixTimeUs\x12$\n" +
 	"\x0eis_new_cluster\x18\x03 \x01(\bR\fisNewCluster\x12&\n" +
-	"\x0fis_loss_checked\x18\x04 \x01(\bR\risLossChecked\x1aF\n" +
+	"\x0fis_loss_checked\x18\x04 \x01(\bR\risLossChecked\x12%\n" +
+	"\x0eawaits_restore\x18\x05 \x01(\bR\rawaitsRestore\x1aF\n" +
 	"\x18ExpectedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x01\n" +

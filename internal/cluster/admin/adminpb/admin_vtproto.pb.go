@@ -422,6 +422,16 @@ func (m *BootstrapOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsRestore {
+		i--
+		if m.AwaitsRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsLossChecked {
 		i--
 		if m.IsLossChecked {
@@ -2744,6 +2754,9 @@ func (m *BootstrapOptions) SizeVT() (n int) {
 	if m.IsLossChecked {
 		n += 2
 	}
+	if m.AwaitsRestore {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4394,6 +4407,26 @@ func (m *BootstrapOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLossChecked = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

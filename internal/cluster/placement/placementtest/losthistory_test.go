@@ -135,16 +135,10 @@ func TestAcceptedLossRefusesOnlySessionsWithALostPosition(t *testing.T) {
 
 func TestSessionWhoseLastShardIsIntactIsRefusedForAnotherShard(t *testing.T) {
 	c := startCluster(t, 2, "", "", "", "", "", "")
-	placement := c.admin.GetPlacement()
 	key, otherKey := c.getShardKey("acl", 1), c.getShardKey("card", 0)
 	_, session := c.startSession(key)
 	c.readItem(session, otherKey)
-	var nodes []*localcluster.Node
-	for _, id := range placement.GetHolders(1) {
-		require.NotContains(t, placement.GetHolders(0), id)
-		nodes = append(nodes, c.getNode(id))
-	}
-	c.restartEmpty(nodes)
+	c.eraseShard(1)
 	c.runNodeCommand("bootstrap", "--discard-writes")
 	require.False(t, c.readItem(c.client.NewSession(), key).Exists)
 	err := c.commitWrite(session, jubilee.PutValue(otherKey, []byte("confidential")))
@@ -167,4 +161,50 @@ func TestRemovalBetweenBootstrapAndRestoreIsRefusedOrLasts(t *testing.T) {
 			require.NotContains(t, members, "carl")
 		}
 	})
+}
+
+func TestErasedClusterServesNothingBeforeItsRestore(t *testing.T) {
+	c, directory := startCluster(t, 3, "", "", ""), filepath.Join(t.TempDir(), "backup")
+	c.runCommand("backup", directory)
+	c.restartEmpty(c.StorageNodes)
+	require.NoError(t, c.admin.BootstrapForRestore(c.ctx))
+	requireClosed := func() {
+		for shard := range c.Config.ShardCount {
+			key := c.getShardKey("acl", shard)
+			require.ErrorContains(t, c.commitWrite(c.client.NewSession(), jubilee.DeleteField(key, "carl")), "closed until `jubilee restore` completes")
+			_, err := c.client.NewSession().Read(c.ctx, jubilee.ReadRequest{Keys: jubilee.SelectKeys(key)})
+			require.ErrorContains(t, err, "closed until `jubilee restore` completes")
+		}
+	}
+	requireClosed()
+	c.stopThirdNode()
+	c.resumeFromThirdNode()
+	c.runNodeCommand("wait-balanced") // Further configurations have added the erased nodes again.
+	for _, node := range c.StorageNodes {
+		require.NoError(t, errors.Join(node.Stop(), node.Start()))
+	}
+	requireClosed()
+	c.runCommand("restore", directory, "--discard-writes")
+	c.checkMarkers(c.client)
+
+	c.restartEmpty(c.StorageNodes)
+	c.runCommand("restore", directory, "--discard-writes")
+	c.checkMarkers(c.client)
+}
+
+func TestRestoreStartsNoShardOfAPartlyErasedCluster(t *testing.T) {
+	c := startCluster(t, 2, "", "", "", "", "", "")
+	c.eraseShard(1)
+	require.ErrorContains(t, c.admin.BootstrapForRestore(c.ctx), "still has data")
+	require.Contains(t, c.runNodeCommand("bootstrap", "--discard-writes"), "1 shards were started empty")
+}
+
+// eraseShard erases the nodes of shard, which must hold no other.
+func (c *testCluster) eraseShard(shard int) {
+	var nodes []*localcluster.Node
+	for _, id := range c.admin.GetPlacement().GetHolders(shard) {
+		require.Equal(c.t, []int{shard}, c.admin.GetPlacement().GetShards(id))
+		nodes = append(nodes, c.getNode(id))
+	}
+	c.restartEmpty(nodes)
 }
