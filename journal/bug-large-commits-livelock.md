@@ -33,6 +33,9 @@ Older nodes ignore the fields and never report `lacks_capacity`, and older clien
 
 Five such clusters on one disk saturated it. Both commits then completed about one commit per second with 4 callers, and none with 24. That is another bug, large-commits-abort-on-slow-disk.
 
+**A regression.** The router of `jubileetest` reports every refusal of its host as a failure to send. A writer there never learned that it must reserve, so on a busy machine about one run in 100 of two coordinator tests
+repeated a Prepare until its deadline. That router now delivers these refusals (`TestClientInTheSameProcessLearnsThatItMustReserveCapacity`).
+
 **Cost.** During a shortage a large commit needs one more round trip, and waits instead of failing at once. Its refusal comes after three quarters of its timeout.
 
 **Tests.** `TestRefusedLargeCommitSendsItsValuesAgainOnlyWithAllReservations`, `TestLargeCommitWithoutCapacityIsRefusedBeforeItsDeadline`, `TestRetryOfACommittedIDNeedsNoCapacity`, and `reservation_test.go` of the agent host, with the mutations C14.

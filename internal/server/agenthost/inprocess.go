@@ -63,8 +63,16 @@ type inProcessRouter struct {
 	address agent.Address
 }
 
+// Send reports a refusal as a failure to send, after which the writer repeats request. But a writer that can wait for
+// a reservation needs the refusal itself (C14).
 func (r inProcessRouter) Send(request *message.Message, _ bool) bool {
-	return len(r.cluster.Deliver(r.address, []*message.Message{request})) == 0
+	canReserve := request.GetPrepare().GetCanReserve() || request.GetStatus().GetReservation() != nil
+	refusals := r.cluster.Deliver(r.address, []*message.Message{request})
+	if len(refusals) > 0 && canReserve {
+		go inProcessOutbox{r.cluster}.SendReply(r.address, refusals[0])
+		return true
+	}
+	return len(refusals) == 0
 }
 
 func (inProcessRouter) GetLeader(int) (topology.NodeID, time.Duration) { return 0, 0 }
