@@ -15,7 +15,7 @@ Each refused call had also uploaded all its values. The node's budget did the sa
 | A client backs off after a refusal | The uploads still grow with the number of clients. Not built. |
 | Reservations up to half of the queue's memory | Built first. The queue held 2.7 s of work, so one Prepare of a transaction timed out while another waited: half of the versions were aborted, and 24 callers got 3.3 commits/s against 7.6 (one run, busy host). |
 | **Reservations for 0.4 s of work** | Chosen, as rule C14. |
-| Grants in the order of age | A node would keep capacity for a waiter until its next poll, or revoke grants during uploads. Not built: waiting calls get capacity in random order, and granted ones execute oldest first. |
+| Grants in the order of age | A node would keep capacity for a waiter until its next poll, or revoke grants during uploads. Not built: waiting calls get capacity in random order, and granted ones execute oldest first. [The review](review-of-capacity-reservations.md) then gave the oldest refused transaction priority after 1 s. |
 
 **Why it is safe.** A reservation is a field of a status query, and its release a retraction of an attempt that has no Prepare. A dropped or refused Prepare is a lost message. The waiting commit has retracted its attempt (C8), and keeps its ID.
 Older nodes ignore the fields and never report `lacks_capacity`, and older clients keep the former limit.
@@ -31,7 +31,7 @@ Older nodes ignore the fields and never report `lacks_capacity`, and older clien
 
 1,024 callers keep 74% of the rate of four, where the target is 80%. The first 5 s of a cluster are faster, at 24 per second on tmpfs and 17 on the disk, and at 51 with 8 GiB.
 
-Five such clusters on one disk saturated it. Both commits then completed about one commit per second with 4 callers, and none with 24. That is another bug, large-commits-abort-on-slow-disk.
+Five such clusters on one disk saturated it. Both commits then completed about one commit per second with 4 callers, and none with 24. That is [another bug](bug-large-commits-abort-on-slow-disk.md).
 
 **A regression.** The router of `jubileetest` reports every refusal of its host as a failure to send. A writer there never learned that it must reserve, so on a busy machine about one run in 100 of two coordinator tests
 repeated a Prepare until its deadline. That router now delivers these refusals (`TestClientInTheSameProcessLearnsThatItMustReserveCapacity`).

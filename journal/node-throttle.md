@@ -89,4 +89,4 @@ The final trigger is 200 ms or 5,000 requests. With 250 ms, the model's slow nod
   With the capacity restored after 6 s, no call failed from 4 s later on.
 - A client of 0.5.0 has only its windows for a node of 0.4.0, and one of 0.4.0 ignores the reports. So during an upgrade, the refusals of upgraded nodes fall on the new clients. Reports are forwarded only after `upgrade finalize`.
 - **The throttle sometimes refuses far more than the excess.** `TestSaturatedNodeOfSmallClientsRefusesOnlyItsExcess/hot_key` failed in one full check, and then in 2 of 60 runs on idle cores.
-  Of about 1,425 calls of a node with 0.6 of the needed capacity, the median run completed 790, and the failed ones 55 to 70. The cause is not known; retries of admitted calls may keep the node saturated. The test is unchanged.
+  Of about 1,425 calls of a node with 0.6 of the needed capacity, the median run completed 790, and the failed ones 55 to 70. The cause is not known; retries of admitted calls may keep the node saturated. The test's window had been moved from seconds 4 to 8 to seconds 7 to 10. [The cause was found later](bug-throttle-refuses-nearly-all.md).
