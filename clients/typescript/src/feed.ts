@@ -92,6 +92,40 @@ function convertBatch({ items, isSnapshotComplete, transactions, isPartial, curs
   };
 }
 
+/** The time without a batch after which a coordinator reports an interruption, unless it has another default timeout. */
+const delayTimeoutMs = 10_000;
+
+/** The state that the streams of one scan share. */
+interface Scan {
+  readonly message: api.ScanChangesRequest;
+  readonly options: WatchOptions & { readonly signal: AbortSignal };
+  readonly callTimeMs: number;
+  /** The `performance.now()` at which the loop asked for a batch, or of a later interruption. */
+  waitStartMs: number;
+  /** Set from the retirement of a connection to the next batch or interruption. The coordinator of the next stream counts only its part of the wait. */
+  hasUnreportedWait: boolean;
+}
+
+function restartWait(scan: Scan): void {
+  [scan.waitStartMs, scan.hasUnreportedWait] = [performance.now(), false];
+}
+
+function reportInterruption(scan: Scan, error: JubileeError): void {
+  restartWait(scan);
+  scan.options.onInterruption?.(error);
+}
+
+/** Returns the result of `response`, and reports an interruption meanwhile if the coordinator would be late with that. */
+async function waitForResponse<Response>(scan: Scan, response: Promise<Response>): Promise<Response> {
+  if (!scan.hasUnreportedWait) return response;
+  const isDelayed = await new Promise<boolean>((resolve) => {
+    const timer = setTimeout(resolve, Math.max(scan.waitStartMs + delayTimeoutMs - performance.now(), 0), true);
+    void response.then(() => (clearTimeout(timer), resolve(false)));
+  });
+  if (isDelayed) reportInterruption(scan, new JubileeError("unavailable", `scanChanges: no batch for ${delayTimeoutMs} ms`));
+  return response;
+}
+
 /** Runs each scan on a connection of its own, so that a slow consumer delays no other call. */
 export class FeedPool {
   readonly #closeController = new AbortController();
@@ -110,45 +144,54 @@ export class FeedPool {
     checkProperties("scanChanges options", options, ["signal", "onInterruption"]);
     const message = convertRequest(request);
     const signal = AbortSignal.any([this.#closeController.signal, ...(options.signal ? [options.signal] : [])]);
+    const scan: Scan = { message, options: { ...options, signal }, callTimeMs, waitStartMs: performance.now(), hasUnreportedWait: false };
     const retries = new StreamRetries(this.credentialSource);
     for (let index = Math.floor(Math.random() * this.urls.length); !signal.aborted; index++) {
       const previousCursor = message.cursor;
-      const end = yield* this.#receiveStream(this.urls[index % this.urls.length]!, message, { ...options, signal }, callTimeMs);
+      const end = yield* this.#receiveStream(this.urls[index % this.urls.length]!, scan);
       if (end === "complete") return;
       if (message.cursor !== previousCursor) retries.recordProgress();
+      scan.hasUnreportedWait = end === "retired";
       if (end === "retired" || signal.aborted) continue;
       if (!retries.isTransientError(end)) throw end;
-      options.onInterruption?.(end);
+      reportInterruption(scan, end);
       await retries.waitForBackoff(signal);
     }
     const cause = this.#closeController.signal.aborted ? "client is closed" : "signal is aborted";
     throw new JubileeError("canceled", `scanChanges: the ${cause}`, { cause: signal.reason });
   }
 
-  /** Moves the cursor of `message` past each batch, and returns what has ended the stream. */
-  async *#receiveStream(url: string, message: api.ScanChangesRequest, options: WatchOptions & { signal: AbortSignal }, callTimeMs: number):
-      AsyncGenerator<ChangeBatch, JubileeError | "complete" | "retired"> {
+  /** Moves the cursor of `scan.message` past each batch, and returns what has ended the stream. */
+  async *#receiveStream(url: string, scan: Scan): AsyncGenerator<ChangeBatch, JubileeError | "complete" | "retired"> {
+    const { message, options, callTimeMs } = scan;
     const connection = new WatchConnection(url, this.credentialSource.getCredentials());
-    connection.addWatch();
+    let isRetired = false;
+    const removeWatch = connection.addWatch(() => {
+      isRetired = true;
+      connection.session.close();
+    });
+    options.signal.addEventListener("abort", removeWatch); // `finally` does not run for an iterator that is abandoned at a `yield`.
     try {
       const callAgeMs = Math.min(Math.floor(performance.now() - callTimeMs), 2 ** 32 - 1);
       const headers = { Authorization: `Bearer ${connection.credentials.apiToken}`, "Jubilee-Call-Age-Ms": String(callAgeMs) };
       const responses = connection.service.scanChanges({ ...message }, { headers, signal: options.signal })[Symbol.asyncIterator]();
       for (;;) {
         // Only a failure of the stream is caught: an exception of `onInterruption` or of a conversion ends the scan.
-        const next = await responses.next().catch((cause: unknown) => ({ done: true as const, value: cause }));
-        if (next.done) return connection.isRetired ? "retired" : convertStreamError(url, next.value ?? "the stream ended without a last response");
+        const next = await waitForResponse(scan, responses.next().catch((cause: unknown) => ({ done: true as const, value: cause })));
+        if (next.done) return isRetired ? "retired" : convertStreamError(url, next.value ?? "the stream ended without a last response");
         const { batch, interruption, error, isComplete } = next.value;
         if (isComplete) return "complete";
         if (error) return error.code === "not_found" ? new JubileeError("not_found", error.message) : convertCallError(error);
-        if (interruption) options.onInterruption?.(convertCallError(interruption));
+        if (interruption) reportInterruption(scan, convertCallError(interruption));
         if (batch) {
           message.cursor = batch.cursor;
           yield convertBatch(batch);
+          restartWait(scan);
         }
       }
     } finally {
-      connection.removeWatch();
+      options.signal.removeEventListener("abort", removeWatch);
+      removeWatch();
     }
   }
 }

@@ -11,6 +11,15 @@ interface Snapshot {
   readonly isRequested: boolean;
 }
 
+/** A snapshot of the stream was discarded, or its connection got GOAWAY. */
+type ReplacementCause = "discarded" | "retired";
+
+/** One call of `Watch`. */
+interface Stream {
+  readonly controller: AbortController;
+  readonly onReplacement: (cause: ReplacementCause) => void;
+}
+
 /**
  * One iteration of `Session.watchItems`. It yields a snapshot only if that arrives while the loop waits, and is not older than the session.
  * Otherwise it opens a new stream with the session's token. A `Read` could not replace the snapshot: if the data then returned
@@ -18,7 +27,12 @@ interface Snapshot {
  */
 export class ItemWatch {
   readonly #controller = new AbortController();
-  #streamController: AbortController | undefined;
+  #currentStream: Stream | undefined;
+  /**
+   * A new stream reports an outage only 9 s after it was opened. So its predecessors stay open until the next snapshot or
+   * interruption. Only their interruptions and failures count.
+   */
+  readonly #replacedStreams = new Set<Stream>();
   /** Set while the loop waits. */
   #wakeLoop: ((snapshot: Snapshot | undefined) => void) | undefined;
   #hasDiscardedSnapshot = false;
@@ -32,19 +46,13 @@ export class ItemWatch {
 
   async *iterateSnapshots(): AsyncGenerator<api.Item[], never> {
     const { signal } = this.options;
-    const cancelWatch = (): void => {
-      this.#controller.abort(signal?.reason);
-      this.#streamController?.abort();
-    };
+    const cancelWatch = (): void => this.#closeStreams(signal?.reason);
     if (signal?.aborted) cancelWatch();
     signal?.addEventListener("abort", cancelWatch);
     const removeCloseListener = this.pool.addCloseListener(cancelWatch);
     try {
       let next = this.#waitForSnapshot();
-      this.#repeatStreams().catch((error: unknown) => {
-        this.#failure = { error };
-        this.#wakeLoop?.(undefined);
-      });
+      this.#repeatStreams().catch((error: unknown) => this.#failWatch(error));
       for (; ; next = this.#waitForSnapshot()) {
         const snapshot = await next;
         if (snapshot === undefined) throw this.#failure?.error;
@@ -61,16 +69,50 @@ export class ItemWatch {
   /** Returns undefined once the watch has failed. */
   async #waitForSnapshot(): Promise<Snapshot | undefined> {
     if (this.#failure) return undefined;
-    if (this.#hasDiscardedSnapshot) this.#streamController?.abort();
+    if (this.#hasDiscardedSnapshot) this.#replaceStream("discarded");
     this.#hasDiscardedSnapshot = false;
     return new Promise((resolve) => (this.#wakeLoop = resolve));
   }
 
   #handleSnapshot(snapshot: Snapshot): void {
+    this.#closeReplacedStreams();
     this.#snapshotCount++;
     this.#hasDiscardedSnapshot = this.#wakeLoop === undefined;
     this.#wakeLoop?.(snapshot);
     this.#wakeLoop = undefined;
+  }
+
+  #reportInterruption(error: JubileeError): void {
+    this.#closeReplacedStreams();
+    try {
+      this.options.onInterruption?.(error);
+    } catch (thrown) {
+      this.#failWatch(thrown);
+    }
+  }
+
+  #failWatch(error: unknown): void {
+    this.#failure ??= { error };
+    this.#closeStreams();
+    this.#wakeLoop?.(undefined);
+  }
+
+  #closeStreams(reason?: unknown): void {
+    this.#controller.abort(reason);
+    this.#currentStream?.controller.abort();
+    this.#closeReplacedStreams();
+  }
+
+  #closeReplacedStreams(): void {
+    for (const { controller } of this.#replacedStreams) controller.abort();
+    this.#replacedStreams.clear();
+  }
+
+  #replaceStream(cause: ReplacementCause): void {
+    if (this.#currentStream === undefined) return;
+    this.#replacedStreams.add(this.#currentStream);
+    this.#currentStream.onReplacement(cause);
+    this.#currentStream = undefined;
   }
 
   /** Repeats the call of `Watch` until an error that a repetition would not change. */
@@ -78,36 +120,48 @@ export class ItemWatch {
     const { signal } = this.#controller;
     const retries = new StreamRetries(this.pool.credentialSource);
     for (let urlIndex = this.pool.drawUrlIndex(); !signal.aborted; ) {
-      const [controller, previousSnapshotCount, tokens] = [new AbortController(), this.#snapshotCount, this.tokens.getReadTokens()];
-      this.#streamController = controller;
-      const error = await this.#receiveStream(urlIndex, tokens, controller.signal);
+      const [previousSnapshotCount, tokens] = [this.#snapshotCount, this.tokens.getReadTokens()];
+      const end = await this.#runCurrentStream(urlIndex, tokens);
       if (this.#snapshotCount > previousSnapshotCount) retries.recordProgress();
-      if (controller.signal.aborted) continue;
+      if (end === "discarded" || signal.aborted) continue;
       urlIndex++;
-      if (error === undefined) continue;
+      if (end === "retired") continue;
       // The cluster was replaced, or the key of the token is retired.
-      if (isInvalidTokenError(error) && this.#snapshotCount > 0) tokens.detachReads();
-      else if (!retries.isTransientError(error)) throw error;
-      this.options.onInterruption?.(error);
+      if (isInvalidTokenError(end) && this.#snapshotCount > 0) tokens.detachReads();
+      else if (!retries.isTransientError(end)) throw end;
+      this.#reportInterruption(end);
       await retries.waitForBackoff(signal);
     }
     throw new JubileeError("canceled", `watch: the ${this.pool.isClosed ? "client is closed" : "signal is aborted"}`, { cause: signal.reason });
   }
 
-  /** Returns the error that has ended the stream, or undefined if its connection was retired. */
-  async #receiveStream(urlIndex: number, tokens: TokenSet, signal: AbortSignal): Promise<JubileeError | undefined> {
+  /** Opens a stream, and returns once that has been replaced or has failed. */
+  async #runCurrentStream(urlIndex: number, tokens: TokenSet): Promise<ReplacementCause | JubileeError> {
+    return new Promise((resolve) => {
+      const stream = (this.#currentStream = { controller: new AbortController(), onReplacement: resolve });
+      this.#receiveStream(stream, urlIndex, tokens).catch((error: unknown) => {
+        if (!(error instanceof JubileeError)) this.#failWatch(error);
+        else if (this.#replacedStreams.has(stream)) this.#reportInterruption(error);
+        else if (stream === this.#currentStream) {
+          this.#currentStream = undefined;
+          resolve(error);
+        }
+      });
+    });
+  }
+
+  async #receiveStream(stream: Stream, urlIndex: number, tokens: TokenSet): Promise<never> {
+    const { signal } = stream.controller;
     let isRequested = this.#wakeLoop !== undefined;
-    const onSnapshot = (response: api.ReadResponse): void => {
-      this.#handleSnapshot({ response, isRequested });
-      isRequested = false;
-    };
-    try {
-      await tokens.runRequest(this.newContext(signal), (sessionToken, { onToken }) =>
-        this.pool.receiveStream(urlIndex, { ...this.request, sessionToken }, { signal, onToken, onSnapshot, onInterruption: this.options.onInterruption }));
-      return undefined;
-    } catch (error) {
-      if (error instanceof JubileeError) return error;
-      throw error;
-    }
+    return tokens.runRequest(this.newContext(signal), (sessionToken, { onToken }) => this.pool.receiveStream(urlIndex, { ...this.request, sessionToken }, {
+      signal,
+      onToken: (token) => stream === this.#currentStream && onToken?.(token),
+      onSnapshot: (response) => {
+        if (stream === this.#currentStream) this.#handleSnapshot({ response, isRequested });
+        isRequested = false;
+      },
+      onInterruption: (error) => this.#reportInterruption(error),
+      onRetirement: () => stream === this.#currentStream && this.#replaceStream("retired"),
+    }));
   }
 }

@@ -17,10 +17,12 @@ export interface WatchOptions {
   readonly onInterruption?: ((error: JubileeError) => void) | undefined;
 }
 
-interface StreamListener extends WatchOptions {
+interface StreamListener {
   readonly signal: AbortSignal;
-  readonly onToken: ((token: string) => void) | undefined;
+  readonly onToken: (token: string) => void;
   readonly onSnapshot: (snapshot: api.ReadResponse) => void;
+  readonly onInterruption: (error: JubileeError) => void;
+  readonly onRetirement: () => void;
 }
 
 /** An HTTP/2 session that carries only watches, so that no large request delays its PINGs. Its timer keeps the process alive. */
@@ -29,10 +31,8 @@ export class WatchConnection {
   readonly service: Client<typeof api.TransactionService>;
   readonly #pingTimer = setInterval(() => this.#checkLiveness(), pingIntervalMs);
   #silentIntervalCount = 0;
-  #watchCount = 0;
+  readonly #watches = new Set<{ readonly onRetirement: () => void }>();
   #isClosed = false;
-  /** Set if the connection was closed because of GOAWAY, after which Node.js sends no PING. */
-  isRetired = false;
 
   constructor(url: string, readonly credentials: Credentials) {
     this.session = new HeartbeatSessionManager(url, credentials.caCertificate);
@@ -43,13 +43,17 @@ export class WatchConnection {
     return !this.#isClosed && !this.session.isClosed;
   }
 
-  addWatch(): void {
-    this.#watchCount++;
-  }
-
-  /** The connection outlasts its last watch by one turn of the event loop, in which that watch may open its next stream. */
-  removeWatch(): void {
-    if (--this.#watchCount === 0) setImmediate(() => this.#watchCount === 0 && this.#close());
+  /**
+   * `onRetirement` is called at each check after GOAWAY. Node.js then sends no PING, so the connection soon counts as silent.
+   * The result removes the watch, and may be called repeatedly. The connection outlasts its last watch by one turn of the
+   * event loop, in which that watch may open its next stream.
+   */
+  addWatch(onRetirement: () => void): () => void {
+    const watch = { onRetirement };
+    this.#watches.add(watch);
+    return () => {
+      if (this.#watches.delete(watch) && this.#watches.size === 0) setImmediate(() => this.#watches.size === 0 && this.#close());
+    };
   }
 
   #close(): void {
@@ -59,9 +63,8 @@ export class WatchConnection {
   }
 
   #checkLiveness(): void {
-    this.#silentIntervalCount++;
-    this.isRetired ||= this.session.isDraining;
-    if (this.isRetired || this.#silentIntervalCount > maxSilentIntervals) this.session.close();
+    if (++this.#silentIntervalCount > maxSilentIntervals) this.session.close();
+    else if (this.session.isDraining) for (const { onRetirement } of this.#watches) onRetirement();
     else this.session.sendPing(() => (this.#silentIntervalCount = 0));
   }
 }
@@ -94,14 +97,14 @@ export class WatchPool {
     return Math.floor(Math.random() * this.urls.length);
   }
 
-  /** Makes one call of `Watch`. It throws the error that has ended the stream, unless the connection was retired. `urlIndex` wraps around. */
-  async receiveStream(urlIndex: number, request: api.ReadRequest, listener: StreamListener): Promise<void> {
+  /** Makes one call of `Watch`. It throws the error that has ended the stream. `urlIndex` wraps around. */
+  async receiveStream(urlIndex: number, request: api.ReadRequest, listener: StreamListener): Promise<never> {
     const url = this.urls[urlIndex % this.urls.length]!;
     const credentials = this.credentialSource.getCredentials();
     const previous = this.#connections.get(url);
     const connection = previous?.isUsable && previous.credentials === credentials ? previous : new WatchConnection(url, credentials);
     this.#connections.set(url, connection);
-    connection.addWatch();
+    const removeWatch = connection.addWatch(listener.onRetirement);
     let failure: api.CallError | undefined;
     let cause: unknown = "the stream ended without an error";
     try {
@@ -109,18 +112,17 @@ export class WatchPool {
       for await (const { snapshot, interruption, error } of connection.service.watch(request, { headers, signal: listener.signal })) {
         if (listener.signal.aborted) break;
         const token = (snapshot ?? error)?.sessionToken;
-        if (token) listener.onToken?.(token);
+        if (token) listener.onToken(token);
         if (snapshot) listener.onSnapshot(snapshot);
-        if (interruption) listener.onInterruption?.(convertCallError(interruption));
+        if (interruption) listener.onInterruption(convertCallError(interruption));
         failure ??= error;
       }
     } catch (thrown) {
       cause = thrown;
     } finally {
-      connection.removeWatch();
+      removeWatch();
     }
-    if (failure) throw convertCallError(failure);
-    if (!connection.isRetired) throw convertStreamError(url, cause);
+    throw failure ? convertCallError(failure) : convertStreamError(url, cause);
   }
 }
 

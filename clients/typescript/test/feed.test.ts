@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { addCounter, type ChangeBatch, Client, deleteField, deleteKey, type JubileeError, putItem, putValue, setField } from "../src/index.js";
 import { FaultProxy, startCluster } from "./cluster.js";
 
@@ -59,6 +60,20 @@ test("a scan continues from its cursor after its connection is closed", { timeou
   assert.deepEqual(keys, ["b/0", "b/1", "b/2"]);
   assert.equal(codes[0], "unavailable");
 });
+
+for (const statement of ["client.close()", "controller.abort()"]) {
+  test(`a scan that is abandoned at a batch lets the process exit after ${statement}`, { timeout: 120_000 }, async () => {
+    const feed = statement.split(".")[0]!;
+    runFeedCommand("create", feed, `--prefix=${feed}/`);
+    const script = `
+      import { Client } from ${JSON.stringify(new URL("../src/index.js", import.meta.url).href)};
+      const [client, controller] = [new Client(${JSON.stringify({ urls: cluster.urls, apiToken: cluster.apiToken })}), new AbortController()];
+      console.log((await client.scanChanges({ feed: "${feed}", follow: true }, { signal: controller.signal }).next()).done);
+      ${statement};`;
+    const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", script], { timeout: 30_000 });
+    assert.equal(stdout, "false\n");
+  });
+}
 
 test("a scan ends with the errors that a repetition would not change", { timeout: 120_000 }, async (t) => {
   const client = newClient(t);

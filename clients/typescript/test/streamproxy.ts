@@ -15,6 +15,11 @@ export interface StreamProxy {
   getSessionCount(): number;
   /** Holds back the responses of the open calls of `Watch` and `ScanChanges`. Other and later calls work. */
   holdStreams(): HeldStreams;
+  /** Holds back the responses of all later calls of `Watch` and `ScanChanges`. */
+  holdLaterStreams(): void;
+  getOpenStreamCount(): number;
+  /** Asks each client to use a new connection. Open calls continue. */
+  sendGoaway(): void;
   /** Ends all calls, and sends later ones to `targetUrl`. */
   switchTarget(targetUrl: string): void;
 }
@@ -30,12 +35,16 @@ const heartbeatBytes = 5;
 export async function startStreamProxy(t: TestContext, targetUrl: string): Promise<StreamProxy> {
   const connectUpstream = (url: string) => http2.connect(url).on("error", () => undefined);
   let upstream = connectUpstream(targetUrl);
+  let isHoldingLaterStreams = false;
   const [sessions, streams] = [[] as http2.ServerHttp2Session[], [] as ProxiedStream[]];
   const server = http2.createServer().listen(0, "127.0.0.1").on("session", (session) => sessions.push(session));
   server.on("stream", (stream: http2.ServerHttp2Stream, headers) => {
     if (upstream.closed || upstream.destroyed) upstream = connectUpstream(targetUrl);
     const [request, proxied]: [http2.ClientHttp2Stream, ProxiedStream] = [upstream.request(headers).on("error", () => undefined), { stream }];
-    if (/Watch|ScanChanges/.test(headers[":path"] ?? "")) streams.push(proxied);
+    if (/Watch|ScanChanges/.test(headers[":path"] ?? "")) {
+      streams.push(proxied);
+      if (isHoldingLaterStreams) proxied.heldChunks = [];
+    }
     stream.on("error", () => undefined).on("close", () => request.close(http2.constants.NGHTTP2_CANCEL)).pipe(request);
     request.on("response", (replyHeaders) => stream.destroyed || stream.respond(replyHeaders)).on("close", () => stream.end());
     request.on("data", (chunk: Buffer) => proxied.heldChunks?.push(chunk) ?? stream.write(chunk));
@@ -47,6 +56,9 @@ export async function startStreamProxy(t: TestContext, targetUrl: string): Promi
     url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
     getSessionCount: () => sessions.length,
     holdStreams: () => holdStreams([...streams]),
+    holdLaterStreams: () => void (isHoldingLaterStreams = true),
+    getOpenStreamCount: () => streams.filter(({ stream }) => !stream.destroyed).length,
+    sendGoaway: () => sessions.forEach((session) => session.close()),
     switchTarget: (url) => {
       closeConnections();
       targetUrl = url;

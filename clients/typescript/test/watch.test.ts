@@ -58,6 +58,46 @@ test("a watch leaves an expired connection without an interruption", { timeout: 
   assert.deepEqual(codes, []);
 });
 
+test("a watch and a feed scan report an outage in which each of their connections is retired", { timeout: 120_000 }, async (t) => {
+  execFileSync(cluster.binaryPath, ["feed", "create", "retired", "--prefix=retired", "--config", `${cluster.directory}/data/cluster.yaml`]);
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  const [client, interruptedCalls] = [newClient(t, [proxy.url]), new Set<string>()];
+  const watch = client.newSession().watchItems({ keys: ["retired"] }, { onInterruption: () => interruptedCalls.add("watch") });
+  const scan = client.scanChanges({ feed: "retired", follow: true }, { onInterruption: () => interruptedCalls.add("scan") });
+  await Promise.all([watch.next(), scan.next()]);
+  proxy.holdStreams();
+  proxy.holdLaterStreams();
+  const ends = [watch, scan].map((results) => assert.rejects(async () => {
+    while (!(await results.next()).done);
+  }, { code: "canceled" }));
+  for (let count = 0; count < 30 && interruptedCalls.size < 2; count++) {
+    await sleep(1000);
+    proxy.sendGoaway();
+  }
+  client.close();
+  await Promise.all(ends);
+  assert.deepEqual([...interruptedCalls].sort(), ["scan", "watch"]);
+});
+
+test("a watch keeps the stream of a discarded snapshot until the next stream has delivered one", { timeout: 120_000 }, async (t) => {
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  const [session, other, streamCounts] = [newClient(t, [proxy.url]).newSession(), newClient(t).newSession(), [] as number[]];
+  const watch = session.watchItems({ keys: ["handover"] });
+  await watch.next();
+  for (const isHeld of [false, true]) {
+    const previousToken = session.getToken();
+    await other.commit({ writes: [putValue("handover", "discarded")] });
+    while (session.getToken() === previousToken) await sleep(5);
+    if (isHeld) proxy.holdLaterStreams();
+    const next = watch.next();
+    if (isHeld) next.catch(() => undefined);
+    else await next;
+    for (let count = 0; count < 500 && proxy.getOpenStreamCount() !== (isHeld ? 2 : 1); count++) await sleep(10);
+    streamCounts.push(proxy.getOpenStreamCount());
+  }
+  assert.deepEqual(streamCounts, [1, 2]);
+});
+
 test("a slow loop gets no snapshot from before an interruption", { timeout: 120_000 }, async (t) => {
   const proxy = await new FaultProxy(cluster.urls[0]).start();
   t.after(() => proxy.close());
