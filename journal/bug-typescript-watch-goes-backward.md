@@ -18,6 +18,7 @@ The first snapshot of a stream that was opened during the wait is exempt. It is 
 A call that overlaps that read is not ordered with it, as for two overlapping calls of `read`. A later snapshot can lack a commit of another session that was acknowledged while it was in transit.
 
 **Cost.** At most one further read per snapshot. A loop with a body of 5 ms on a constantly written key got 54 to 88 results/s, against 65 to 152, in alternating runs on four busy cores. A loop that keeps up pays nothing, unless other calls advance its session.
+A model that reviewed the fix measured that case: 1,000 watches of a session that commits every 20 ms opened 3,964 streams for 11,000 results. Node.js took 11.8 s of CPU time, against 4.0 s with 0.5.0.
 
 **Tests.** In `watch.test.ts`: "a watch has its session's own write" (in flight, and received), "a slow loop gets a state that is not older than its request",
 and "the watches and calls of one session never go backward beside another writer", which checks every sequence of three calls.

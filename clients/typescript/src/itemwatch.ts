@@ -20,6 +20,9 @@ interface Stream {
   readonly onReplacement: (cause: ReplacementCause) => void;
 }
 
+/** connect-node has no code for this reset of HTTP/2. */
+const isStreamRefusal = (error: JubileeError): boolean => error.cause !== undefined && error.message.includes("REFUSED_STREAM");
+
 /**
  * One iteration of `Session.watchItems`. It yields a snapshot only if that arrives while the loop waits, and is not older than the session.
  * Otherwise it opens a new stream with the session's token. A `Read` could not replace the snapshot: if the data then returned
@@ -119,6 +122,7 @@ export class ItemWatch {
   async #repeatStreams(): Promise<never> {
     const { signal } = this.#controller;
     const retries = new StreamRetries(this.pool.credentialSource);
+    let refusedSnapshotCount: number | undefined;
     for (let urlIndex = this.pool.drawUrlIndex(); !signal.aborted; ) {
       const [previousSnapshotCount, tokens] = [this.#snapshotCount, this.tokens.getReadTokens()];
       const end = await this.#runCurrentStream(urlIndex, tokens);
@@ -126,6 +130,11 @@ export class ItemWatch {
       if (end === "discarded" || signal.aborted) continue;
       urlIndex++;
       if (end === "retired") continue;
+      // A stream that crosses a GOAWAY is refused. That is an interruption only if it recurs before the next snapshot.
+      if (isStreamRefusal(end) && refusedSnapshotCount !== this.#snapshotCount) {
+        refusedSnapshotCount = this.#snapshotCount;
+        continue;
+      }
       // The cluster was replaced, or the key of the token is retired.
       if (isInvalidTokenError(end) && this.#snapshotCount > 0) tokens.detachReads();
       else if (!retries.isTransientError(end)) throw end;

@@ -98,6 +98,20 @@ test("a watch keeps the stream of a discarded snapshot until the next stream has
   assert.deepEqual(streamCounts, [1, 2]);
 });
 
+test("a watch reports only a repeated refusal of its stream", { timeout: 120_000 }, async (t) => {
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  let interruptionCount = 0;
+  const watch = newClient(t, [proxy.url]).newSession().watchItems({ keys: ["refusal"] }, { onInterruption: () => interruptionCount++ });
+  const interruptionCounts = [];
+  for (const refusalCount of [1, 1, 3]) {
+    proxy.refuseStreams(refusalCount);
+    proxy.sendGoaway();
+    await watch.next();
+    interruptionCounts.push(interruptionCount);
+  }
+  assert.deepEqual(interruptionCounts, [0, 0, 2]);
+});
+
 test("a slow loop gets no snapshot from before an interruption", { timeout: 120_000 }, async (t) => {
   const proxy = await new FaultProxy(cluster.urls[0]).start();
   t.after(() => proxy.close());
