@@ -8,5 +8,5 @@ State: fixed. The empty voter must run 0.5.1.
 - **Cause.** A leader [advances the trusted position](assume-no-disk-rollback.md#rules) when a voter rejects an append with an empty log. Another voter that is cut off at that moment has a log that ends
   before the new position. After a restart it looks like the former disk of the empty voter, and needs every report.
 - **Window.** The empty voter needs that node's report first, so the node must be cut off between its report and the new position. In the seed, the position followed the last report by 0.15 s.
-- **Fix.** The empty voter [claims a new disk ID](bug-unmounted-volume-loses-write.md), which revokes only its own former disk. The trusted position stays.
+- **Fix.** The empty voter [claims a new disk ID](bug-unmounted-volume-loses-write.md), which revokes only its own former disk. The earlier trusted position [stays valid for replicas of 0.5.1](bug-former-machine-of-0.5.0-loses-write.md).
 - **Test.** `TestIntactMajorityServesAfterAPartitionDuringARebuild`, with three replicas. It was an expected failure.

@@ -33,7 +33,7 @@ On one machine, the [durable record](bug-damaged-log-tail-loses-write.md) expose
 A configuration that is proposed after the claim has its ID, or a later one, so later voters know it. Only the next configuration can have been proposed before. The former disk has another ID, and stores no new one before it has caught up.
 
 **Limits.** A learner still joins with the reports of a quorum, so a silent leader can miss its claim. Its former machine must then also reach the trusted position, and return after the promotion.
-Nodes of 0.5.0 store no claims, so the earlier revocation remains for them. A node whose claim some voter has missed waits for all voters at its next restart.
+Nodes of 0.5.0 ignore claims, so [the earlier revocation remains for them](bug-former-machine-of-0.5.0-loses-write.md). A node whose claim some voter has missed waits for all voters at its next restart.
 
 **Cost.** Only with the setting: one sync on each peer and one more request before an empty or unverified replica joins, and one configuration entry, as before.
 

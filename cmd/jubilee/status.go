@@ -25,7 +25,7 @@ type statusCommand struct {
 	configFlag
 	StatusRecords bool          `default:"true" negatable:"" help:"Count the status records, which scans all of them."`
 	Key           *string       `help:"Show the shard of this key, and the transactions that block it."`
-	Check         bool          `help:"After printing the status, exit with code 1 unless every shard serves, and none depends on one zone."`
+	Check         bool          `help:"After printing the status, exit with code 1 unless every shard serves, none depends on one zone, and every node applies --assume-no-disk-rollback if that is set."`
 	Verbose       bool          `help:"List every shard, not only the degraded ones. With --json, add how often each protocol path ran."`
 	Timeout       time.Duration `default:"30s" help:"Longest time to wait for the nodes."`
 }
@@ -45,7 +45,7 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 			return err
 		}
 		if err := status.CheckNoAgentHalted(); err != nil || len(status.UnavailableShards)+status.ClosedShardCount == 0 {
-			return cmp.Or(err, status.Zones.CheckTolerance())
+			return cmp.Or(err, status.Zones.CheckTolerance(), status.CheckRollbackSetting())
 		}
 		if len(status.UnavailableShards) == 0 {
 			return fmt.Errorf("%d of %d shards are closed until `jubilee restore` completes", status.ClosedShardCount, len(status.Shards))

@@ -125,7 +125,8 @@ func validateConfiguration(c *configuration) error {
 func newSuccessor(c *configuration) *configuration {
 	return &configuration{
 		Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion,
-		Members: c.Members, Voters: c.Voters, IsUnanimous: c.IsUnanimous, TrustedPosition: c.TrustedPosition, AwaitsRestore: c.AwaitsRestore,
+		Members: c.Members, Voters: c.Voters, IsUnanimous: c.IsUnanimous, TrustedPosition: c.TrustedPosition,
+		ClaimTrustedPosition: c.ClaimTrustedPosition, AwaitsRestore: c.AwaitsRestore,
 	}
 }
 

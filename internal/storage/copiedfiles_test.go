@@ -224,3 +224,20 @@ func TestSyncRecordStaysCompleteWhileItsLogPositionDoesNotDecrease(t *testing.T)
 		require.True(t, f.records[0].IsIncomplete)
 	}
 }
+
+// No engine has flushed the last write, so only the known commit shows that the copies are from different times.
+func TestCopiesOfKilledNodesFromDifferentTimesDoNotServe(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOldValue(t, disableSyncRecords)
+		copies := map[NodeID]*faultfs.Disk{nodeB: c.copyFiles(nodeB), nodeC: c.copyFiles(nodeC)}
+		c.writeAndPublishValue("new")
+		advanceClock(t, 2*electionTimeout+testTick)
+		copies[nodeA] = c.copyFiles(nodeA)
+		c.crashNodes(faultfs.DropUnsynced, c.ids...)
+		for _, id := range c.ids {
+			c.startNode(id, copies[id])
+		}
+		require.Empty(t, c.listServedValues())
+		require.True(t, c.machines[nodeA].getShardStatus(0).IsQuorumIncomplete)
+	})
+}

@@ -38,18 +38,28 @@ type diskRegistry struct {
 	claims, syncedClaims diskClaims
 }
 
-// claimUnlessIntact precedes each request and each use of a report.
-func (d *diskRegistry) claimUnlessIntact() {
+// claimIfJoined precedes each request and each use of a report. Any other replica claims only once its reports would let it
+// join, so that a start on a wrong directory that merely waits does not revoke the intact one.
+func (d *diskRegistry) claimIfJoined() {
+	//mutation:claim.whileWaiting true
+	if d.replica.raft != nil {
+		d.claimUnlessIntact()
+	}
+}
+
+// claimUnlessIntact reports whether it has made a claim, after which the replica needs new reports.
+func (d *diskRegistry) claimUnlessIntact() bool {
 	r := d.replica
 	if r.configuration.TrustedPosition == nil || r.recovery.IsCaughtUp || d.claimedID != 0 ||
 		recovery.IsAssumedIntact(r.configuration, r.recovery.NewReport(r.describeLog())) {
-		return
+		return false
 	}
 	d.claimedID, r.recovery.IsDiskVerified = r.incarnation.id, false
 	for _, peer := range r.peers {
 		//mutation:claim.earlierReports skip
 		peer.report = nil // Its sender has not stored the claim.
 	}
+	return true
 }
 
 // storeClaim has no effect if diskID is zero.
@@ -60,6 +70,8 @@ func (d *diskRegistry) storeClaim(node NodeID, diskID uint64) {
 	}
 	d.claims = slices.DeleteFunc(slices.Clone(d.claims), func(claim *storagepb.DiskClaim) bool { return claim.Node == node || r.findPeer(claim.Node) == nil })
 	d.claims = append(d.claims, &storagepb.DiskClaim{Node: node, DiskId: diskID, Generation: r.configuration.Generation})
+	//mutation:durable.confirmedClaim skip
+	r.recovery.mayAcknowledge = true
 	r.writeMetadata()
 }
 
@@ -92,7 +104,7 @@ func (d *diskRegistry) verifyReport(peer *replicaPeer, report *recovery.Report) 
 	if expectedID != 0 && expectedID != d.storedID {
 		r.recovery.IsDiskVerified = false
 	}
-	if d.claimUnlessIntact(); d.claimedID == 0 {
+	if d.claimIfJoined(); d.claimedID == 0 {
 		return true
 	}
 	//mutation:claim.inheritance skip

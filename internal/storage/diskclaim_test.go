@@ -147,3 +147,32 @@ func TestFormerMachineOfAReleaseWithoutClaimsIsNotIntact(t *testing.T) {
 		s.requireFormerMachineIsDistrusted(s.nodes[0], s.nodes[2])
 	})
 }
+
+// Release 0.5.0 ignores disk IDs and ClaimTrustedPosition, so it trusts any log that reaches TrustedPosition.
+func TestClaimAlsoRevokesAFormerMachineThatIgnoresClaims(t *testing.T) {
+	runWithoutClaims(t, 0, func(s *simulation) {
+		for range 2 {
+			s.crashNodes(s.nodes[1])
+			s.nodes[1].formerMachine = nil
+			formerLast := s.nodes[0].getReplica().log.last
+			s.swapMachine(s.nodes[1])
+			s.waitUntilConverged()
+			s.runForDuration(time.Second)
+			c := s.nodes[2].getReplica().configuration
+			require.NotZero(s.t, findMember(c, 2).DiskId)
+			require.True(s.t, formerLast.IsBefore(c.TrustedPosition.DecodePosition()), "former log %v, configuration %v", formerLast, c)
+		}
+	})
+}
+
+// The log is not empty, so no revocation carries the ID.
+func TestLeaderPublishesTheClaimOfADiskWithoutRecords(t *testing.T) {
+	runWithoutClaims(t, 0, func(s *simulation) {
+		s.crashNodes(s.nodes[1])
+		s.nodes[1].recordDisk.Wipe()
+		s.rebootNodes(s.nodes[1])
+		s.waitUntilConverged()
+		s.runForDuration(time.Second)
+		require.NotZero(s.t, findMember(s.history.latest, 2).DiskId)
+	})
+}

@@ -30,6 +30,10 @@ func (inc *incarnation) pollDirectory() error {
 			return err
 		}
 		inc.node.advanceBirthTime()
+		//mutation:durable.idleRepair replace inc.durableRecords.repairFiles() => error(nil)
+		if err := inc.durableRecords.repairFiles(); err != nil {
+			return err
+		}
 		freeBytes := inc.space.MeasureFreeBytes()
 		if freeBytes != space.UnknownBytes && !hasReserve && freeBytes >= minFreeReserveCount*inc.config.LogSegmentBytes {
 			_ = directory.createReserve(inc.config.LogSegmentBytes) // Not every file system can preallocate.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,14 +19,16 @@ import (
 
 // After a reboot, a log cannot show that it is complete: its end may be damaged, or it may be another directory or an image.
 // So a replica with a TrustedPosition also syncs its sync record to Config.RecordDirectory. Every log write of a shard updates
-// or deletes that record before it is acknowledged, so a record that exists covers all acknowledgments of this machine.
+// or deletes that record before anything in it is acknowledged, so a record that exists covers all acknowledgments of this machine.
 // journal/bug-damaged-log-tail-loses-write.md has the argument.
 
 // durableSlotCount is the number of files, which are overwritten in turn, so that a torn write leaves the previous records.
 const durableSlotCount = 2
 
-// durableRecordFiles holds those records. The files exist only while there is one. It belongs to the log writer.
+// durableRecordFiles holds those records. The files exist only while there is one.
 type durableRecordFiles struct {
+	// mutex excludes repairFiles from recordWrites. Only the log writer modifies records.
+	mutex  sync.Mutex
 	config *Config
 	// isUnavailable means that no records are kept. It is safe for concurrent use.
 	isUnavailable atomic.Bool
@@ -45,17 +49,25 @@ func (f *durableRecordFiles) loadRecords(config *Config) error {
 	if f.isUnavailable.Store(config.RecordDirectory == ""); f.isUnavailable.Load() {
 		return nil
 	}
+	var err error
+	f.records, f.sequenceNumber, err = f.readLatestFile()
+	return err
+}
+
+// readLatestFile opens the files by their paths, so it returns what the next incarnation would load.
+func (f *durableRecordFiles) readLatestFile() (latest map[uint32]recovery.SyncRecord, latestNumber uint64, err error) {
+	latest = map[uint32]recovery.SyncRecord{}
 	for slot := range uint64(durableSlotCount) {
-		data, err := smallfile.ReadFile(config.RecordFS, f.getPath(slot))
+		data, err := smallfile.ReadFile(f.config.RecordFS, f.getPath(slot))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("read the durable sync records: %w", err)
+			return nil, 0, fmt.Errorf("read the durable sync records: %w", err)
 		}
-		//mutation:durable.latestSlot replace sequenceNumber > f.sequenceNumber => true
-		if records, sequenceNumber, trailer := decodeSyncRecords(data); trailer != nil && sequenceNumber > f.sequenceNumber {
-			f.records, f.sequenceNumber = records, sequenceNumber
+		//mutation:durable.latestSlot replace sequenceNumber > latestNumber => true
+		if records, sequenceNumber, trailer := decodeSyncRecords(data); trailer != nil && sequenceNumber > latestNumber {
+			latest, latestNumber = records, sequenceNumber
 		}
 	}
-	return nil
+	return latest, latestNumber, nil
 }
 
 // isAffectedBy reports whether writes may change a record.
@@ -66,8 +78,14 @@ func (f *durableRecordFiles) isAffectedBy(writes []logWrite) bool {
 // recordWrites follows the sync of writes. It deletes files that it cannot update, and then keeps no records until the next
 // incarnation. It fails only if an outdated file remains.
 func (f *durableRecordFiles) recordWrites(writes []logWrite) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	isModified := false
 	for _, write := range writes {
+		//mutation:durable.passiveWrite false
+		if write.isPassive {
+			continue
+		}
 		previous, hasPrevious := f.records[write.replica.shard]
 		if write.hasTrustedPosition && write.record != (recovery.SyncRecord{}) {
 			f.records[write.replica.shard], isModified = write.record, isModified || write.record != previous
@@ -77,22 +95,62 @@ func (f *durableRecordFiles) recordWrites(writes []logWrite) error {
 			isModified = true
 		}
 	}
-	if !isModified {
+	if !isModified || f.isUnavailable.Load() {
 		return nil
 	}
-	if len(f.records) > 0 {
-		err := f.writeRecords()
-		if err == nil {
-			return nil
-		}
-		f.isUnavailable.Store(true)
+	if len(f.records) == 0 {
+		return f.discardFiles(nil)
+	}
+	err := f.writeRecords()
+	//mutation:durable.readBack false
+	if err == nil {
+		err = f.rewriteIfChanged()
+	}
+	if err != nil {
+		return f.discardFiles(err)
+	}
+	return nil
+}
+
+// repairFiles runs periodically, for a node that writes nothing. It fails like recordWrites.
+func (f *durableRecordFiles) repairFiles() error {
+	if !f.mutex.TryLock() {
+		return nil // The next call follows the write.
+	}
+	defer f.mutex.Unlock()
+	if len(f.records) == 0 || f.isUnavailable.Load() {
+		return nil
+	}
+	if err := f.rewriteIfChanged(); err != nil {
+		return f.discardFiles(err)
+	}
+	return nil
+}
+
+// rewriteIfChanged detects files that another program has deleted, replaced or overwritten.
+func (f *durableRecordFiles) rewriteIfChanged() error {
+	records, sequenceNumber, err := f.readLatestFile()
+	if err != nil || (sequenceNumber == f.sequenceNumber && maps.Equal(records, f.records)) {
+		return err
+	}
+	f.config.Logger.Warn("another program has changed the record files; writing them again", "path", f.config.RecordDirectory)
+	f.closeFiles()
+	//mutation:durable.foreignSequence skip
+	f.sequenceNumber = max(f.sequenceNumber, sequenceNumber)
+	return f.writeRecords()
+}
+
+// discardFiles also ends the recording until the next incarnation, unless cause is nil.
+func (f *durableRecordFiles) discardFiles(cause error) error {
+	if cause != nil {
 		f.config.Logger.Warn("cannot write to the record directory; after a reboot, the replicas will wait for all other voters",
-			"path", f.config.RecordDirectory, "error", err)
+			"path", f.config.RecordDirectory, "error", cause.Error())
 	}
 	//mutation:durable.outdatedFile replace f.deleteFiles() => error(nil)
 	if err := f.deleteFiles(); err != nil {
 		return fmt.Errorf("delete the outdated durable sync records: %w", err)
 	}
+	f.isUnavailable.Store(cause != nil) // The log writer skips the files from here on, so none may remain.
 	return nil
 }
 

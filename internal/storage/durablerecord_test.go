@@ -107,8 +107,8 @@ func TestSettingIsNotReportedWithoutDurableRecords(t *testing.T) {
 		s.placement.Version, s.placement.AssumesNoDiskRollback = 1, true
 		s.waitUntilConverged()
 		s.runForDuration(time.Second)
-		require.True(s.t, s.nodes[0].getStatus().AssumesNoDiskRollback)
-		require.False(s.t, s.nodes[1].getStatus().AssumesNoDiskRollback)
+		require.True(s.t, s.nodes[0].incarnation.node.GetStatus().Shards[0].AssumesNoDiskRollback)
+		require.False(s.t, s.nodes[1].incarnation.node.GetStatus().Shards[0].AssumesNoDiskRollback)
 	})
 }
 
@@ -151,5 +151,82 @@ func TestDurableRecordThatCannotBeUpdatedIsDeletedOrFailsTheWrite(t *testing.T) 
 			failingKinds = append(failingKinds, errorfs.OpRemove)
 			require.ErrorIs(t, recordTerm(f, 3), errorfs.ErrInjected)
 		}
+	}
+}
+
+func TestChangedRecordFilesAreRewrittenBeforeAWriteIsAcknowledged(t *testing.T) {
+	for name, sequenceNumber := range map[string]uint64{"deleted": 0, "earlier copy": 1, "copy of another period": 100} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewMem()
+			f := loadDurableRecordFiles(t, memory)
+			require.NoError(t, errors.Join(recordTerm(f, 1), recordTerm(f, 2), memory.Remove(f.getPath(0)), memory.Remove(f.getPath(1))))
+			if sequenceNumber > 0 {
+				content := encodeSyncRecords(nil, map[uint32]recovery.SyncRecord{0: {Term: 1}}, sequenceNumber)
+				require.NoError(t, smallfile.WriteFile(memory, f.getPath(1), content))
+			}
+			require.NoError(t, recordTerm(f, 3))
+			require.EqualValues(t, 3, loadDurableRecordFiles(t, memory).records[0].Term)
+		})
+	}
+}
+
+func TestIdleNodeRecreatesDeletedRecordFiles(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		memory := vfs.NewMem()
+		c := startClusterWithOldValue(t, func(config *Config) { config.RecordDirectory, config.RecordFS = "/", memory })
+		node := c.getNode(nodeA)
+		require.NoError(t, node.SetPlacement(Placement{Version: 1, AssumesNoDiskRollback: true, Shards: []Assignment{{Replicas: c.ids}}}))
+		advanceClock(t, quietPeriod)
+		f := &durableRecordFiles{config: &node.config}
+		expected, _, err := f.readLatestFile()
+		require.NoError(t, errors.Join(err, f.deleteFiles()))
+		require.NotEmpty(t, expected)
+		advanceClock(t, 2*directoryPollTicks*testTick)
+		actual, _, err := f.readLatestFile()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
+
+func (s *simulation) startInEmptyDirectory(node *simulatedNode) {
+	node.memory = nil
+	s.restartInDirectory(node, "/mount-point")
+}
+
+func TestStartThatWaitsInAWrongDirectoryKeepsTheVolumeIntact(t *testing.T) {
+	runWithoutDiskRollback(t, 0, func(s *simulation) {
+		s.crashNodes(s.nodes...)
+		s.rebootNodes(s.nodes[2])
+		for range 2 {
+			s.startInEmptyDirectory(s.nodes[1])
+			s.requireNoLeader()
+		}
+		s.restartInDirectory(s.nodes[1], "")
+		s.waitForWrite(intactMajorityTimeout)
+	})
+}
+
+// The volume would lack the term or the claim that the other directory has confirmed.
+func TestWrongDirectoryReplacesTheRecordBeforeItAcknowledges(t *testing.T) {
+	for name, acknowledge := range map[string]func(*replica){
+		"join": func(r *replica) {
+			r.recovery.adoptFloor(recovery.Decision{Term: 100, Floor: position{Term: 100, Index: 100}})
+		},
+		"claim": func(r *replica) { r.disks.storeClaim(3, 7) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithoutDiskRollback(t, 0, func(s *simulation) {
+				node := s.nodes[1]
+				s.crashNodes(s.nodes[0])
+				s.startInEmptyDirectory(node)
+				s.runForDuration(time.Second)
+				s.crashNodes(s.nodes[2])
+				node.runStep(func() { acknowledge(node.getReplica()) })
+				s.runForDuration(time.Second)
+				node.memory = nil
+				s.restartInDirectory(node, "")
+				require.False(s.t, node.getReplica().recovery.IsDiskVerified)
+			})
+		})
 	}
 }

@@ -45,6 +45,14 @@ func (v *commitVerifier) getKnownCommit() commitgossip.Commit {
 	return v.replica.incarnation.config.KnownCommits.GetLatestCommit(int(v.replica.shard))
 }
 
+// getIndexInGeneration returns the index of the known commit if the replica's present voters have made it, or zero.
+func (v *commitVerifier) getIndexInGeneration() uint64 {
+	if known := v.getKnownCommit(); v.isBoundBy(known) && known.Generation == v.replica.configuration.Generation {
+		return known.CommitIndex
+	}
+	return 0
+}
+
 func (v *commitVerifier) lacksKnownCommit() bool {
 	known := v.getKnownCommit()
 	return v.isBoundBy(known) && (known.IsForked || v.replica.log.lacksEntry(known))

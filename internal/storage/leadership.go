@@ -18,8 +18,10 @@ type leadership struct {
 	configurationIndex uint64
 	// revokedPosition is a TrustedPosition that a voter's former disk may have reached.
 	revokedPosition position
-	progress        []ReplicaProgress
-	quorumMonitor   quorumMonitor
+	// unclaimedPosition is the same for GetTrustedPositionWithClaims, if that voter has claimed no disk ID.
+	unclaimedPosition position
+	progress          []ReplicaProgress
+	quorumMonitor     quorumMonitor
 	// requestRate follows Config.TakeRequestCount.
 	requestRate shardRate
 

@@ -24,6 +24,8 @@ type recoveryDriver struct {
 	leaderTick uint64
 	// isAssumptionStored means that the configuration on the disk has a TrustedPosition.
 	isAssumptionStored bool
+	// mayAcknowledge means that the replica has entered Raft, or has stored the disk claim of a peer.
+	mayAcknowledge bool
 	// haltTick is the first tick at which the reports called for an operator, or zero.
 	haltTick     uint64
 	isHaltLogged bool
@@ -89,6 +91,7 @@ func (d *recoveryDriver) collectInput() *recovery.Input {
 		Configuration: r.configuration, Node: inc.config.NodeID, Incarnation: inc.id, Local: d.newLocalReport(),
 		HasJoined: r.raft != nil, HasLearnerTimeoutExpired: true, Peers: make([]recovery.Peer, len(r.peers)),
 		HasReportTimeoutExpired: inc.tickCount > d.startTick+electionTicks,
+		KnownCommitIndex:        r.knownCommits.getIndexInGeneration(),
 		IsElectionStalled:       r.raft != nil && inc.tickCount > max(d.joinTick, d.leaderTick)+contactTicks,
 	}
 	for index, peer := range r.peers {
@@ -118,7 +121,7 @@ func (d *recoveryDriver) listUnconsultedNodes() []NodeID {
 
 func (d *recoveryDriver) requestReport(s *peerSession) {
 	r := d.replica
-	r.disks.claimUnlessIntact()
+	r.disks.claimIfJoined()
 	request := &storagepb.ConfigurationNotice{
 		Shard: r.shard, Configuration: r.configuration, IsReportRequest: true, Incarnations: d.listIncarnations(),
 		CommitIndex: r.getCommitIndex(), LastSample: r.conflicts.newSample(r.log.last), ClaimedDiskId: r.disks.claimedID,
@@ -244,6 +247,10 @@ func (d *recoveryDriver) applyDecision(decision recovery.Decision) {
 		d.adoptFloor(decision)
 	case recovery.Join:
 		if r.raft == nil {
+			//mutation:claim.beforeJoin false
+			if r.disks.claimUnlessIntact() {
+				return
+			}
 			if isPending := r.conflicts.requestSampleVerification(); isPending {
 				return
 			}
@@ -265,6 +272,8 @@ func (d *recoveryDriver) setRebuildFloor(floor position) {
 // adoptFloor also enters Raft, with the vote of the decision's term spent, unless the replica has done so.
 func (d *recoveryDriver) adoptFloor(decision recovery.Decision) {
 	r := d.replica
+	//mutation:durable.joinedWrite skip
+	d.mayAcknowledge = true
 	if decision.Floor.IsBefore(d.RollbackFloor) { // The later entries are uncommitted, and no leader may ever send them.
 		d.RollbackFloor = decision.Floor
 		r.writeMetadata()

@@ -144,6 +144,9 @@ func (n *Node) GetStatus() Status {
 		status.LogBytes = int64(current.log.GetUsage().SegmentCount) * n.config.LogSegmentBytes
 		status.EngineBytes, status.HasUnverifiedFiles = current.engine.GetDiskBytes(), current.hasUnverifiedFiles.Load()
 		n.addSpaceStatus(&status, current.space)
+		for index := range status.Shards { // The records can end while a replica is idle and publishes nothing.
+			status.Shards[index].AssumesNoDiskRollback = status.Shards[index].AssumesNoDiskRollback && !current.durableRecords.isUnavailable.Load()
+		}
 	}
 	return status
 }

@@ -70,6 +70,9 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 		fmt.Fprintf(table, "closed shards\t%d refuse reads and commits until a restore completes; if it has stopped, run `jubilee restore --resume`\n", s.ClosedShardCount)
 	}
 	s.Membership.writeSummary(table)
+	if err := s.CheckRollbackSetting(); err != nil {
+		fmt.Fprintf(table, "rollback setting\t%v\n", err)
+	}
 	s.Zones.writeSummary(table)
 	s.LeaderPolicy.writeSummary(table)
 	fmt.Fprintf(table, "tentative versions\t%s%d\n", qualifier, s.TentativeVersions)

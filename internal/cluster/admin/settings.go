@@ -78,3 +78,20 @@ func checkRollbackSetting(current *topology.Placement, reports []NodeReport, exp
 	}
 	return nil
 }
+
+// CheckRollbackSetting fails if the table has Settings.AssumesNoDiskRollback, and a voting replica does not apply it.
+func (s *ClusterStatus) CheckRollbackSetting() error {
+	var nodes []topology.NodeID
+	for _, node := range s.Nodes {
+		lacksSetting := func(replica *adminpb.ReplicaStatus) bool {
+			return replica.IsVoting() && !replica.AssumesNoDiskRollback && len(s.Shards[replica.Shard].Replicas) > 1
+		}
+		if s.Membership.AssumesNoDiskRollback && slices.ContainsFunc(node.Status.GetReplicas(), lacksSetting) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("--assume-no-disk-rollback is not in effect on nodes %v, which wait for all other voters after a reboot: restart them with a writable --record-dir", nodes)
+}

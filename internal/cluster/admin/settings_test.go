@@ -34,3 +34,16 @@ func TestOnlyDisablingTheRollbackSettingNeedsEveryNode(t *testing.T) {
 	require.NoError(t, checkRollbackSetting(disabled, mixed[:1], false))
 	require.ErrorIs(t, checkRollbackSetting(disabled, mixed[1:], true), ErrRefused)
 }
+
+func TestStatusNamesNodesWithoutTheRollbackSetting(t *testing.T) {
+	status := summarizeExample(nil)
+	require.NoError(t, status.CheckRollbackSetting())
+	status.Membership.AssumesNoDiskRollback = true
+	status.Nodes[1].Status.Replicas[0].AssumesNoDiskRollback = true // The other replica of node 1 is recovering.
+	require.ErrorContains(t, status.CheckRollbackSetting(), "nodes [2]")
+	require.Contains(t, status.Format(false), "not in effect on nodes [2]")
+	for _, replica := range status.Nodes[0].Status.Replicas {
+		replica.AssumesNoDiskRollback = true
+	}
+	require.NoError(t, status.CheckRollbackSetting())
+}

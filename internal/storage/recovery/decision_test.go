@@ -81,3 +81,12 @@ func TestQuorumOfCopiesWithoutAnAppliedEntryHalts(t *testing.T) {
 		require.Equal(t, test.expected, DecideRecovery(s.newInput()).Action, "%+v", test)
 	}
 }
+
+func TestOnlyAPeerThatChecksItsDiskIDMayMissARevocation(t *testing.T) {
+	for expectedDiskID, expected := range map[*uint64]bool{nil: false, new(uint64(0)): true} {
+		input := Input{Configuration: &storagepb.Configuration{
+			TrustedPosition: storagepb.EncodePosition(newPosition(3)), ClaimTrustedPosition: storagepb.EncodePosition(newPosition(1)),
+		}}
+		require.Equal(t, expected, input.isAssumedIntact(&Report{Last: storagepb.EncodePosition(newPosition(2)), ExpectedDiskId: expectedDiskID}))
+	}
+}

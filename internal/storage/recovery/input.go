@@ -28,6 +28,8 @@ type Input struct {
 	Node, Incarnation uint64
 	Local             *Report
 	Peers             []Peer
+	// KnownCommitIndex is zero, or an index that the voters of Configuration have committed according to gossip.
+	KnownCommitIndex uint64
 	// HasJoined means that the replica has entered Raft by an earlier decision.
 	HasJoined bool
 	// HasReportTimeoutExpired means that the replica has given all peers time to answer, which may expose an old disk.

@@ -7,13 +7,18 @@ import "jubilee.example/jubilee/internal/storage/storagepb"
 // journal/assume-no-disk-rollback.md has the argument.
 
 func (in *Input) isAssumedIntact(report *Report) bool {
+	// A report without an expected ID is from release 0.5.0, which does not check its own.
+	//mutation:claim.earlierRelease false
+	if report != nil && report != in.Local && report.ExpectedDiskId == nil && report.Last.DecodePosition().IsBefore(in.Configuration.TrustedPosition.DecodePosition()) {
+		return false
+	}
 	return IsAssumedIntact(in.Configuration, report)
 }
 
 // IsAssumedIntact reports whether the operator's assumption covers the sender's disk. An entry from after the
 // assumption began excludes an earlier restore of its machine, and a sync record excludes damage and other directories.
 func IsAssumedIntact(c *storagepb.Configuration, report *Report) bool {
-	trusted := c.TrustedPosition
+	trusted := c.GetTrustedPositionWithClaims()
 	//mutation:intact.setting true 2 of 6
 	//mutation:intact.position true 3 of 6
 	//mutation:intact.knownLoss true 4 of 6

@@ -42,20 +42,22 @@ func (in *Input) mayHaveLostCommit(highestTerm uint64) bool {
 		hasLostRecordedCommit(in.Local) || in.hasOtherVoter(hasLostRecordedCommit) || hasLostLaterHistory
 }
 
-// hasCopiesOfDifferentTimes reports whether a quorum of copies lacks an entry that a replica has applied. One of them has
+// hasCopiesOfDifferentTimes reports whether a quorum of copies lacks an entry that is known to be committed. One of them has
 // acknowledged it, so the latest copy may lack later commits too, and other shards may have returned to another instant.
 func (in *Input) hasCopiesOfDifferentTimes() bool {
-	appliedIndex := in.Local.Applied.GetIndex()
+	// After a kill, the applied index is only that of the engine's last flush.
+	//mutation:copies.knownCommit replace in.KnownCommitIndex => 0
+	commitIndex := max(in.Local.Applied.GetIndex(), in.KnownCommitIndex)
 	for _, peer := range in.Peers {
-		appliedIndex = max(appliedIndex, peer.Report.GetApplied().GetIndex())
+		commitIndex = max(commitIndex, peer.Report.GetApplied().GetIndex())
 	}
 	//mutation:copies.original true 1 of 2
 	isOldCopy := func(report *Report) bool {
-		return report.GetIsUnconfirmedCopy() && report.GetLast().GetIndex() < appliedIndex
+		return report.GetIsUnconfirmedCopy() && report.GetLast().GetIndex() < commitIndex
 	}
 	// Other voters may have committed the entries through the configuration's own.
 	//mutation:copies.earlierVoters true 1 of 2
-	return appliedIndex > in.Configuration.Position.GetIndex() && in.Configuration.HasQuorum(in.selectByReport(isOldCopy))
+	return commitIndex > in.Configuration.Position.GetIndex() && in.Configuration.HasQuorum(in.selectByReport(isOldCopy))
 }
 
 // findLostCommit returns a commit that a peer knows and that no voter's log reaches, or zero. Reports are not

@@ -17,3 +17,11 @@ func (x *Configuration) IsVoter(node uint64) bool {
 func (x *Configuration) InheritsLog() bool {
 	return x.Generation == x.HistoryId && x.Position.GetIndex() > 0
 }
+
+// GetTrustedPositionWithClaims returns the trusted position of a replica that checks its disk ID, or nil without the setting.
+func (c *Configuration) GetTrustedPositionWithClaims() *LogPosition {
+	if c.TrustedPosition != nil && c.ClaimTrustedPosition != nil {
+		return c.ClaimTrustedPosition
+	}
+	return c.TrustedPosition
+}

@@ -165,6 +165,9 @@ type Configuration struct {
 	IsUnanimous bool `protobuf:"varint,11,opt,name=is_unanimous,json=isUnanimous,proto3" json:"is_unanimous,omitempty"`
 	// The same for `outgoing_voters`.
 	IsOutgoingUnanimous bool `protobuf:"varint,12,opt,name=is_outgoing_unanimous,json=isOutgoingUnanimous,proto3" json:"is_outgoing_unanimous,omitempty"`
+	// If set, an earlier trusted_position that still holds for a replica that checks its disk ID, since a DiskClaim
+	// covers each later revocation. A leader of release 0.5.0 drops it.
+	ClaimTrustedPosition *LogPosition `protobuf:"bytes,13,opt,name=claim_trusted_position,json=claimTrustedPosition,proto3" json:"claim_trusted_position,omitempty"`
 	// The shard was bootstrapped for a restore, so its agent keeps it closed until one has begun (S8).
 	AwaitsRestore bool `protobuf:"varint,20,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -283,6 +286,13 @@ func (x *Configuration) GetIsOutgoingUnanimous() bool {
 		return x.IsOutgoingUnanimous
 	}
 	return false
+}
+
+func (x *Configuration) GetClaimTrustedPosition() *LogPosition {
+	if x != nil {
+		return x.ClaimTrustedPosition
+	}
+	return nil
 }
 
 func (x *Configuration) GetAwaitsRestore() bool {
@@ -1974,7 +1984,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"ShardState\x129\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xdc\x04\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xb3\x05\n" +
 	"\rConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1991,7 +2001,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\x10trusted_position\x18\n" +
 	" \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x0ftrustedPosition\x12!\n" +
 	"\fis_unanimous\x18\v \x01(\bR\visUnanimous\x122\n" +
-	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\x12%\n" +
+	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\x12U\n" +
+	"\x16claim_trusted_position\x18\r \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x14claimTrustedPosition\x12%\n" +
 	"\x0eawaits_restore\x18\x14 \x01(\bR\rawaitsRestore\"^\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
@@ -2211,43 +2222,44 @@ var file_jubilee_storage_v1_storage_proto_depIdxs = []int32{
 	0,  // 2: jubilee.storage.v1.Configuration.position:type_name -> jubilee.storage.v1.LogPosition
 	3,  // 3: jubilee.storage.v1.Configuration.members:type_name -> jubilee.storage.v1.Member
 	0,  // 4: jubilee.storage.v1.Configuration.trusted_position:type_name -> jubilee.storage.v1.LogPosition
-	2,  // 5: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
-	2,  // 6: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
-	0,  // 7: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 8: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	13, // 9: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
-	4,  // 10: jubilee.storage.v1.ReplicaMetadata.disk_claims:type_name -> jubilee.storage.v1.DiskClaim
-	9,  // 11: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
-	9,  // 12: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
-	10, // 13: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
-	12, // 14: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
-	14, // 15: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
-	15, // 16: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
-	17, // 17: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
-	7,  // 18: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
-	8,  // 19: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
-	11, // 20: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
-	13, // 21: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
-	2,  // 22: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
-	13, // 23: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
-	13, // 24: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
-	0,  // 25: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 26: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 27: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 28: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 29: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 30: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
-	0,  // 31: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
-	13, // 32: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
-	13, // 33: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
-	1,  // 34: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
-	16, // 35: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
-	13, // 36: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	0,  // 5: jubilee.storage.v1.Configuration.claim_trusted_position:type_name -> jubilee.storage.v1.LogPosition
+	2,  // 6: jubilee.storage.v1.ReplicaMetadata.committed:type_name -> jubilee.storage.v1.Configuration
+	2,  // 7: jubilee.storage.v1.ReplicaMetadata.proposed:type_name -> jubilee.storage.v1.Configuration
+	0,  // 8: jubilee.storage.v1.ReplicaMetadata.rebuild_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 9: jubilee.storage.v1.ReplicaMetadata.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	13, // 10: jubilee.storage.v1.ReplicaMetadata.truncated_sample:type_name -> jubilee.storage.v1.LogSample
+	4,  // 11: jubilee.storage.v1.ReplicaMetadata.disk_claims:type_name -> jubilee.storage.v1.DiskClaim
+	9,  // 12: jubilee.storage.v1.Frame.sender:type_name -> jubilee.storage.v1.Endpoint
+	9,  // 13: jubilee.storage.v1.Frame.recipient:type_name -> jubilee.storage.v1.Endpoint
+	10, // 14: jubilee.storage.v1.Frame.raft_messages:type_name -> jubilee.storage.v1.RaftMessage
+	12, // 15: jubilee.storage.v1.Frame.notices:type_name -> jubilee.storage.v1.ConfigurationNotice
+	14, // 16: jubilee.storage.v1.Frame.reports:type_name -> jubilee.storage.v1.StateReport
+	15, // 17: jubilee.storage.v1.Frame.snapshot_chunks:type_name -> jubilee.storage.v1.SnapshotChunk
+	17, // 18: jubilee.storage.v1.Frame.snapshot_acks:type_name -> jubilee.storage.v1.SnapshotAck
+	7,  // 19: jubilee.storage.v1.Frame.fragments:type_name -> jubilee.storage.v1.Fragment
+	8,  // 20: jubilee.storage.v1.Frame.fragment_acks:type_name -> jubilee.storage.v1.FragmentAck
+	11, // 21: jubilee.storage.v1.RaftMessage.entries:type_name -> jubilee.storage.v1.RaftEntry
+	13, // 22: jubilee.storage.v1.RaftMessage.log_sample:type_name -> jubilee.storage.v1.LogSample
+	2,  // 23: jubilee.storage.v1.ConfigurationNotice.configuration:type_name -> jubilee.storage.v1.Configuration
+	13, // 24: jubilee.storage.v1.ConfigurationNotice.last_sample:type_name -> jubilee.storage.v1.LogSample
+	13, // 25: jubilee.storage.v1.ConfigurationNotice.led_term_sample:type_name -> jubilee.storage.v1.LogSample
+	0,  // 26: jubilee.storage.v1.LogSample.position:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 27: jubilee.storage.v1.StateReport.last:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 28: jubilee.storage.v1.StateReport.applied:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 29: jubilee.storage.v1.StateReport.requested_entry:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 30: jubilee.storage.v1.StateReport.rollback_floor:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 31: jubilee.storage.v1.StateReport.announced_commit:type_name -> jubilee.storage.v1.LogPosition
+	0,  // 32: jubilee.storage.v1.StateReport.verified_sample:type_name -> jubilee.storage.v1.LogPosition
+	13, // 33: jubilee.storage.v1.StateReport.last_sample:type_name -> jubilee.storage.v1.LogSample
+	13, // 34: jubilee.storage.v1.StateReport.common_sample:type_name -> jubilee.storage.v1.LogSample
+	1,  // 35: jubilee.storage.v1.SnapshotChunk.state:type_name -> jubilee.storage.v1.ShardState
+	16, // 36: jubilee.storage.v1.SnapshotChunk.records:type_name -> jubilee.storage.v1.SnapshotRecord
+	13, // 37: jubilee.storage.v1.SnapshotChunk.log_sample:type_name -> jubilee.storage.v1.LogSample
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_storage_v1_storage_proto_init() }

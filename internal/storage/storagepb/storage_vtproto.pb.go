@@ -177,6 +177,16 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ClaimTrustedPosition != nil {
+		size, err := m.ClaimTrustedPosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.IsOutgoingUnanimous {
 		i--
 		if m.IsOutgoingUnanimous {
@@ -1930,6 +1940,10 @@ func (m *Configuration) SizeVT() (n int) {
 	if m.IsOutgoingUnanimous {
 		n += 2
 	}
+	if m.ClaimTrustedPosition != nil {
+		l = m.ClaimTrustedPosition.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.AwaitsRestore {
 		n += 3
 	}
@@ -3281,6 +3295,42 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOutgoingUnanimous = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimTrustedPosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ClaimTrustedPosition == nil {
+				m.ClaimTrustedPosition = &LogPosition{}
+			}
+			if err := m.ClaimTrustedPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRestore", wireType)
