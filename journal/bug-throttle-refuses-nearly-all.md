@@ -13,13 +13,13 @@ The root, which handles three reports of every member, was on the saturated node
 
 | Variant | Runs | Least | Median | Timed out, mean |
 |---|---|---|---|---|
-| Before | 20 | 45 | 400 | 98 |
+| Before | 20 | 45 | 401 | 98 |
 | A. Reports follow the round trip of queries, and back off | 20 | 403 | 472 | 65 |
 | The same without the backoff | 20 | 104 | 432 | 69 |
 | A, and a round first waits like a retry for a throttled node | 20 | 363 | 480 | 74 |
 | A, and every round from the fourth on waits so | 20 | 362 | 462 | 66 |
 | A, and every paused write starts a pause interval | 20 | 387 | 455 | 69 |
-| A and E: the root is on a node without a throttle | 60 | 414 | about 550 | 47 |
+| A and E: the root is on a node without a throttle | 60 | 414 | 561 | 47 |
 | E and F: a pause of over 100 ms starts a pause interval | 20 | 127 | 489 | 69 |
 | **A, E and F** | 40 | 395 | 511 | 47 |
 
