@@ -3,6 +3,8 @@ package modeling
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"time"
 
 	"jubilee.example/jubilee"
 )
@@ -23,6 +25,14 @@ func watchBoard(ctx context.Context, session *jubilee.Session, user, board strin
 			return err
 		}
 		cards, _, err := readBoard(ctx, session, user, board, nil)
+		for errors.Is(err, jubilee.ErrShardUnavailable) || errors.Is(err, jubilee.ErrOverloaded) || errors.Is(err, jubilee.ErrConflict) {
+			select { // The watch does not cover the cards' shards, and does not repeat this change.
+			case <-time.After(rand.N(time.Second)):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			cards, _, err = readBoard(ctx, session, user, board, nil)
+		}
 		if err != nil {
 			return err
 		}

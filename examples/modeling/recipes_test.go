@@ -83,6 +83,29 @@ func TestRecipeShowsEditsUntilTheMemberIsRemoved(t *testing.T) {
 	require.Equal(t, []string{"live-0", "edited"}, shown)
 }
 
+func TestWatchedBoardOutlastsAnOutageOfACardsShard(t *testing.T) {
+	cluster := jubileetest.NewCluster(t, jubileetest.Options{ShardCount: 16, Client: jubilee.Options{DefaultTimeout: time.Minute}})
+	expected := createBoard(t, cluster.Client.NewSession(), "7", "", 20)
+	indexShards := []int{0, cluster.GetKeyShard("revision/7"), cluster.GetKeyShard("acl/7"), cluster.GetKeyShard("cards/7")}
+	cardIndex := slices.IndexFunc(expected, func(card string) bool { return !slices.Contains(indexShards, cluster.GetKeyShard("card/"+card)) })
+	cardShard := cluster.GetKeyShard("card/" + expected[cardIndex])
+	client, err := cluster.NewClient(jubilee.Options{DefaultTimeout: 250 * time.Millisecond})
+	require.NoError(t, err)
+	defer client.Close()
+	cluster.SetShardReachable(cardShard, false)
+	defer time.AfterFunc(time.Second, func() { cluster.SetShardReachable(cardShard, true) }).Stop()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var shown []string
+	err = watchBoard(ctx, client.NewSession(), "ana", "7", func(cards []jubilee.Item) {
+		shown = getValues(cards)
+		cancel()
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	require.Equal(t, expected, shown)
+}
+
 func TestRecipeIndexesTheSnapshotAndLaterChanges(t *testing.T) {
 	client, index := openClient(t), newSearchIndex()
 	session := client.NewSession()
