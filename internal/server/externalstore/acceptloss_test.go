@@ -134,7 +134,7 @@ func TestAcceptedLossExpiresFeedCursors(t *testing.T) {
 	require.Contains(t, runOnCluster(1, "feed", "read", "cards", "--cursor", cursor), "accepted a loss")
 	require.Contains(t, runOnCluster(exitUsage, "put", "card/1", "refused"), "has lost a part of the session's history")
 	runOnCluster(0, "put", "card/1", "later")
-	require.Regexp(t, `^.*"restored"\n.*"later"\n$`, runOnCluster(0, "feed", "read", "cards"))
+	require.Regexp(t, `^.*"restored"( \(unit continues\))?\n.*"later"\n$`, runOnCluster(0, "feed", "read", "cards"))
 }
 
 func (c testCluster) waitForHalt() {
