@@ -33,9 +33,12 @@ The record is never ahead of a log that has not been damaged, so a power loss ca
 | An intact replica needs a record. | `intact.record` |
 | The record is complete, and the disk has its term. | `durable.incomplete`, `durable.vote` |
 | It is synced, and the later of the two files counts. | `durable.sync`, `durable.latestSlot` |
+| A start syncs the file that it loads, which a killed process may not have. A model found this by reading. | `durable.loadedSync` |
 | A record that is no longer updated is deleted, or the disk fails. | `durable.deletion`, `durable.outdatedFile` |
 
 **What remains.** Damage to both the latest record file and the last log write looks like a power loss. So does an image of both directories.
+Two more gaps were found by reading, and not reproduced. A run of 0.5.0 leaves the record outdated, so the first start after it does not detect damage to what 0.5.0 has written, as 0.5.0 itself does not.
+And the record does not cover a peer's disk claim, so damage to only that write goes unnoticed; a loss then also needs that peer's former machine.
 
 ## Cost
 

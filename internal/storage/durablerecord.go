@@ -50,8 +50,16 @@ func (f *durableRecordFiles) loadRecords(config *Config) error {
 		return nil
 	}
 	var err error
-	f.records, f.sequenceNumber, err = f.readLatestFile()
-	return err
+	//mutation:durable.loadedSync true 1 of 2
+	if f.records, f.sequenceNumber, err = f.readLatestFile(); err != nil || f.sequenceNumber == 0 {
+		return err
+	}
+	// A killed process may not have synced it, and the next write overwrites the other file.
+	file, err := config.RecordFS.Open(f.getPath(f.sequenceNumber % durableSlotCount))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // readLatestFile opens the files by their paths, so it returns what the next incarnation would load.

@@ -230,3 +230,14 @@ func TestWrongDirectoryReplacesTheRecordBeforeItAcknowledges(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadedRecordOfAKilledProcessSurvivesAPowerLoss(t *testing.T) {
+	disk := newDisk()
+	f := loadDurableRecordFiles(t, disk.GetFS())
+	require.NoError(t, errors.Join(recordTerm(f, 1), recordTerm(f, 2)))
+	_, err := f.files[1].WriteAt(encodeSyncRecords(nil, map[uint32]recovery.SyncRecord{0: {Term: 3}}, 3), 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, loadDurableRecordFiles(t, disk.GetFS()).records[0].Term)
+	require.NoError(t, disk.Crash(faultfs.DropUnsynced, nil))
+	require.EqualValues(t, 3, loadDurableRecordFiles(t, disk.GetFS()).records[0].Term)
+}

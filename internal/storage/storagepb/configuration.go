@@ -19,9 +19,9 @@ func (x *Configuration) InheritsLog() bool {
 }
 
 // GetTrustedPositionWithClaims returns the trusted position of a replica that checks its disk ID, or nil without the setting.
-func (c *Configuration) GetTrustedPositionWithClaims() *LogPosition {
-	if c.TrustedPosition != nil && c.ClaimTrustedPosition != nil {
-		return c.ClaimTrustedPosition
+func (x *Configuration) GetTrustedPositionWithClaims() *LogPosition {
+	if x.TrustedPosition != nil && x.ClaimTrustedPosition != nil {
+		return x.ClaimTrustedPosition
 	}
-	return c.TrustedPosition
+	return x.TrustedPosition
 }

@@ -18,6 +18,7 @@ var diskMutations = []mutation{
 	{name: "durable.latestSlot", detector: "TestDurableRecordSurvivesAPowerLossAndATornWrite", testPackage: storagePackage},
 	{name: "durable.sync", detector: "TestDurableRecordSurvivesAPowerLossAndATornWrite", testPackage: storagePackage},
 	{name: "durable.outdatedFile", detector: "TestDurableRecordThatCannotBeUpdatedIsDeletedOrFailsTheWrite", testPackage: storagePackage},
+	{name: "durable.loadedSync", detector: "TestLoadedRecordOfAKilledProcessSurvivesAPowerLoss", testPackage: storagePackage},
 	{name: "durable.readBack", detector: "TestChangedRecordFilesAreRewrittenBeforeAWriteIsAcknowledged", testPackage: storagePackage},
 	{name: "durable.foreignSequence", detector: "TestChangedRecordFilesAreRewrittenBeforeAWriteIsAcknowledged", testPackage: storagePackage},
 	{name: "durable.idleRepair", detector: "TestIdleNodeRecreatesDeletedRecordFiles", testPackage: storagePackage},
