@@ -24,7 +24,7 @@ var (
 	// feed's retention or a purge, or from before an accepted loss or a restore. Start again with [StartAtSnapshot].
 	ErrCursorExpired = feed.ErrCursorExpired
 	// ErrFeedDelayed is the only error after which ScanChanges continues. The feed has not advanced for
-	// Options.DefaultTimeout. The error also has the [ShardError] of the shard that it waits for.
+	// Options.DefaultTimeout. If it waits for a shard, the error also has its [ShardError].
 	ErrFeedDelayed = writerhost.ErrFeedDelayed
 )
 

@@ -57,7 +57,7 @@ The consumers' effect on commits is within that spread. In the same run, the p99
 The commits' p99 was 653, 1,120 and 1,047 ms, and now 301, 513 and 406 ms; the new build has other changes too.
 
 So the cost is lag: a unit lasts 12 to 24 times as long as two round trips to the consumer's slowest shard. It was not measured on a large cluster, where that may be several seconds. Smaller partitions shorten it.
-A consumer whose two round trips exceed 1 s ends no unit while the writes continue.
+While [a shard is that slow](bug-slow-shard-prevents-feed-units.md) that two round trips exceed 1 s, no unit ends under continuous writes.
 
 ## Tests
 

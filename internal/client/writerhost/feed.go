@@ -227,7 +227,7 @@ func (c *feedConsumer) sendResults(ctx context.Context, results chan<- FeedResul
 		case <-c.hasCallbacks:
 			c.runCallbacks()
 		case <-delay:
-			c.pending = &FeedResult{Err: fmt.Errorf("%w: %w", ErrFeedDelayed, c.newTimeoutError(c.findBlockingShard()))}
+			c.pending = &FeedResult{Err: fmt.Errorf("%w: %w", ErrFeedDelayed, c.explainDelay())}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -249,12 +249,18 @@ func (c *feedConsumer) takeBatch() {
 	}
 }
 
-// findBlockingShard prefers a shard that does not answer this consumer to one that others wait for.
-func (c *feedConsumer) findBlockingShard() int {
+// explainDelay prefers a shard that does not answer this consumer to one that others wait for.
+func (c *feedConsumer) explainDelay() error {
 	shard, startTime := c.findOldestCall()
-	blocking, isKnown := c.reader.FindBlockingShard()
-	if isKnown && (startTime.IsZero() || time.Since(startTime) < c.host.options.DefaultTimeout/2) {
-		return blocking
+	if !startTime.IsZero() && time.Since(startTime) >= c.host.options.DefaultTimeout/2 {
+		return c.newTimeoutError(shard)
 	}
-	return shard
+	if duration, isWaiting := c.reader.GetBrokenBarrierDuration(); isWaiting {
+		return fmt.Errorf("all shards answer, but continuous writes prevent the end of an atomic unit, whose two round trips take %s: %w",
+			duration.Round(time.Millisecond), context.DeadlineExceeded)
+	}
+	if blocking, isKnown := c.reader.FindBlockingShard(); isKnown {
+		shard = blocking
+	}
+	return c.newTimeoutError(shard)
 }

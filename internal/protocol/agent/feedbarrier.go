@@ -10,12 +10,8 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-const (
-	// maxFeedBarriers bounds the open barriers of an agent, and the closed ones that it remembers.
-	maxFeedBarriers = 256
-	// pauseBudgetDivisor bounds the share of the time in which any barrier may delay Prepares.
-	pauseBudgetDivisor = 10
-)
+// maxFeedBarriers bounds the open barriers of an agent, and the closed and the delegated ones that it remembers.
+const maxFeedBarriers = 256
 
 // feedBarrier detects, and until pauseEndsAt delays, the replies to the Prepares that execute after openedTs (F11).
 type feedBarrier struct {
@@ -36,6 +32,8 @@ type feedBarrierTable struct {
 	openBarriers, closedBarriers []*feedBarrier
 	// spentBudget is the paused time until chargedAt that the elapsed time has not yet offset.
 	spentBudget, chargedAt time.Duration
+	delegatedBarriers      []*delegatedBarrier
+	feedCalls              map[uint64]*feedCall
 }
 
 // chargePauses must precede each change of openBarriers. Concurrent pauses count once.
@@ -44,8 +42,13 @@ func (t *feedBarrierTable) chargePauses(now time.Duration) {
 	for _, b := range t.openBarriers {
 		pausedUntil = max(pausedUntil, min(b.pauseEndsAt, now))
 	}
-	t.spentBudget = max(t.spentBudget+pausedUntil-t.chargedAt-(now-t.chargedAt)/pauseBudgetDivisor, 0)
+	t.spentBudget = max(t.spentBudget+pausedUntil-t.chargedAt-(now-t.chargedAt)/feed.PauseBudgetDivisor, 0)
 	t.chargedAt = now
+}
+
+func (t *feedBarrierTable) getSpentBudgetMs(now time.Duration) uint32 {
+	t.chargePauses(now)
+	return uint32(t.spentBudget.Milliseconds())
 }
 
 func findFeedBarrier(barriers []*feedBarrier, id uint64) *feedBarrier {
@@ -120,8 +123,9 @@ func (r *prepareRequest) waitForFeedBarriers() bool {
 // feedBarrierRequest implements the shard's side of the three rounds of F11.
 type feedBarrierRequest struct {
 	request
-	body  *message.FeedRequest
-	reply *message.FeedBarrierReply
+	body      *message.FeedRequest
+	reply     *message.FeedBarrierReply
+	delegated *delegatedBarrier
 }
 
 func newFeedBarrierRequest(body *message.FeedRequest) *request {
@@ -141,6 +145,8 @@ func (r *feedBarrierRequest) makeProgress() {
 	a.clock.Observe(r.body.ClockTs)
 	var isDone bool
 	switch {
+	case barrier.Delegation != nil:
+		isDone = r.waitForDelegation()
 	case barrier.Id == 0:
 		//mutation:F11.statusCheck replace a.waitForOwnershipCheck(&r.task) => true
 		isDone = a.waitForOwnershipCheck(&r.task)
@@ -150,8 +156,23 @@ func (r *feedBarrierRequest) makeProgress() {
 		isDone = r.closeBarrier()
 	}
 	if isDone {
-		r.finishWithReply(&message.Message{Body: &message.Message_FeedReply{FeedReply: &message.FeedReply{Barrier: r.reply, ClockTs: a.clock.Read()}}})
+		r.finishWithReply(&message.Message{Body: &message.Message_FeedReply{FeedReply: &message.FeedReply{
+			Barrier: r.reply, ClockTs: a.clock.Read(), SpentBudgetMs: a.feedBarriers.getSpentBudgetMs(a.now),
+		}}})
 	}
+}
+
+// waitForDelegation needs no ownership check, since the agent only passes on what the owners have answered.
+func (r *feedBarrierRequest) waitForDelegation() bool {
+	if r.delegated == nil {
+		r.delegated = r.agent.delegateBarrier(r.body)
+	}
+	if r.reply.Result = r.delegated.result; r.reply.Result == nil {
+		r.delegated.waiters = append(r.delegated.waiters, &r.task)
+		return false
+	}
+	r.agent.clock.Observe(r.reply.Result.PointTs)
+	return true
 }
 
 // openBarrier needs no ownership check, since the consumer requires that this agent also closes the barrier.

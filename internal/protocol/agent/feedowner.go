@@ -65,7 +65,7 @@ func (r *feedProbe) makeProgress() {
 		return
 	}
 	r.finishWithReply(&message.Message{Body: &message.Message_FeedReply{FeedReply: &message.FeedReply{
-		State: a.storedShard.FeedState, ClockTs: a.clock.Read(),
+		State: a.storedShard.FeedState, ClockTs: a.clock.Read(), SpentBudgetMs: a.feedBarriers.getSpentBudgetMs(a.now),
 		PastOwners: a.storedShard.PastOwners, OwnerAgeMs: uint64((a.now - a.takeoverAt).Milliseconds()) + 1,
 	}}})
 }

@@ -27,7 +27,8 @@ func (v *requestValidator) validateRequest(m *message.Message) error {
 		return errors.Join(validateSnapshot(body.Snapshot), v.validateSnapshotIDs(body.Snapshot), validateFeedFields(body.Snapshot),
 			v.validateRestoredItems(body.Snapshot.GetItems()))
 	case *message.Message_Feed:
-		return validateTimestamp(max(body.Feed.GetAfterTs(), body.Feed.GetClockTs()))
+		return errors.Join(validateTimestamp(max(body.Feed.GetAfterTs(), body.Feed.GetClockTs())),
+			validateDelegation(body.Feed.GetBarrier().GetDelegation(), v.config.ShardCount))
 	case *message.Message_KeyScan:
 		return validateKeyScan(body.KeyScan)
 	case *message.Message_Commit:

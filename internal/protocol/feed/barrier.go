@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -9,61 +8,69 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// MaxPauseTimeout bounds how long the barriers of a shard delay one Prepare (F11).
-const MaxPauseTimeout = time.Second
-
 const (
-	// unpausedBarrierCount barriers in a row must be broken before one may delay Prepares.
-	unpausedBarrierCount = 3
-	// pauseTimeoutFactor and pauseIntervalFactor are in units of the time for which a barrier is open.
-	pauseTimeoutFactor, pauseIntervalFactor = 4, 12
-	// maxPendingPoints stops the barriers of a consumer that is behind.
-	maxPendingPoints = 8
+	// MaxPauseTimeout bounds how long the barriers of a shard delay one Prepare (F11).
+	MaxPauseTimeout = time.Second
+	// PauseBudgetDivisor bounds the share of the time in which any barrier may delay Prepares.
+	PauseBudgetDivisor = 10
 )
 
-// barrier is one attempt to establish a consistent point (F11).
+// BarrierParameters describes one attempt to establish a consistent point (F11).
+type BarrierParameters struct {
+	ShardCount int
+	Partition  Partition
+	KeyPrefix  string
+	// ClockTs is a lower bound of the point. SnapshotTs, unless it is 0, is the only acceptable point.
+	ClockTs, SnapshotTs         hlc.Timestamp
+	PauseTimeout, StatusTimeout time.Duration
+	// IsStatusPending has the shards that have not answered the second round of some barrier. The barrier updates it.
+	IsStatusPending map[int]bool
+}
+
 type barrier struct {
-	*Reader
-	id           uint64
-	pauseTimeout time.Duration
-	// pointTs is 0 until the second round has ended, unless it is that of a snapshot.
-	pointTs hlc.Timestamp
-	done    func(*barrier)
+	BarrierParameters
+	environment Environment
+	id          uint64
+	done        func(*message.FeedBarrierResult)
 
 	shards      []int
 	openReplies []*message.Message
-	isClosing   bool
-	// openDuration is the time from startedAt to the third round, or the longest pause that a shard reports.
-	startedAt, openDuration time.Duration
-	// isIntact means that pointTs is a consistent point. isAbandoned means that a status shard has not answered.
-	isIntact, isAbandoned, hasDelayedPrepare bool
-	// isOvertaken means that a clock had passed the timestamp of the snapshot before the third round.
-	isOvertaken bool
+	startedAt   time.Duration
+	// result has a PointTs once the third round has begun.
+	result message.FeedBarrierResult
 }
 
-// startBarrier passes the finished barrier to done. pointTs is 0 to let it choose the timestamp.
-func (r *Reader) startBarrier(pauseTimeout time.Duration, pointTs hlc.Timestamp, done func(*barrier)) {
+// RunBarrier runs the three rounds, for a consumer or its delegate (F14). environment must pass on only successful replies.
+func RunBarrier(environment Environment, parameters BarrierParameters, done func(*message.FeedBarrierResult)) {
 	b := &barrier{
-		Reader: r, id: max(r.environment.GetRandom(), 1), pauseTimeout: pauseTimeout, pointTs: pointTs, done: done,
-		shards: r.request.Partition.listShards(r.config.ShardCount), startedAt: r.environment.GetElapsed(),
+		BarrierParameters: parameters, environment: environment, id: max(environment.GetRandom(), 1), done: done,
+		shards: parameters.Partition.listShards(parameters.ShardCount), startedAt: environment.GetElapsed(),
 	}
-	open := &message.FeedBarrierRequest{Id: b.id, PauseTimeoutMs: uint32((pauseTimeout + time.Millisecond - 1).Milliseconds())}
-	r.callBarrierShards(b.shards, 0, func(int) *message.FeedBarrierRequest { return open }, b.readStatusClocks)
+	open := &message.FeedBarrierRequest{Id: b.id, PauseTimeoutMs: roundUpMilliseconds(b.PauseTimeout)}
+	b.callShards(b.shards, 0, func(int) *message.FeedBarrierRequest { return open }, b.readStatusClocks)
 }
 
-// callBarrierShards passes the replies to done in the order of shards. getBody receives an index of that list.
-func (r *Reader) callBarrierShards(shards []int, clockTs hlc.Timestamp, getBody func(index int) *message.FeedBarrierRequest, done func([]*message.Message)) {
+func roundUpMilliseconds(duration time.Duration) uint32 {
+	return uint32((duration + time.Millisecond - 1).Milliseconds())
+}
+
+func (b *barrier) callShard(shard int, body *message.FeedBarrierRequest, clockTs hlc.Timestamp, done func(*message.Message)) {
+	b.environment.CallShard(newFeedMessage(shard, &message.FeedRequest{Barrier: body, ClockTs: clockTs, KeyPrefix: b.KeyPrefix}), func(reply *message.Message) {
+		b.ClockTs = max(b.ClockTs, reply.GetFeedReply().GetClockTs())
+		done(reply)
+	})
+}
+
+// callShards passes the replies to done in the order of shards. getBody receives an index of that list.
+func (b *barrier) callShards(shards []int, clockTs hlc.Timestamp, getBody func(index int) *message.FeedBarrierRequest, done func([]*message.Message)) {
 	replies, remainingCount := make([]*message.Message, len(shards)), len(shards)
 	for index, shard := range shards {
-		r.callShard(newFeedMessage(shard, &message.FeedRequest{Barrier: getBody(index), ClockTs: clockTs, KeyPrefix: r.keyPrefix}), func(reply *message.Message) {
+		b.callShard(shard, getBody(index), clockTs, func(reply *message.Message) {
 			replies[index] = reply
 			if remainingCount--; remainingCount == 0 {
 				done(replies)
 			}
 		})
-	}
-	if len(shards) == 0 {
-		done(nil)
 	}
 }
 
@@ -72,10 +79,10 @@ func (b *barrier) listStatusShards() (shards []int) {
 	for _, reply := range b.openReplies {
 		opened := reply.GetFeedReply().GetBarrier()
 		if opened == nil {
-			return Partition{}.listShards(b.config.ShardCount)
+			return Partition{}.listShards(b.ShardCount)
 		}
 		for _, shard := range opened.StatusShards {
-			shards = append(shards, int(shard)%b.config.ShardCount)
+			shards = append(shards, int(shard)%b.ShardCount)
 		}
 	}
 	slices.Sort(shards)
@@ -85,147 +92,69 @@ func (b *barrier) listStatusShards() (shards []int) {
 // readStatusClocks is the second round. It does not wait indefinitely, because the outcomes can arrive by another path (G12).
 func (b *barrier) readStatusClocks(openReplies []*message.Message) {
 	b.openReplies = openReplies
-	shards, p := b.listStatusShards(), &b.points
-	if slices.ContainsFunc(shards, func(shard int) bool { return p.isStatusPending[shard] }) {
-		b.isAbandoned = true
-		b.closeBarrier()
+	shards := b.listStatusShards()
+	if slices.ContainsFunc(shards, func(shard int) bool { return b.IsStatusPending[shard] }) {
+		b.closeBarrier(true)
 		return
 	}
 	remainingCount := len(shards)
 	for _, shard := range shards {
-		p.isStatusPending[shard] = true
-		b.callShard(newFeedMessage(shard, &message.FeedRequest{Barrier: &message.FeedBarrierRequest{}, KeyPrefix: b.keyPrefix}), func(*message.Message) {
-			delete(p.isStatusPending, shard)
+		b.IsStatusPending[shard] = true
+		b.callShard(shard, &message.FeedBarrierRequest{}, 0, func(*message.Message) {
+			delete(b.IsStatusPending, shard)
 			if remainingCount--; remainingCount == 0 {
-				b.closeBarrier()
+				b.closeBarrier(false)
 			}
 		})
 	}
 	if len(shards) == 0 {
-		b.closeBarrier()
+		b.closeBarrier(false)
 		return
 	}
-	b.environment.ScheduleAfter(b.config.StatusTimeout<<p.timeoutCount, b.bindCallback(func() {
-		if !b.isClosing {
-			b.isAbandoned, p.timeoutCount = true, min(p.timeoutCount+1, maxTimeoutDoublings)
-			b.closeBarrier()
-		}
-	}))
+	b.environment.ScheduleAfter(b.StatusTimeout, func() {
+		b.result.HasTimedOut = b.result.HasTimedOut || b.result.PointTs == 0
+		b.closeBarrier(true)
+	})
 }
 
-const maxTimeoutDoublings = 5
-
 // closeBarrier is the third round.
-func (b *barrier) closeBarrier() {
-	if b.isClosing {
+func (b *barrier) closeBarrier(isAbandoned bool) {
+	result := &b.result
+	if result.PointTs != 0 {
 		return
 	}
-	if b.pointTs == 0 {
-		b.pointTs = b.clockTs
-	} else {
+	if result.PointTs = max(b.ClockTs, 1); b.SnapshotTs != 0 {
+		result.PointTs = b.SnapshotTs
 		b.spreadClock()
 	}
-	b.isOvertaken, b.openDuration = b.clockTs > b.pointTs, b.environment.GetElapsed()-b.startedAt
+	result.IsAbandoned, result.IsOvertaken = isAbandoned, b.ClockTs > result.PointTs
+	result.OpenUs = uint64((b.environment.GetElapsed() - b.startedAt).Microseconds())
 	//mutation:F11.abandoned true 1 of 2
 	//mutation:F9.pinBelowCommit true 2 of 2
-	b.isClosing, b.isIntact = true, !b.isAbandoned && !b.isOvertaken
+	result.IsIntact = !result.IsAbandoned && !result.IsOvertaken
 	getBody := func(index int) *message.FeedBarrierRequest {
 		return &message.FeedBarrierRequest{Id: b.id, OpenedTs: max(b.openReplies[index].GetFeedReply().GetBarrier().GetOpenedTs(), 1)}
 	}
-	b.callBarrierShards(b.shards, b.pointTs, getBody, func(replies []*message.Message) {
+	b.callShards(b.shards, result.PointTs, getBody, func(replies []*message.Message) {
 		for index, reply := range replies {
 			// An agent of release 0.5.0 has no barriers, so the point has only the causal order of that release.
 			closed := reply.GetFeedReply().GetBarrier()
 			//mutation:F11.intact replace closed == nil || closed.IsIntact => true
-			b.isIntact = b.isIntact && (closed == nil || closed.IsIntact) && reply.Owner == b.openReplies[index].Owner
-			b.hasDelayedPrepare = b.hasDelayedPrepare || closed.GetPausedUs() != 0
-			b.openDuration = max(b.openDuration, time.Duration(closed.GetPausedUs())*time.Microsecond)
+			result.IsIntact = result.IsIntact && (closed == nil || closed.IsIntact) && reply.Owner == b.openReplies[index].Owner
+			result.HasDelayedPrepare = result.HasDelayedPrepare || closed.GetPausedUs() != 0
+			result.OpenUs = max(result.OpenUs, uint64(closed.GetPausedUs()))
+			result.SpentBudgetMs = max(result.SpentBudgetMs, reply.GetFeedReply().GetSpentBudgetMs())
 		}
-		b.done(b)
+		b.done(result)
 	})
 }
 
 // spreadClock tells the shards outside the partition of the jump to a snapshot, as a takeover does. Nothing waits for them.
 func (b *barrier) spreadClock() {
-	for shard := range b.config.ShardCount {
+	for shard := range b.ShardCount {
 		//mutation:F9.spreadClock false
 		if _, isRead := slices.BinarySearch(b.shards, shard); !isRead {
-			body := &message.FeedRequest{Barrier: &message.FeedBarrierRequest{}, ClockTs: b.pointTs, KeyPrefix: b.keyPrefix}
-			b.environment.CallShard(newFeedMessage(shard, body), func(*message.Message) {})
+			b.callShard(shard, &message.FeedBarrierRequest{}, b.SnapshotTs, func(*message.Message) {})
 		}
 	}
-}
-
-// pointSchedule decides when the Reader starts a barrier, and whether that may delay Prepares.
-type pointSchedule struct {
-	// pendingTs holds the consistent points that are not delivered, in ascending order.
-	pendingTs []hlc.Timestamp
-	// maxMergedTs, unless it is 0, is at or below the point of the barrier in progress.
-	maxMergedTs hlc.Timestamp
-	// isNeeded reports that a page with changes has arrived since the last intact barrier began.
-	isNeeded bool
-	// isBusy reports that a barrier is scheduled or in progress.
-	isBusy                    bool
-	brokenCount, timeoutCount int
-	// openDuration is the expected one of a barrier.
-	openDuration time.Duration
-	// These are 0 until a barrier, or one with a pause, has ended.
-	endedAt, pauseEndedAt time.Duration
-	// isStatusPending has the shards that have not answered the second round of some barrier.
-	isStatusPending map[int]bool
-}
-
-// requestPoint schedules a barrier if one is needed.
-func (r *Reader) requestPoint() {
-	p := &r.points
-	if p.isBusy || !p.isNeeded || r.endTs != hlc.Infinity || len(p.pendingTs) >= maxPendingPoints {
-		return
-	}
-	p.isBusy = true
-	delay, pauseTimeout := r.planBarrier()
-	r.environment.ScheduleAfter(delay, r.bindCallback(func() {
-		p.isNeeded, p.maxMergedTs = false, r.clockTs
-		r.startBarrier(pauseTimeout, 0, r.finishPoint)
-	}))
-}
-
-// planBarrier repeats a pause when the clocks reach a multiple of a power of two, so that the pauses of all consumers coincide.
-func (r *Reader) planBarrier() (delay, pauseTimeout time.Duration) {
-	p, now, minInterval := &r.points, r.environment.GetElapsed(), 2*r.config.PollInterval
-	pauseTimeout = min(max(pauseTimeoutFactor*p.openDuration, r.config.MinPauseTimeout), MaxPauseTimeout)
-	switch {
-	case p.endedAt == 0:
-		return 0, 0
-	case p.brokenCount < unpausedBarrierCount:
-		return max(p.endedAt+minInterval-now, 0), 0
-	case p.pauseEndedAt == 0:
-		return 0, pauseTimeout
-	}
-	interval := hlc.Timestamp(1) << bits.Len64(hlc.ConvertDuration(max(pauseIntervalFactor*p.openDuration, minInterval)))
-	nowTs := r.clockTs + hlc.ConvertDuration(now-r.clockReadAt)
-	earliestTs := nowTs + interval/2 - min(hlc.ConvertDuration(now-p.pauseEndedAt), interval/2)
-	return hlc.SubtractTimestamps(earliestTs|(interval-1), nowTs), pauseTimeout
-}
-
-func (r *Reader) finishPoint(b *barrier) {
-	p, duration := &r.points, b.openDuration
-	switch {
-	case b.isAbandoned || duration > MaxPauseTimeout || b.isIntact && !b.hasDelayedPrepare: // A pause would be futile or needless.
-		p.brokenCount = 0
-	case b.pauseTimeout == 0:
-		p.brokenCount++
-	case !b.isIntact:
-		duration = max(duration, 2*p.openDuration, b.pauseTimeout/2)
-	}
-	p.openDuration, p.endedAt, p.isBusy, p.maxMergedTs = min(duration, MaxPauseTimeout), max(r.environment.GetElapsed(), 1), false, 0
-	if b.pauseTimeout != 0 {
-		p.pauseEndedAt = p.endedAt
-	}
-	if p.isNeeded = p.isNeeded || !b.isIntact; b.isIntact {
-		p.pendingTs, p.timeoutCount = append(p.pendingTs, b.pointTs), 0
-		if !r.request.Follows {
-			r.endTs = b.pointTs
-		}
-	}
-	r.requestPoint()
 }

@@ -61,7 +61,7 @@ func (r *Reader) startReading(hasAllProbes bool) {
 	case err != nil:
 		r.failWithError(err)
 	case r.request.Cursor == nil && r.request.Start == StartAtSnapshot:
-		r.snapshot.pinShards()
+		r.snapshot.schedulePin()
 	case r.position.IsInSnapshot:
 		r.snapshot.startScans()
 	default:

@@ -57,6 +57,10 @@ type ReaderConfig struct {
 	StatusTimeout time.Duration
 	// PromptProbeTime is how long after the call a shard's clock still counts as that at the call (F12).
 	PromptProbeTime time.Duration
+	// DelegationRoundTrip is the round trip to the nearest shard from which an agent runs the barriers (F14).
+	DelegationRoundTrip time.Duration
+	// PartialBatchDelay is how long a consumer that follows keeps transactions back for the end of their atomic unit.
+	PartialBatchDelay time.Duration
 }
 
 // NewReaderConfig returns the default configuration of a consumer of partition.
@@ -69,6 +73,7 @@ func NewReaderConfig(shardCount int, partition Partition) ReaderConfig {
 		PageBytes:    min(max(bufferBytes/readCount, 32<<10), 512<<10), BatchBytes: 256 << 10,
 		SnapshotLookahead: 250 * time.Millisecond, SnapshotLease: SnapshotLease, SnapshotPageSize: 512,
 		MinPauseTimeout: 25 * time.Millisecond, StatusTimeout: time.Second, PromptProbeTime: 100 * time.Millisecond,
+		DelegationRoundTrip: 50 * time.Millisecond, PartialBatchDelay: time.Second,
 	}
 }
 
@@ -105,6 +110,7 @@ type Reader struct {
 	// start is the position before the first batch.
 	start    Cursor
 	snapshot snapshotReader
+	history  barrierHistory
 	readerState
 }
 
@@ -129,7 +135,9 @@ type readerState struct {
 	merged      []mergedTransaction
 	mergedBytes int
 	mergedTs    hlc.Timestamp
-	points      pointSchedule
+	// takenAt is the time of the last batch, or of the first requests for pages.
+	takenAt time.Duration
+	points  pointSchedule
 }
 
 type mergedTransaction struct {
@@ -201,11 +209,13 @@ func (r *Reader) bindCallback(callback func()) func() {
 
 // callShard passes a successful reply to done.
 func (r *Reader) callShard(request *message.Message, done func(*message.Message)) {
-	generation := r.generation
+	generation, sentAt := r.generation, r.environment.GetElapsed()
 	r.environment.CallShard(request, func(reply *message.Message) {
 		if generation != r.generation {
 			return
 		}
+		r.history.hasPromptReply = r.history.hasPromptReply || r.environment.GetElapsed()-sentAt < r.config.DelegationRoundTrip
+		r.recordSpentBudget(reply.GetFeedReply().GetSpentBudgetMs())
 		err := convertFailure(reply)
 		//mutation:F10.runningHistory false 3 of 3
 		if probed := r.probes[reply.Shard].reply; err == nil && probed != nil && reply.HistoryId != probed.HistoryId {
@@ -231,7 +241,7 @@ func newFeedMessage(shard int, body *message.FeedRequest) *message.Message {
 }
 
 func (r *Reader) startStreams() {
-	r.mergedTs = r.position.Timestamp
+	r.mergedTs, r.takenAt = r.position.Timestamp, r.environment.GetElapsed()
 	for _, shard := range r.request.Partition.listShards(r.config.ShardCount) {
 		// A consumer that is at the end still asks each shard once, which detects an expired cursor.
 		r.streams = append(r.streams, &stream{shard: shard, blockingShard: shard})
@@ -310,7 +320,9 @@ func (r *Reader) TakeBatch() (batch Batch, isTaken bool) {
 	} else if hasPages {
 		batch, isTaken = r.takeTransactions()
 	}
-	r.hasDelivered = r.hasDelivered || isTaken
+	if isTaken {
+		r.hasDelivered, r.takenAt = true, r.environment.GetElapsed()
+	}
 	batch.Cursor, batch.IsPartial = r.position, !r.isConsistent
 	return batch, isTaken
 }
@@ -380,7 +392,7 @@ func (r *Reader) takeTransaction() mergedTransaction {
 	return taken
 }
 
-// takeTransactions ends a batch at the next consistent point, or at BatchBytes.
+// takeTransactions ends a batch at the next consistent point, at BatchBytes, or after PartialBatchDelay.
 func (r *Reader) takeTransactions() (batch Batch, isTaken bool) {
 	pendingTs := r.points.pendingTs
 	hasPoint, count := len(pendingTs) > 0 && pendingTs[0] <= r.mergedTs, len(r.merged)-1
@@ -388,6 +400,8 @@ func (r *Reader) takeTransactions() (batch Batch, isTaken bool) {
 	case hasPoint:
 		count = sort.Search(len(r.merged), func(index int) bool { return r.merged[index].CommitTs > pendingTs[0] })
 	case r.hasFullBatch():
+	//mutation:F11.partialDelay false 1 of 3
+	case r.request.Follows && count > 0 && r.environment.GetElapsed()-r.takenAt >= r.config.PartialBatchDelay:
 	case len(r.merged) == 0 && r.isConsistent && r.mergedTs > r.position.Timestamp:
 		r.position.Timestamp = r.mergedTs
 		return Batch{}, true

@@ -44,17 +44,28 @@ func (s *snapshotReader) newRequest(action message.SnapshotRequest_Action) *mess
 	}
 }
 
-// pinShards implements S1 on the shards of the partition.
-func (s *snapshotReader) pinShards() {
+// schedulePin first lets the shards regain their budget, since the pause of a snapshot coincides with no other (F11).
+func (s *snapshotReader) schedulePin() {
+	//mutation:F9.budget replace unalignedBudget => time.Hour
+	delay := s.getBudgetDelay(unalignedBudget)
+	s.environment.ScheduleAfter(delay, s.bindCallback(func() { s.pinShards(s.clockTs + hlc.ConvertDuration(delay)) }))
+}
+
+// pinShards implements S1 on the shards of the partition. nowTs is an estimate of their highest clock.
+func (s *snapshotReader) pinShards(nowTs hlc.Timestamp) {
 	// The random part keeps two consumers from sharing a pin.
-	s.pinnedTs = s.clockTs + hlc.ConvertDuration(s.lookahead) + s.environment.GetRandom()%hlc.ConvertDuration(s.lookahead/16)
+	s.pinnedTs = nowTs + hlc.ConvertDuration(s.lookahead) + s.environment.GetRandom()%hlc.ConvertDuration(s.lookahead/16)
 	generation, pin := s.generation, wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_PIN))
 	callShards(s.environment, s.request.Partition.listShards(s.config.ShardCount), pin, func(replies []*message.Message, err error) {
 		isAccepted := func(reply *message.Message) bool { return reply.GetFailure() == nil }
 		switch {
 		case generation != s.generation:
 		case err == nil:
-			s.startBarrier(min(s.lookahead, MaxPauseTimeout), s.pinnedTs, s.finishBarrier)
+			pauseTimeout := min(s.lookahead, MaxPauseTimeout)
+			if s.history.estimateOpenDuration() > MaxPauseTimeout { // A pause would be futile.
+				pauseTimeout = 0
+			}
+			s.startBarrier(pauseTimeout, s.pinnedTs, s.finishBarrier)
 		case errors.Is(err, ErrCursorExpired): // A clock has passed pinnedTs.
 			s.pinAgain(0, maxSnapshotLookahead)
 		case errors.Is(err, ErrRefused) && slices.ContainsFunc(replies, isAccepted) && s.collisionCount < maxPinCollisions:
@@ -75,13 +86,17 @@ func (s *snapshotReader) pinAgain(delay, maxLookahead time.Duration) {
 }
 
 // finishBarrier starts the scans if pinnedTs is a consistent point (F11).
-func (s *snapshotReader) finishBarrier(b *barrier) {
+func (s *snapshotReader) finishBarrier(result *message.FeedBarrierResult) {
 	//mutation:F9.barrier false
-	if !b.isIntact {
-		if b.isOvertaken {
+	if !result.IsIntact {
+		if result.IsOvertaken {
 			s.pinAgain(0, maxSnapshotLookahead)
 		} else { // Each try pauses commits and moves the clocks by the lookahead.
-			s.pinAgain(pauseIntervalFactor*min(b.openDuration, b.pauseTimeout), MaxPauseTimeout)
+			openDuration := s.history.estimateOpenDuration()
+			if result.IsAbandoned {
+				openDuration = s.config.SnapshotLookahead
+			}
+			s.pinAgain(pauseIntervalFactor*min(openDuration, s.lookahead, MaxPauseTimeout), MaxPauseTimeout)
 		}
 		return
 	}

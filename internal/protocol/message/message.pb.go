@@ -393,7 +393,7 @@ func (x SnapshotRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SnapshotRequest_Action.Descriptor instead.
 func (SnapshotRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Failure_Reason int32
@@ -498,7 +498,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{39, 0}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Message is one request, reply or notification. It is immutable once sent.
@@ -3768,7 +3768,9 @@ type FeedBarrierRequest struct {
 	// To open: how long the barrier may delay Prepares.
 	PauseTimeoutMs uint32 `protobuf:"varint,2,opt,name=pause_timeout_ms,json=pauseTimeoutMs,proto3" json:"pause_timeout_ms,omitempty"`
 	// Unless it is 0, the request moves the clock to FeedRequest.clock_ts, and closes the barrier whose reply had this value.
-	OpenedTs      uint64 `protobuf:"fixed64,3,opt,name=opened_ts,json=openedTs,proto3" json:"opened_ts,omitempty"`
+	OpenedTs uint64 `protobuf:"fixed64,3,opt,name=opened_ts,json=openedTs,proto3" json:"opened_ts,omitempty"`
+	// If it is set, the agent runs all three rounds, once for each id, and replies with `result` (F14).
+	Delegation    *FeedBarrierDelegation `protobuf:"bytes,4,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3824,6 +3826,181 @@ func (x *FeedBarrierRequest) GetOpenedTs() uint64 {
 	return 0
 }
 
+func (x *FeedBarrierRequest) GetDelegation() *FeedBarrierDelegation {
+	if x != nil {
+		return x.Delegation
+	}
+	return nil
+}
+
+type FeedBarrierDelegation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The barrier covers the partition of the agent's shard.
+	PartitionCount uint32 `protobuf:"varint,1,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// Unless it is 0, the only acceptable point.
+	SnapshotTs      uint64 `protobuf:"fixed64,2,opt,name=snapshot_ts,json=snapshotTs,proto3" json:"snapshot_ts,omitempty"`
+	StatusTimeoutMs uint32 `protobuf:"varint,3,opt,name=status_timeout_ms,json=statusTimeoutMs,proto3" json:"status_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FeedBarrierDelegation) Reset() {
+	*x = FeedBarrierDelegation{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBarrierDelegation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBarrierDelegation) ProtoMessage() {}
+
+func (x *FeedBarrierDelegation) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBarrierDelegation.ProtoReflect.Descriptor instead.
+func (*FeedBarrierDelegation) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FeedBarrierDelegation) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *FeedBarrierDelegation) GetSnapshotTs() uint64 {
+	if x != nil {
+		return x.SnapshotTs
+	}
+	return 0
+}
+
+func (x *FeedBarrierDelegation) GetStatusTimeoutMs() uint32 {
+	if x != nil {
+		return x.StatusTimeoutMs
+	}
+	return 0
+}
+
+// FeedBarrierResult is the outcome of all three rounds.
+type FeedBarrierResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is a consistent point if is_intact is set.
+	PointTs  uint64 `protobuf:"fixed64,1,opt,name=point_ts,json=pointTs,proto3" json:"point_ts,omitempty"`
+	IsIntact bool   `protobuf:"varint,2,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// A shard has not answered. has_timed_out means that this barrier has waited for it.
+	IsAbandoned bool `protobuf:"varint,3,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	HasTimedOut bool `protobuf:"varint,4,opt,name=has_timed_out,json=hasTimedOut,proto3" json:"has_timed_out,omitempty"`
+	// A clock had passed snapshot_ts before the third round.
+	IsOvertaken       bool `protobuf:"varint,5,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
+	HasDelayedPrepare bool `protobuf:"varint,6,opt,name=has_delayed_prepare,json=hasDelayedPrepare,proto3" json:"has_delayed_prepare,omitempty"`
+	// The duration of the first two rounds, or the longest pause that a shard reports.
+	OpenUs uint64 `protobuf:"varint,7,opt,name=open_us,json=openUs,proto3" json:"open_us,omitempty"`
+	// The highest of the third round.
+	SpentBudgetMs uint32 `protobuf:"varint,8,opt,name=spent_budget_ms,json=spentBudgetMs,proto3" json:"spent_budget_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBarrierResult) Reset() {
+	*x = FeedBarrierResult{}
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBarrierResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBarrierResult) ProtoMessage() {}
+
+func (x *FeedBarrierResult) ProtoReflect() protoreflect.Message {
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBarrierResult.ProtoReflect.Descriptor instead.
+func (*FeedBarrierResult) Descriptor() ([]byte, []int) {
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FeedBarrierResult) GetPointTs() uint64 {
+	if x != nil {
+		return x.PointTs
+	}
+	return 0
+}
+
+func (x *FeedBarrierResult) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
+func (x *FeedBarrierResult) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *FeedBarrierResult) GetHasTimedOut() bool {
+	if x != nil {
+		return x.HasTimedOut
+	}
+	return false
+}
+
+func (x *FeedBarrierResult) GetIsOvertaken() bool {
+	if x != nil {
+		return x.IsOvertaken
+	}
+	return false
+}
+
+func (x *FeedBarrierResult) GetHasDelayedPrepare() bool {
+	if x != nil {
+		return x.HasDelayedPrepare
+	}
+	return false
+}
+
+func (x *FeedBarrierResult) GetOpenUs() uint64 {
+	if x != nil {
+		return x.OpenUs
+	}
+	return 0
+}
+
+func (x *FeedBarrierResult) GetSpentBudgetMs() uint32 {
+	if x != nil {
+		return x.SpentBudgetMs
+	}
+	return 0
+}
+
 type FeedBarrierReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// After opening: a tick of the clock, and the status shards of the undecided entries.
@@ -3832,14 +4009,15 @@ type FeedBarrierReply struct {
 	// After closing: no Prepare that executed while the barrier was open has replied in that time.
 	IsIntact bool `protobuf:"varint,3,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	// After closing: how long the barrier has delayed the first such Prepare.
-	PausedUs      uint32 `protobuf:"varint,4,opt,name=paused_us,json=pausedUs,proto3" json:"paused_us,omitempty"`
+	PausedUs      uint32             `protobuf:"varint,4,opt,name=paused_us,json=pausedUs,proto3" json:"paused_us,omitempty"`
+	Result        *FeedBarrierResult `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedBarrierReply) Reset() {
 	*x = FeedBarrierReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +4029,7 @@ func (x *FeedBarrierReply) String() string {
 func (*FeedBarrierReply) ProtoMessage() {}
 
 func (x *FeedBarrierReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[33]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +4042,7 @@ func (x *FeedBarrierReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBarrierReply.ProtoReflect.Descriptor instead.
 func (*FeedBarrierReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{33}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FeedBarrierReply) GetOpenedTs() uint64 {
@@ -3895,6 +4073,13 @@ func (x *FeedBarrierReply) GetPausedUs() uint32 {
 	return 0
 }
 
+func (x *FeedBarrierReply) GetResult() *FeedBarrierResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 type FeedReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stored state, if feed_id is 0.
@@ -3911,15 +4096,17 @@ type FeedReply struct {
 	ClockTs       uint64            `protobuf:"fixed64,7,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
 	Barrier       *FeedBarrierReply `protobuf:"bytes,11,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// With the state: those of the shard record (F13), and the time since the takeover, rounded up (F12).
-	PastOwners    []*record.PastOwner `protobuf:"bytes,12,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
-	OwnerAgeMs    uint64              `protobuf:"varint,13,opt,name=owner_age_ms,json=ownerAgeMs,proto3" json:"owner_age_ms,omitempty"`
+	PastOwners []*record.PastOwner `protobuf:"bytes,12,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
+	OwnerAgeMs uint64              `protobuf:"varint,13,opt,name=owner_age_ms,json=ownerAgeMs,proto3" json:"owner_age_ms,omitempty"`
+	// With the state or `barrier`: the part of the budget for pauses that the shard has not yet regained (F11).
+	SpentBudgetMs uint32 `protobuf:"varint,14,opt,name=spent_budget_ms,json=spentBudgetMs,proto3" json:"spent_budget_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedReply) Reset() {
 	*x = FeedReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4118,7 @@ func (x *FeedReply) String() string {
 func (*FeedReply) ProtoMessage() {}
 
 func (x *FeedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[34]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4131,7 @@ func (x *FeedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedReply.ProtoReflect.Descriptor instead.
 func (*FeedReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{34}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FeedReply) GetState() *record.FeedState {
@@ -4017,6 +4204,13 @@ func (x *FeedReply) GetOwnerAgeMs() uint64 {
 	return 0
 }
 
+func (x *FeedReply) GetSpentBudgetMs() uint32 {
+	if x != nil {
+		return x.SpentBudgetMs
+	}
+	return 0
+}
+
 // KeyScanRequest lists the keys with key_prefix above start_after, from at most `limit` data records (S13).
 type KeyScanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4029,7 +4223,7 @@ type KeyScanRequest struct {
 
 func (x *KeyScanRequest) Reset() {
 	*x = KeyScanRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4235,7 @@ func (x *KeyScanRequest) String() string {
 func (*KeyScanRequest) ProtoMessage() {}
 
 func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[35]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4248,7 @@ func (x *KeyScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScanRequest.ProtoReflect.Descriptor instead.
 func (*KeyScanRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{35}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyScanRequest) GetKeyPrefix() string {
@@ -4092,7 +4286,7 @@ type KeyScanReply struct {
 
 func (x *KeyScanReply) Reset() {
 	*x = KeyScanReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4298,7 @@ func (x *KeyScanReply) String() string {
 func (*KeyScanReply) ProtoMessage() {}
 
 func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[36]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4311,7 @@ func (x *KeyScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyScanReply.ProtoReflect.Descriptor instead.
 func (*KeyScanReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{36}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyScanReply) GetKeys() []string {
@@ -4172,7 +4366,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4378,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[37]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4391,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{37}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SnapshotRequest) GetAction() SnapshotRequest_Action {
@@ -4329,7 +4523,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4535,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[38]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4548,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{38}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SnapshotReply) GetClockTs() uint64 {
@@ -4451,7 +4645,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[39]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4463,7 +4657,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_jubilee_message_v1_message_proto_msgTypes[39]
+	mi := &file_jubilee_message_v1_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4476,7 +4670,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{39}
+	return file_jubilee_message_v1_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -4889,16 +5083,34 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"key_prefix\x18\n" +
 	" \x01(\tR\tkeyPrefix\x12@\n" +
-	"\abarrier\x18\v \x01(\v2&.jubilee.message.v1.FeedBarrierRequestR\abarrier\"k\n" +
+	"\abarrier\x18\v \x01(\v2&.jubilee.message.v1.FeedBarrierRequestR\abarrier\"\xb6\x01\n" +
 	"\x12FeedBarrierRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
 	"\x10pause_timeout_ms\x18\x02 \x01(\rR\x0epauseTimeoutMs\x12\x1b\n" +
-	"\topened_ts\x18\x03 \x01(\x06R\bopenedTs\"\x8e\x01\n" +
+	"\topened_ts\x18\x03 \x01(\x06R\bopenedTs\x12I\n" +
+	"\n" +
+	"delegation\x18\x04 \x01(\v2).jubilee.message.v1.FeedBarrierDelegationR\n" +
+	"delegation\"\x8d\x01\n" +
+	"\x15FeedBarrierDelegation\x12'\n" +
+	"\x0fpartition_count\x18\x01 \x01(\rR\x0epartitionCount\x12\x1f\n" +
+	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
+	"snapshotTs\x12*\n" +
+	"\x11status_timeout_ms\x18\x03 \x01(\rR\x0fstatusTimeoutMs\"\xa6\x02\n" +
+	"\x11FeedBarrierResult\x12\x19\n" +
+	"\bpoint_ts\x18\x01 \x01(\x06R\apointTs\x12\x1b\n" +
+	"\tis_intact\x18\x02 \x01(\bR\bisIntact\x12!\n" +
+	"\fis_abandoned\x18\x03 \x01(\bR\visAbandoned\x12\"\n" +
+	"\rhas_timed_out\x18\x04 \x01(\bR\vhasTimedOut\x12!\n" +
+	"\fis_overtaken\x18\x05 \x01(\bR\visOvertaken\x12.\n" +
+	"\x13has_delayed_prepare\x18\x06 \x01(\bR\x11hasDelayedPrepare\x12\x17\n" +
+	"\aopen_us\x18\a \x01(\x04R\x06openUs\x12&\n" +
+	"\x0fspent_budget_ms\x18\b \x01(\rR\rspentBudgetMs\"\xcd\x01\n" +
 	"\x10FeedBarrierReply\x12\x1b\n" +
 	"\topened_ts\x18\x01 \x01(\x06R\bopenedTs\x12#\n" +
 	"\rstatus_shards\x18\x02 \x03(\rR\fstatusShards\x12\x1b\n" +
 	"\tis_intact\x18\x03 \x01(\bR\bisIntact\x12\x1b\n" +
-	"\tpaused_us\x18\x04 \x01(\rR\bpausedUs\"\xb5\x03\n" +
+	"\tpaused_us\x18\x04 \x01(\rR\bpausedUs\x12=\n" +
+	"\x06result\x18\x05 \x01(\v2%.jubilee.message.v1.FeedBarrierResultR\x06result\"\xdd\x03\n" +
 	"\tFeedReply\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x123\n" +
 	"\achanges\x18\x02 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x1d\n" +
@@ -4912,7 +5124,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vpast_owners\x18\f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
 	"pastOwners\x12 \n" +
 	"\fowner_age_ms\x18\r \x01(\x04R\n" +
-	"ownerAgeMs\"f\n" +
+	"ownerAgeMs\x12&\n" +
+	"\x0fspent_budget_ms\x18\x0e \x01(\rR\rspentBudgetMs\"f\n" +
 	"\x0eKeyScanRequest\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x01 \x01(\tR\tkeyPrefix\x12\x1f\n" +
@@ -5037,66 +5250,68 @@ func file_jubilee_message_v1_message_proto_rawDescGZIP() []byte {
 }
 
 var file_jubilee_message_v1_message_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_jubilee_message_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_jubilee_message_v1_message_proto_goTypes = []any{
-	(TrafficClass)(0),           // 0: jubilee.message.v1.TrafficClass
-	(SyncStep)(0),               // 1: jubilee.message.v1.SyncStep
-	(KeyRead_Selection)(0),      // 2: jubilee.message.v1.KeyRead.Selection
-	(KeyRead_LockMode)(0),       // 3: jubilee.message.v1.KeyRead.LockMode
-	(Outcome_State)(0),          // 4: jubilee.message.v1.Outcome.State
-	(SnapshotRequest_Action)(0), // 5: jubilee.message.v1.SnapshotRequest.Action
-	(Failure_Reason)(0),         // 6: jubilee.message.v1.Failure.Reason
-	(*Message)(nil),             // 7: jubilee.message.v1.Message
-	(*KeyRead)(nil),             // 8: jubilee.message.v1.KeyRead
-	(*Reserver)(nil),            // 9: jubilee.message.v1.Reserver
-	(*ReadRequest)(nil),         // 10: jubilee.message.v1.ReadRequest
-	(*SyncMember)(nil),          // 11: jubilee.message.v1.SyncMember
-	(*SyncReport)(nil),          // 12: jubilee.message.v1.SyncReport
-	(*SyncReply)(nil),           // 13: jubilee.message.v1.SyncReply
-	(*TicketRequest)(nil),       // 14: jubilee.message.v1.TicketRequest
-	(*TicketReply)(nil),         // 15: jubilee.message.v1.TicketReply
-	(*TicketBounds)(nil),        // 16: jubilee.message.v1.TicketBounds
-	(*KeyState)(nil),            // 17: jubilee.message.v1.KeyState
-	(*ReadReply)(nil),           // 18: jubilee.message.v1.ReadReply
-	(*KeyPrepare)(nil),          // 19: jubilee.message.v1.KeyPrepare
-	(*PrepareRequest)(nil),      // 20: jubilee.message.v1.PrepareRequest
-	(*Delegation)(nil),          // 21: jubilee.message.v1.Delegation
-	(*Vote)(nil),                // 22: jubilee.message.v1.Vote
-	(*FailedCondition)(nil),     // 23: jubilee.message.v1.FailedCondition
-	(*PrepareReply)(nil),        // 24: jubilee.message.v1.PrepareReply
-	(*BeginRequest)(nil),        // 25: jubilee.message.v1.BeginRequest
-	(*CommitRequest)(nil),       // 26: jubilee.message.v1.CommitRequest
-	(*StatusQuery)(nil),         // 27: jubilee.message.v1.StatusQuery
-	(*StatusRequest)(nil),       // 28: jubilee.message.v1.StatusRequest
-	(*CapacityReservation)(nil), // 29: jubilee.message.v1.CapacityReservation
-	(*Outcome)(nil),             // 30: jubilee.message.v1.Outcome
-	(*StatusReply)(nil),         // 31: jubilee.message.v1.StatusReply
-	(*Resolve)(nil),             // 32: jubilee.message.v1.Resolve
-	(*Inheritance)(nil),         // 33: jubilee.message.v1.Inheritance
-	(*WatchRequest)(nil),        // 34: jubilee.message.v1.WatchRequest
-	(*WatchRegistration)(nil),   // 35: jubilee.message.v1.WatchRegistration
-	(*WatchReply)(nil),          // 36: jubilee.message.v1.WatchReply
-	(*Invalidation)(nil),        // 37: jubilee.message.v1.Invalidation
-	(*FeedRequest)(nil),         // 38: jubilee.message.v1.FeedRequest
-	(*FeedBarrierRequest)(nil),  // 39: jubilee.message.v1.FeedBarrierRequest
-	(*FeedBarrierReply)(nil),    // 40: jubilee.message.v1.FeedBarrierReply
-	(*FeedReply)(nil),           // 41: jubilee.message.v1.FeedReply
-	(*KeyScanRequest)(nil),      // 42: jubilee.message.v1.KeyScanRequest
-	(*KeyScanReply)(nil),        // 43: jubilee.message.v1.KeyScanReply
-	(*SnapshotRequest)(nil),     // 44: jubilee.message.v1.SnapshotRequest
-	(*SnapshotReply)(nil),       // 45: jubilee.message.v1.SnapshotReply
-	(*Failure)(nil),             // 46: jubilee.message.v1.Failure
-	(*record.AttemptRef)(nil),   // 47: jubilee.record.v1.AttemptRef
-	(*record.Entry)(nil),        // 48: jubilee.record.v1.Entry
-	(*record.Condition)(nil),    // 49: jubilee.record.v1.Condition
-	(*record.Operation)(nil),    // 50: jubilee.record.v1.Operation
-	(*record.FeedState)(nil),    // 51: jubilee.record.v1.FeedState
-	(*record.Change)(nil),       // 52: jubilee.record.v1.Change
-	(*record.PastOwner)(nil),    // 53: jubilee.record.v1.PastOwner
-	(*record.DecidedId)(nil),    // 54: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),         // 55: jubilee.record.v1.Item
-	(*record.FeedCatalog)(nil),  // 56: jubilee.record.v1.FeedCatalog
-	(*record.SnapshotPin)(nil),  // 57: jubilee.record.v1.SnapshotPin
+	(TrafficClass)(0),             // 0: jubilee.message.v1.TrafficClass
+	(SyncStep)(0),                 // 1: jubilee.message.v1.SyncStep
+	(KeyRead_Selection)(0),        // 2: jubilee.message.v1.KeyRead.Selection
+	(KeyRead_LockMode)(0),         // 3: jubilee.message.v1.KeyRead.LockMode
+	(Outcome_State)(0),            // 4: jubilee.message.v1.Outcome.State
+	(SnapshotRequest_Action)(0),   // 5: jubilee.message.v1.SnapshotRequest.Action
+	(Failure_Reason)(0),           // 6: jubilee.message.v1.Failure.Reason
+	(*Message)(nil),               // 7: jubilee.message.v1.Message
+	(*KeyRead)(nil),               // 8: jubilee.message.v1.KeyRead
+	(*Reserver)(nil),              // 9: jubilee.message.v1.Reserver
+	(*ReadRequest)(nil),           // 10: jubilee.message.v1.ReadRequest
+	(*SyncMember)(nil),            // 11: jubilee.message.v1.SyncMember
+	(*SyncReport)(nil),            // 12: jubilee.message.v1.SyncReport
+	(*SyncReply)(nil),             // 13: jubilee.message.v1.SyncReply
+	(*TicketRequest)(nil),         // 14: jubilee.message.v1.TicketRequest
+	(*TicketReply)(nil),           // 15: jubilee.message.v1.TicketReply
+	(*TicketBounds)(nil),          // 16: jubilee.message.v1.TicketBounds
+	(*KeyState)(nil),              // 17: jubilee.message.v1.KeyState
+	(*ReadReply)(nil),             // 18: jubilee.message.v1.ReadReply
+	(*KeyPrepare)(nil),            // 19: jubilee.message.v1.KeyPrepare
+	(*PrepareRequest)(nil),        // 20: jubilee.message.v1.PrepareRequest
+	(*Delegation)(nil),            // 21: jubilee.message.v1.Delegation
+	(*Vote)(nil),                  // 22: jubilee.message.v1.Vote
+	(*FailedCondition)(nil),       // 23: jubilee.message.v1.FailedCondition
+	(*PrepareReply)(nil),          // 24: jubilee.message.v1.PrepareReply
+	(*BeginRequest)(nil),          // 25: jubilee.message.v1.BeginRequest
+	(*CommitRequest)(nil),         // 26: jubilee.message.v1.CommitRequest
+	(*StatusQuery)(nil),           // 27: jubilee.message.v1.StatusQuery
+	(*StatusRequest)(nil),         // 28: jubilee.message.v1.StatusRequest
+	(*CapacityReservation)(nil),   // 29: jubilee.message.v1.CapacityReservation
+	(*Outcome)(nil),               // 30: jubilee.message.v1.Outcome
+	(*StatusReply)(nil),           // 31: jubilee.message.v1.StatusReply
+	(*Resolve)(nil),               // 32: jubilee.message.v1.Resolve
+	(*Inheritance)(nil),           // 33: jubilee.message.v1.Inheritance
+	(*WatchRequest)(nil),          // 34: jubilee.message.v1.WatchRequest
+	(*WatchRegistration)(nil),     // 35: jubilee.message.v1.WatchRegistration
+	(*WatchReply)(nil),            // 36: jubilee.message.v1.WatchReply
+	(*Invalidation)(nil),          // 37: jubilee.message.v1.Invalidation
+	(*FeedRequest)(nil),           // 38: jubilee.message.v1.FeedRequest
+	(*FeedBarrierRequest)(nil),    // 39: jubilee.message.v1.FeedBarrierRequest
+	(*FeedBarrierDelegation)(nil), // 40: jubilee.message.v1.FeedBarrierDelegation
+	(*FeedBarrierResult)(nil),     // 41: jubilee.message.v1.FeedBarrierResult
+	(*FeedBarrierReply)(nil),      // 42: jubilee.message.v1.FeedBarrierReply
+	(*FeedReply)(nil),             // 43: jubilee.message.v1.FeedReply
+	(*KeyScanRequest)(nil),        // 44: jubilee.message.v1.KeyScanRequest
+	(*KeyScanReply)(nil),          // 45: jubilee.message.v1.KeyScanReply
+	(*SnapshotRequest)(nil),       // 46: jubilee.message.v1.SnapshotRequest
+	(*SnapshotReply)(nil),         // 47: jubilee.message.v1.SnapshotReply
+	(*Failure)(nil),               // 48: jubilee.message.v1.Failure
+	(*record.AttemptRef)(nil),     // 49: jubilee.record.v1.AttemptRef
+	(*record.Entry)(nil),          // 50: jubilee.record.v1.Entry
+	(*record.Condition)(nil),      // 51: jubilee.record.v1.Condition
+	(*record.Operation)(nil),      // 52: jubilee.record.v1.Operation
+	(*record.FeedState)(nil),      // 53: jubilee.record.v1.FeedState
+	(*record.Change)(nil),         // 54: jubilee.record.v1.Change
+	(*record.PastOwner)(nil),      // 55: jubilee.record.v1.PastOwner
+	(*record.DecidedId)(nil),      // 56: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),           // 57: jubilee.record.v1.Item
+	(*record.FeedCatalog)(nil),    // 58: jubilee.record.v1.FeedCatalog
+	(*record.SnapshotPin)(nil),    // 59: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -5110,9 +5325,9 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	24, // 8: jubilee.message.v1.Message.prepare_reply:type_name -> jubilee.message.v1.PrepareReply
 	30, // 9: jubilee.message.v1.Message.outcome:type_name -> jubilee.message.v1.Outcome
 	31, // 10: jubilee.message.v1.Message.status_reply:type_name -> jubilee.message.v1.StatusReply
-	46, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
-	44, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
-	45, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
+	48, // 11: jubilee.message.v1.Message.failure:type_name -> jubilee.message.v1.Failure
+	46, // 12: jubilee.message.v1.Message.snapshot:type_name -> jubilee.message.v1.SnapshotRequest
+	47, // 13: jubilee.message.v1.Message.snapshot_reply:type_name -> jubilee.message.v1.SnapshotReply
 	33, // 14: jubilee.message.v1.Message.inheritance:type_name -> jubilee.message.v1.Inheritance
 	22, // 15: jubilee.message.v1.Message.vote:type_name -> jubilee.message.v1.Vote
 	12, // 16: jubilee.message.v1.Message.sync_report:type_name -> jubilee.message.v1.SyncReport
@@ -5123,63 +5338,65 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	36, // 21: jubilee.message.v1.Message.watch_reply:type_name -> jubilee.message.v1.WatchReply
 	37, // 22: jubilee.message.v1.Message.invalidation:type_name -> jubilee.message.v1.Invalidation
 	38, // 23: jubilee.message.v1.Message.feed:type_name -> jubilee.message.v1.FeedRequest
-	41, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
-	42, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
-	43, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
+	43, // 24: jubilee.message.v1.Message.feed_reply:type_name -> jubilee.message.v1.FeedReply
+	44, // 25: jubilee.message.v1.Message.key_scan:type_name -> jubilee.message.v1.KeyScanRequest
+	45, // 26: jubilee.message.v1.Message.key_scan_reply:type_name -> jubilee.message.v1.KeyScanReply
 	2,  // 27: jubilee.message.v1.KeyRead.selection:type_name -> jubilee.message.v1.KeyRead.Selection
 	3,  // 28: jubilee.message.v1.KeyRead.lock_mode:type_name -> jubilee.message.v1.KeyRead.LockMode
-	47, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 29: jubilee.message.v1.Reserver.attempt:type_name -> jubilee.record.v1.AttemptRef
 	8,  // 30: jubilee.message.v1.ReadRequest.keys:type_name -> jubilee.message.v1.KeyRead
 	9,  // 31: jubilee.message.v1.ReadRequest.reserver:type_name -> jubilee.message.v1.Reserver
 	11, // 32: jubilee.message.v1.ReadRequest.sync_member:type_name -> jubilee.message.v1.SyncMember
 	11, // 33: jubilee.message.v1.SyncReport.member:type_name -> jubilee.message.v1.SyncMember
 	1,  // 34: jubilee.message.v1.SyncReport.step:type_name -> jubilee.message.v1.SyncStep
 	1,  // 35: jubilee.message.v1.SyncReply.step:type_name -> jubilee.message.v1.SyncStep
-	48, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
+	50, // 36: jubilee.message.v1.KeyState.entries:type_name -> jubilee.record.v1.Entry
 	17, // 37: jubilee.message.v1.ReadReply.states:type_name -> jubilee.message.v1.KeyState
 	16, // 38: jubilee.message.v1.ReadReply.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	49, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
-	50, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
-	47, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	51, // 39: jubilee.message.v1.KeyPrepare.conditions:type_name -> jubilee.record.v1.Condition
+	52, // 40: jubilee.message.v1.KeyPrepare.operations:type_name -> jubilee.record.v1.Operation
+	49, // 41: jubilee.message.v1.PrepareRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
 	19, // 42: jubilee.message.v1.PrepareRequest.keys:type_name -> jubilee.message.v1.KeyPrepare
 	21, // 43: jubilee.message.v1.PrepareRequest.delegation:type_name -> jubilee.message.v1.Delegation
 	25, // 44: jubilee.message.v1.PrepareRequest.begin:type_name -> jubilee.message.v1.BeginRequest
-	47, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 45: jubilee.message.v1.Vote.attempt:type_name -> jubilee.record.v1.AttemptRef
 	23, // 46: jubilee.message.v1.PrepareReply.failed_condition:type_name -> jubilee.message.v1.FailedCondition
-	47, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	47, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
-	47, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 47: jubilee.message.v1.BeginRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 48: jubilee.message.v1.CommitRequest.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 49: jubilee.message.v1.StatusQuery.attempt:type_name -> jubilee.record.v1.AttemptRef
 	27, // 50: jubilee.message.v1.StatusRequest.queries:type_name -> jubilee.message.v1.StatusQuery
 	29, // 51: jubilee.message.v1.StatusRequest.reservation:type_name -> jubilee.message.v1.CapacityReservation
-	47, // 52: jubilee.message.v1.CapacityReservation.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 52: jubilee.message.v1.CapacityReservation.attempt:type_name -> jubilee.record.v1.AttemptRef
 	4,  // 53: jubilee.message.v1.Outcome.state:type_name -> jubilee.message.v1.Outcome.State
 	16, // 54: jubilee.message.v1.Outcome.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
 	30, // 55: jubilee.message.v1.StatusReply.outcomes:type_name -> jubilee.message.v1.Outcome
-	47, // 56: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 56: jubilee.message.v1.Resolve.attempt:type_name -> jubilee.record.v1.AttemptRef
 	16, // 57: jubilee.message.v1.Resolve.ticket_bounds:type_name -> jubilee.message.v1.TicketBounds
-	47, // 58: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
+	49, // 58: jubilee.message.v1.Inheritance.attempt:type_name -> jubilee.record.v1.AttemptRef
 	35, // 59: jubilee.message.v1.WatchRequest.added:type_name -> jubilee.message.v1.WatchRegistration
 	8,  // 60: jubilee.message.v1.WatchRegistration.selection:type_name -> jubilee.message.v1.KeyRead
 	37, // 61: jubilee.message.v1.WatchReply.invalidation:type_name -> jubilee.message.v1.Invalidation
 	39, // 62: jubilee.message.v1.FeedRequest.barrier:type_name -> jubilee.message.v1.FeedBarrierRequest
-	51, // 63: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
-	52, // 64: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
-	40, // 65: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
-	53, // 66: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
-	5,  // 67: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	54, // 68: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	55, // 69: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
-	56, // 70: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	55, // 71: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	54, // 72: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	57, // 73: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	56, // 74: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 75: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	40, // 63: jubilee.message.v1.FeedBarrierRequest.delegation:type_name -> jubilee.message.v1.FeedBarrierDelegation
+	41, // 64: jubilee.message.v1.FeedBarrierReply.result:type_name -> jubilee.message.v1.FeedBarrierResult
+	53, // 65: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
+	54, // 66: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
+	42, // 67: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
+	55, // 68: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
+	5,  // 69: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	56, // 70: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	57, // 71: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
+	58, // 72: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	57, // 73: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	56, // 74: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	59, // 75: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	58, // 76: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 77: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }
@@ -5224,7 +5441,7 @@ func file_jubilee_message_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_jubilee_message_v1_message_proto_rawDesc), len(file_jubilee_message_v1_message_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,12 +23,15 @@ type feedParameters struct {
 	consumerCount int
 	// createsFeedFirst creates the first feed before the workload and the faults start.
 	createsFeedFirst bool
+	// delegatesBarriers lets some consumers count as distant (F14).
+	delegatesBarriers bool
 }
 
 // enableFeeds adds feeds to another profile.
 func enableFeeds(s *scheduler, p *parameters) {
 	choose(s, choose(s, profiles...).adjustParameters, favorTakeovers, favorDeposedAgents, favorUnresolvedVersions, enableTickets)(s, p)
 	p.consumerCount, p.createsFeedFirst = choose(s, 1, 3), s.drawChance(0.6)
+	p.delegatesBarriers = s.drawChance(0.5)
 	for index := range choose(s, 1, 2, 3) {
 		settings := &record.Feed{
 			Name: fmt.Sprint("feed", index), KeyPrefix: choose(s, "", "", "k", "k0", "k1"),

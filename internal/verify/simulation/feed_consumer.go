@@ -85,6 +85,10 @@ func (s *simulation) startConsumer(settings *record.Feed, request feed.Request) 
 		BatchBytes: choose(s.scheduler, 1, 1<<20), SnapshotPageSize: choose(s.scheduler, 1, 64),
 		SnapshotLookahead: chooseMilliseconds(s.scheduler, 1, 20), SnapshotLease: chooseMilliseconds(s.scheduler, 40, 1000),
 		MinPauseTimeout: chooseMilliseconds(s.scheduler, 1, 25), StatusTimeout: chooseMilliseconds(s.scheduler, 5, 100), PromptProbeTime: 5 * time.Millisecond,
+		DelegationRoundTrip: math.MaxInt64, PartialBatchDelay: 10 * time.Millisecond,
+	}
+	if s.delegatesBarriers {
+		config.DelegationRoundTrip = chooseMilliseconds(s.scheduler, 0, 2)
 	}
 	if c.hasPromptProbes, c.probeSequences = s.drawChance(0.5), make([]uint64, s.shardCount); c.hasPromptProbes {
 		config.PromptProbeTime = math.MaxInt64 / 8
@@ -103,6 +107,9 @@ func (c *feedConsumer) CallShard(request *message.Message, done func(*message.Me
 		}
 		if reply.GetFeedReply().GetBarrier().GetPausedUs() != 0 {
 			c.countPath("feed: barrier delayed a Prepare")
+		}
+		if reply.GetFeedReply().GetBarrier().GetResult().GetIsIntact() {
+			c.countPath("feed: delegated barrier was intact")
 		}
 		done(reply)
 	})

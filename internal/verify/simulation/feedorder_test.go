@@ -20,7 +20,7 @@ func isFeedPage(e envelope) bool { return e.message.GetFeed().GetFeedId() != 0 }
 
 func isBarrierOpening(e envelope) bool {
 	barrier := e.message.GetFeed().GetBarrier()
-	return barrier.GetId() != 0 && barrier.OpenedTs == 0
+	return barrier.GetId() != 0 && barrier.OpenedTs == 0 && barrier.Delegation == nil
 }
 
 func isBarrierClosing(e envelope) bool { return e.message.GetFeed().GetBarrier().GetOpenedTs() != 0 }
