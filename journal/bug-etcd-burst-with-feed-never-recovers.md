@@ -50,7 +50,6 @@ Agents now sample `GetWriteRefusal` every 2 s. The store is full once such repor
 
 One minute of that load does not fit beside etcd's history. A feed with a following consumer still keeps its minute, and then limits the commits. Pins of backups yield by the same rule.
 
-A feed that exceeds the quota repeats this cycle, so the manual says to size it. A feed now also yields when etcd's history alone touches the limit in each compaction period, however small the feed is.
-The agent does not know the quota, so it cannot tell whether that helps.
+A feed that exceeds the quota repeats this cycle, so the manual says to size it. [Small feeds are exempt](bug-etcd-history-erases-small-feed.md).
 
 `TestFeedAndPinYieldToAStoreThatIsFullBetweenItsCompactions` and `TestFullStoreKeepsTheLastMinuteOfAFeedOnlyIfACursorNeedsIt` fail without the rules.

@@ -157,3 +157,10 @@ type SpaceReporter interface {
 	// GetWriteRefusal returns why shard takes no new data, or nil. It does not block. `jubilee status` shows it.
 	GetWriteRefusal(shard int) error
 }
+
+// HeadroomReporter is an optional interface of a SpaceReporter that frees space periodically, as by compactions.
+type HeadroomReporter interface {
+	// GetHeadroomBytes returns the share of shard in the most free space that the store has had in the last 30 s.
+	// A feed or snapshot that is smaller in that shard keeps its data while the store is full. It does not block.
+	GetHeadroomBytes(shard int) int64
+}

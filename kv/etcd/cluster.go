@@ -30,6 +30,7 @@ type cluster struct {
 	// writtenBytes is the total size of the values of all writes.
 	writtenBytes atomic.Int64
 	writerCount  int
+	shardCount   int
 
 	name    string
 	keys    keySpace
@@ -71,6 +72,7 @@ func (c *cluster) updateTerm() {
 func newCluster(config *Config, index int) (*cluster, error) {
 	c := &cluster{name: fmt.Sprintf("etcd cluster %d", index+1), keys: keySpace(config.Prefix + "/"), logger: config.Logger}
 	c.writerCount = config.Clusters[index].WriterCount
+	c.shardCount = max((config.ShardCount+len(config.Clusters)-1)/len(config.Clusters), 1)
 	c.term.Store(newRaftTerm(0))
 	c.leaseHead = c.keys.getHeadKey(index, "l")
 	clientConfig, err := parseURL(config.Clusters[index])

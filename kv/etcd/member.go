@@ -69,6 +69,8 @@ type memberState struct {
 	usageAt                             time.Time
 	// isUsageStale is set if that was an earlier probe.
 	isUsageStale bool
+	// lowUsages has the probes of the last headroomWindow with less usage than all later ones, the lowest first.
+	lowUsages []usageSample
 }
 
 // getPreference ranks a verified member that missed a probe last but one, since overload can cause that.
@@ -143,7 +145,7 @@ func (m *member) probeMember(ctx context.Context) error {
 	state := memberState{client: previous.client, lacksLease: previous.lacksLease}
 	//mutation:etcd.keepUsage replace previous.quotaBytes => 0
 	state.usedBytes, state.quotaBytes, state.writtenBytes = previous.usedBytes, previous.quotaBytes, previous.writtenBytes
-	state.usageAt, state.isUsageStale = previous.usageAt, true
+	state.usageAt, state.isUsageStale, state.lowUsages = previous.usageAt, true, previous.lowUsages
 	if state.err = m.checkHealth(ctx, &state); state.err == nil && time.Since(m.verifiedAt) > verificationInterval {
 		if state.err = m.verifyMember(ctx); state.err == nil {
 			state.client, m.verifiedAt = etcdserverpb.NewKVClient(m.client.ActiveConnection()), time.Now()
@@ -222,6 +224,7 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 	if err == nil || isAccessError(err) {
 		state.usedBytes, state.quotaBytes, state.writtenBytes = memberStatus.GetDbSizeInUse(), memberStatus.GetDbSizeQuota(), writtenBytes
 		state.usageAt, state.isUsageStale = startTime, false
+		state.addUsageSample()
 	}
 	return nil
 }

@@ -22,7 +22,24 @@ const (
 	maxControlQuotaPercent = 90
 	// minWriterCount is the lower bound of Cluster.WriterCount.
 	minWriterCount = 3
+	// headroomWindow includes two compactions of the recommended retention.
+	headroomWindow = 30 * time.Second
+	// minHeadroomPercent of the quota is too little space to be worth the deletion of unread changes.
+	minHeadroomPercent = 1
 )
+
+type usageSample struct {
+	usedBytes int64
+	usageAt   time.Time
+}
+
+// addUsageSample adds the current usage to a copy of lowUsages, which earlier states share.
+func (s *memberState) addUsageSample() {
+	isObsolete := func(sample usageSample) bool {
+		return sample.usedBytes >= s.usedBytes || s.usageAt.Sub(sample.usageAt) > headroomWindow
+	}
+	s.lowUsages = append(slices.DeleteFunc(slices.Clone(s.lowUsages), isObsolete), usageSample{s.usedBytes, s.usageAt})
+}
 
 // errLowSpace does not match kv.ErrMisconfigured, because the next compaction can end it.
 var errLowSpace = errors.New("low on space")
@@ -33,7 +50,7 @@ func (c *cluster) verifyUsage(maxPercent, writeWeight int64) error {
 	for _, m := range c.members {
 		state := m.getState()
 		//mutation:etcd.ignoreStaleUsage false
-		if state.isUsageStale && c.hasUsageAfter(state.usageAt) { // A member that stays down must not stop the writes.
+		if c.isUsageSuperseded(state) { // A member that stays down must not stop the writes.
 			continue
 		}
 		if usedBytes := state.usedBytes + writeWeight*(c.writtenBytes.Load()-state.writtenBytes); state.quotaBytes > 0 && usedBytes > state.quotaBytes/100*maxPercent {
@@ -44,8 +61,8 @@ func (c *cluster) verifyUsage(maxPercent, writeWeight int64) error {
 	return nil
 }
 
-func (c *cluster) hasUsageAfter(usageAt time.Time) bool {
-	return slices.ContainsFunc(c.members, func(m *member) bool { return m.getState().usageAt.After(usageAt) })
+func (c *cluster) isUsageSuperseded(state *memberState) bool {
+	return state.isUsageStale && slices.ContainsFunc(c.members, func(m *member) bool { return m.getState().usageAt.After(state.usageAt) })
 }
 
 // verifySpace refuses no read and no deletion.
@@ -82,4 +99,20 @@ func (s *Store) Submit(shard int, batch kv.Batch, done func([]kv.Result, error))
 // GetWriteRefusal implements kv.SpaceReporter.
 func (s *Store) GetWriteRefusal(shard int) error {
 	return s.clusters[shard%len(s.clusters)].verifyUsage(maxQuotaPercent, 0)
+}
+
+// GetHeadroomBytes implements kv.HeadroomReporter. It returns 0 if no member reports its quota.
+func (s *Store) GetHeadroomBytes(shard int) int64 {
+	c := s.clusters[shard%len(s.clusters)]
+	var headrooms []int64
+	for _, m := range c.members {
+		if state := m.getState(); state.quotaBytes > 0 && !c.isUsageSuperseded(state) {
+			percentBytes := state.quotaBytes / 100
+			headrooms = append(headrooms, max(percentBytes*maxQuotaPercent-state.lowUsages[0].usedBytes, percentBytes*minHeadroomPercent))
+		}
+	}
+	if len(headrooms) == 0 {
+		return 0
+	}
+	return slices.Min(headrooms) / int64(c.shardCount)
 }

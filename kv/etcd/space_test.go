@@ -71,3 +71,17 @@ func TestFailedProbeKeepsTheUsageUntilAnotherMemberReportsALaterOne(t *testing.T
 	c.members[1].state.Store(&memberState{usedBytes: 10, quotaBytes: 100, usageAt: usageAt.Add(time.Second)})
 	require.NoError(t, c.verifySpace(creation))
 }
+
+func TestHeadroomFollowsTheLowestRecentUsage(t *testing.T) {
+	c, err := newCluster(&Config{ShardCount: 4, Clusters: []Cluster{{URL: "etcd://127.0.0.1:1,127.0.0.1:2"}, {}}}, 0)
+	require.NoError(t, err)
+	store, state := &Store{clusters: []*cluster{c}}, memberState{quotaBytes: 1000, usageAt: time.Now()}
+	require.Zero(t, store.GetHeadroomBytes(0))
+	for _, step := range []struct{ usedBytes, expectedBytes int64 }{{500, 100}, {400, 150}, {600, 150}, {720, 150}, {720, 150}, {720, 50}, {720, 5}} {
+		state.usedBytes, state.usageAt = step.usedBytes, state.usageAt.Add(10*time.Second)
+		state.addUsageSample()
+		probe := state
+		c.members[0].state.Store(&probe)
+		require.Equal(t, step.expectedBytes, store.GetHeadroomBytes(0), "%+v", step)
+	}
+}

@@ -43,6 +43,7 @@ func (c *collector) isScanned() bool {
 func (c *collector) startCollector() {
 	c.feeds.Start()
 	c.intentLog.rotateIntents()
+	c.preImages.markInheritedPins()
 	c.preImages.collectPreImages()
 	c.records.startPeriodicScans()
 	c.statuses.restoreCursor()
@@ -67,7 +68,7 @@ func (c *collector) collectGarbage() {
 	c.horizon.proposeHorizon()
 	c.pins.expirePins(step)
 	isRefusing, isFull := c.store.assessSpace(c.serviceClock.getElapsed())
-	c.feeds.SetLowOnSpace(isFull)
+	c.feeds.SetLowOnSpace(isFull, c.store.getHeadroomBytes())
 	c.preImages.reclaimSpace(isRefusing, isFull)
 	c.intentLog.unlistDeletedKeys()
 	for k := range c.cache.activeKeys.iterateValues() {

@@ -25,6 +25,8 @@ type Config struct {
 	ReportRefusal func(error)
 	// IsStoreFull reports whether the store says that it takes no new data of the shard (kv.SpaceReporter). It must not block.
 	IsStoreFull func() bool
+	// GetHeadroomBytes is nil unless the store is a kv.HeadroomReporter. It must not block.
+	GetHeadroomBytes func() int64
 	// AwaitsRestore reports whether the shard was created for a restore (S8). It is called only once the agent is ready, and must not block.
 	AwaitsRestore func() bool
 

@@ -2,9 +2,11 @@ package agent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -15,8 +17,8 @@ const (
 	minRefusalDuration = 500 * time.Millisecond
 	// maxPinnedRefusalDuration lets the store free space by itself first.
 	maxPinnedRefusalDuration = 30 * time.Second
-	// maxRefusalGap is the time that etcd may need for a compaction. A store whose reports of a refusal are no further apart
-	// lacks space all the time.
+	// maxRefusalGap is the time that etcd may need for a compaction. A kv.HeadroomReporter whose reports of a refusal are
+	// no further apart lacks space all the time.
 	maxRefusalGap = 20 * time.Second
 	// stalledWriteRetries is the time, in units of RetryInterval, after which a failing write is stalled.
 	stalledWriteRetries = 5
@@ -127,11 +129,13 @@ func (r *prepareRequest) waitForStore() bool {
 // assessSpace runs in each CollectInterval. isRefusing reports that a write was refused in it, and isFull that the store
 // has lacked space for maxPinnedRefusalDuration. A store that reports this need not have refused a write of this shard.
 func (q *storeQueue) assessSpace(serviceTime time.Duration) (isRefusing, isFull bool) {
+	isReported := q.config.IsStoreFull()
 	//mutation:S6.refusalGap replace maxRefusalGap => q.config.CollectInterval
-	if serviceTime-q.lastReportTime > maxRefusalGap {
+	hasGap := serviceTime-q.lastReportTime > maxRefusalGap
+	//mutation:S6.unknownHeadroom false 3 of 3
+	if hasGap || !isReported && q.config.GetHeadroomBytes == nil {
 		q.firstReportTime, q.lastReportTime = 0, 0
 	}
-	isReported := q.config.IsStoreFull()
 	if isReported {
 		q.firstReportTime, q.lastReportTime = cmp.Or(q.firstReportTime, serviceTime), serviceTime
 	}
@@ -140,7 +144,24 @@ func (q *storeQueue) assessSpace(serviceTime time.Duration) (isRefusing, isFull 
 	return isReported || duration >= minRefusalDuration, max(duration, q.lastReportTime-q.firstReportTime) >= maxPinnedRefusalDuration
 }
 
-// reclaimSpace takes the results of assessSpace. In a full store it releases the pins that have pre-images.
+// getHeadroomBytes returns the size below which the deletion of a feed or of the pre-images of a pin would gain little.
+func (q *storeQueue) getHeadroomBytes() uint64 {
+	if q.config.GetHeadroomBytes == nil {
+		return 0
+	}
+	return uint64(max(q.config.GetHeadroomBytes(), 0))
+}
+
+// markInheritedPins makes the pins of earlier owners yield whatever the headroom, since the size of their pre-images is unknown.
+func (c *preImageCollector) markInheritedPins() {
+	c.preImageBytes = map[hlc.Timestamp]uint64{}
+	for _, pin := range c.shard.storedShard.SnapshotPins {
+		//mutation:S6.inheritedPin replace math.MaxInt64 => min(math.MaxInt64, 0)
+		c.preImageBytes[pin.SnapshotTs] = math.MaxInt64
+	}
+}
+
+// reclaimSpace takes the results of assessSpace. In a full store it releases the pins whose pre-images reach the headroom.
 func (c *preImageCollector) reclaimSpace(isRefusing, isFull bool) {
 	c.isLowOnSpace = isRefusing
 	if c.isLowOnSpace && c.preImageScan != nil {
@@ -152,6 +173,10 @@ func (c *preImageCollector) reclaimSpace(isRefusing, isFull bool) {
 		return
 	}
 	for _, pin := range c.shard.proposedShard.SnapshotPins {
+		//mutation:S6.smallPin false
+		if c.preImageBytes[pin.SnapshotTs] < c.store.getHeadroomBytes() {
+			continue
+		}
 		request := kv.ScanRequest{Start: record.GetPreImageKey(pin.SnapshotTs, ""), End: record.GetPreImageKey(pin.SnapshotTs+1, ""), Limit: 1, IsRelaxed: true}
 		c.store.scanPage(request, func(page kv.ScanResult) {
 			if len(page.Entries) > 0 {

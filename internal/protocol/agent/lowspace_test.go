@@ -83,17 +83,57 @@ func TestPinOutlastsAnOutageOfTheStore(t *testing.T) {
 
 func TestFeedAndPinYieldToAStoreThatIsFullBetweenItsCompactions(t *testing.T) {
 	for period, expectedCount := range map[time.Duration]int{10 * time.Second: 0, 40 * time.Second: 1} {
-		h := newFeedHarness(func(definition *record.Feed) { definition.RetentionMs = 3_600_000 })
-		h.requirePin(t, 0, time.Hour)
-		t1.requireCommit(t, h, setField("a"))
-		h.advanceTime(2 * time.Minute)
+		h := newOldChangeHarness(t)
 		h.agent.config.IsStoreFull = func() bool { return h.now%period < 4*time.Second }
+		h.agent.config.GetHeadroomBytes = func() int64 { return 1 }
 		h.advanceTime(25 * time.Second)
 		require.Equal(t, 1, h.countSegments())
 		h.advanceTime(30 * time.Second)
 		require.Equal(t, expectedCount, h.countSegments(), "period %s", period)
 		require.Len(t, h.agent.storedShard.SnapshotPins, expectedCount, "period %s", period)
 	}
+}
+
+// newOldChangeHarness has a pin with one pre-image, and a feed with one change that is older than LowSpaceRetention.
+func newOldChangeHarness(t *testing.T) *harness {
+	h := newFeedHarness(func(definition *record.Feed) { definition.RetentionMs = 3_600_000 })
+	h.requirePin(t, 0, time.Hour)
+	t1.requireCommit(t, h, setField("a"))
+	h.advanceTime(2 * time.Minute)
+	return h
+}
+
+func TestFeedAndPinBelowTheHeadroomOutlastAFullStore(t *testing.T) {
+	for name, getHeadroomBytes := range map[string]func() int64{"large": func() int64 { return 1000 }, "unknown": nil} {
+		h := newOldChangeHarness(t)
+		h.agent.config.IsStoreFull = func() bool { return h.now%(10*time.Second) < 4*time.Second }
+		h.agent.config.GetHeadroomBytes = getHeadroomBytes
+		h.advanceTime(2 * time.Minute)
+		require.Equal(t, 1, h.countSegments(), "%s headroom", name)
+		require.Len(t, h.agent.storedShard.SnapshotPins, 1, "%s headroom", name)
+	}
+}
+
+func TestFeedStopsYieldingWhenTheStoreHasSpace(t *testing.T) {
+	h, isFull := newOldChangeHarness(t), true
+	h.agent.config.IsStoreFull = func() bool { return isFull }
+	h.advanceTime(40 * time.Second)
+	require.Zero(t, h.countSegments())
+	isFull = false
+	h.advanceTime(5 * time.Second)
+	t2.requireCommit(t, h, setField("b"))
+	h.advanceTime(2 * time.Minute)
+	require.Equal(t, 1, h.countSegments())
+}
+
+func TestPinOfAnEarlierOwnerYieldsWhateverTheHeadroom(t *testing.T) {
+	h := newOldChangeHarness(t)
+	h.replaceAgent()
+	h.agent.config.IsStoreFull = func() bool { return true }
+	h.agent.config.GetHeadroomBytes = func() int64 { return 1000 }
+	h.advanceTime(40 * time.Second)
+	require.Empty(t, h.agent.storedShard.SnapshotPins)
+	require.Equal(t, 1, h.countSegments())
 }
 
 func TestRefusedWritesDoNotAccumulate(t *testing.T) {

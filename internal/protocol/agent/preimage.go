@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -39,6 +40,8 @@ type preImageCollector struct {
 	isPreImageScanDue, hasSkippedPreImage bool
 	// isLowOnSpace reports a refusal in the previous CollectInterval.
 	isLowOnSpace bool
+	// preImageBytes has the size of the pre-images of each pin.
+	preImageBytes map[hlc.Timestamp]uint64
 }
 
 // waitForPreImage implements S2. It reports whether k must not fold yet, and if so marks k as
@@ -122,7 +125,10 @@ func (w *preImageWrite) makeProgress() {
 		if a.findKey(k.key) == k {
 			a.markChanged(k)
 		}
-		if !hasPin(a.storedShard, w.snapshotTs) {
+		if hasPin(a.storedShard, w.snapshotTs) {
+			//mutation:S6.preImageBytes skip
+			a.collector.preImages.preImageBytes[w.snapshotTs] += uint64(len(k.key) + len(w.value))
+		} else {
 			a.collector.preImages.collectPreImages()
 		}
 	})
@@ -176,6 +182,7 @@ func (c *preImageCollector) collectReleasedPins(previousPins []*record.SnapshotP
 	if !slices.ContainsFunc(previousPins, func(pin *record.SnapshotPin) bool { return !hasPin(c.shard.storedShard, pin.SnapshotTs) }) {
 		return
 	}
+	maps.DeleteFunc(c.preImageBytes, func(snapshotTs hlc.Timestamp, _ uint64) bool { return !hasPin(c.shard.storedShard, snapshotTs) })
 	for k := range c.cache.idlePlainKeys.iterateValues() {
 		if k.hasTombstone() {
 			c.cache.markChanged(k)

@@ -2,6 +2,7 @@ package feedlog
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -16,7 +17,8 @@ type trimmer struct {
 	isTrimming             bool
 	// isTrimRequested makes the next pass follow the current one at once.
 	isTrimRequested bool
-	isLowOnSpace    bool
+	// yieldingFeedIDs has the feeds that have reached the headroom since the store became full.
+	yieldingFeedIDs []uint64
 	// No consumer has a cursor above both takeoverTs and the element of latestCursors for its feed.
 	takeoverTs    hlc.Timestamp
 	latestCursors map[uint64]hlc.Timestamp
@@ -25,12 +27,23 @@ type trimmer struct {
 	serviceTimeEpoch  uint64
 }
 
-// SetLowOnSpace selects LowSpaceRetention.
-func (l *Log) SetLowOnSpace(isLow bool) {
-	if isLow && !l.isLowOnSpace && l.IsLogging() && l.isRecovered {
+// SetLowOnSpace selects LowSpaceRetention for each feed that reaches headroomBytes, until isLow is false.
+func (l *Log) SetLowOnSpace(isLow bool, headroomBytes uint64) {
+	if !isLow {
+		//mutation:F7.endYield skip
+		l.yieldingFeedIDs = nil
+		return
+	}
+	previousCount := len(l.yieldingFeedIDs)
+	for _, log := range l.proposed.GetLogs() {
+		//mutation:F7.smallFeed true 1 of 2
+		if log.GetRetainedBytes() >= headroomBytes && !slices.Contains(l.yieldingFeedIDs, log.FeedId) {
+			l.yieldingFeedIDs = append(l.yieldingFeedIDs, log.FeedId)
+		}
+	}
+	if len(l.yieldingFeedIDs) > previousCount && l.isRecovered {
 		l.scheduleTrim(0)
 	}
-	l.isLowOnSpace = isLow
 }
 
 // ObserveCursor records that a consumer of feedID may continue from timestamp.
@@ -131,7 +144,7 @@ func (l *Log) isSegmentExpired(key segmentKey, stored kv.Entry) bool {
 	}
 	retention := feed.GetRetention()
 	//mutation:F7.lowSpace false
-	if l.isLowOnSpace {
+	if slices.Contains(l.yieldingFeedIDs, feed.Id) {
 		//mutation:F7.expiredConsumers false
 		//mutation:F7.liveConsumer replace max(l.takeoverTs, l.latestCursors[feed.Id]) => l.takeoverTs
 		if log.TrimmedTs > max(l.takeoverTs, l.latestCursors[feed.Id]) { // Every cursor has expired already.

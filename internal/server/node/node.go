@@ -230,6 +230,9 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 			if reporter, isReporter := config.External.Store.(kv.SpaceReporter); isReporter {
 				agentConfig.IsStoreFull = func() bool { return reporter.GetWriteRefusal(agentConfig.Shard) != nil }
 			}
+			if reporter, isReporter := config.External.Store.(kv.HeadroomReporter); isReporter {
+				agentConfig.GetHeadroomBytes = func() int64 { return reporter.GetHeadroomBytes(agentConfig.Shard) }
+			}
 			return agent.New(agentConfig, environment)
 		},
 		HoldTimeout:   holdTimeout,

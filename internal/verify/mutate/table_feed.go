@@ -38,6 +38,8 @@ var feedMutations = []mutation{
 	{name: "F7.serviceTimeEpoch", detector: "TestRetentionOfAFeedStartsAgainAfterAnAgentWithoutServiceTime", testPackage: agentPackage},
 	{name: "F7.serviceTime", detector: "TestClockJumpDoesNotShortenTheRetentionOfAFeed", testPackage: agentPackage},
 	{name: "F7.expiredConsumers", detector: "TestFullStoreKeepsTheLastMinuteOfAFeedOnlyIfACursorNeedsIt", testPackage: agentPackage},
+	{name: "F7.smallFeed", detector: "TestFeedAndPinBelowTheHeadroomOutlastAFullStore", testPackage: agentPackage},
+	{name: "F7.endYield", detector: "TestFeedStopsYieldingWhenTheStoreHasSpace", testPackage: agentPackage},
 	{name: "F7.liveConsumer", detector: "TestFullStoreKeepsTheLastMinuteOfAFeedOnlyIfACursorNeedsIt", testPackage: agentPackage},
 	{name: "F7.checkAfterScan", detector: "feeds"},
 	{name: "F7.laterEpoch", detector: "feeds"},
