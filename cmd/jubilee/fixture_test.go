@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,6 +196,9 @@ func (f *fixture) checkOutcomes(t *testing.T, session *jubilee.Session) {
 	}
 }
 
+// fixturesWithBirthTime are recognizable as copies. The directories of the earlier releases have no such trace.
+var fixturesWithBirthTime = []string{"cluster-v5-undo.zip", "cluster-v5-finalized.zip"}
+
 func TestFixturesOfEveryReleaseOpen(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
@@ -211,7 +215,9 @@ func TestFixturesOfEveryReleaseOpen(t *testing.T) {
 		runCase("records", fixtureIDRetention, func(t *testing.T, f *fixture) { f.checkRecords(t) })
 		runCase("outcomes", fixtureIDRetention, func(t *testing.T, f *fixture) { f.checkOutcomes(t, f.checkContent(t)) })
 		runCase("expired IDs", "10h", func(t *testing.T, f *fixture) { f.checkContent(t) })
-		runCase("offline export", fixtureIDRetention, func(t *testing.T, f *fixture) { f.checkOfflineExport(t) })
+		runCase("offline export", fixtureIDRetention, func(t *testing.T, f *fixture) {
+			f.checkOfflineExport(t, slices.Contains(fixturesWithBirthTime, filepath.Base(path)))
+		})
 		runCase("history", fixtureIDRetention, func(t *testing.T, f *fixture) {
 			report := decodeObject(t, runInProcess(t, exitSuccess, "check", "--json", filepath.Join(f.directory, historyName)).stdout)
 			require.Greater(t, report["checked_transactions"], 200.0)

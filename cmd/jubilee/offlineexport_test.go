@@ -54,12 +54,12 @@ func decodeExport(t *testing.T, text string) map[any]any {
 }
 
 // checkOfflineExport requires the items that the cluster exports once it has recovered from the same directories.
-func (f *fixture) checkOfflineExport(t *testing.T) {
+func (f *fixture) checkOfflineExport(t *testing.T, isCopyReported bool) {
 	directories, err := filepath.Glob(filepath.Join(f.directory, "storage-*"))
 	require.NoError(t, err)
 	expectedFiles := describeFiles(t, f.directory)
 	expectedExitCode, expectedReport := exitSuccess, ""
-	if storage.IsCopiedDirectory(directories[0]) { // The first releases left no trace of a copy.
+	if isCopyReported {
 		expectedExitCode, expectedReport = exitOutcomeUnknown, "\ncopied:"
 	}
 	output := runOfflineExport(t, expectedExitCode, "-", append(directories, "--config", f.configPath)...)

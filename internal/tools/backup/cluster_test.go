@@ -93,11 +93,15 @@ func generateLines(count int) (lines string) {
 	return lines
 }
 
-var idHorizonPattern = regexp.MustCompile(`(?m)^(.*),"id_horizon":"[^"]+"}$`)
+// Only the first and the last line of an export have an id_horizon.
+var (
+	firstIDHorizonPattern = regexp.MustCompile(`^(.*),"id_horizon":"[^"]+"}\n`)
+	lastIDHorizonPattern  = regexp.MustCompile(`,"id_horizon":"[^"]+000002Z"}\n$`)
+)
 
 // sortLines returns the items of an export in key order.
 func sortLines(text string) string {
-	text = idHorizonPattern.ReplaceAllString(text, "$1}")
+	text = lastIDHorizonPattern.ReplaceAllString(firstIDHorizonPattern.ReplaceAllString(text, "$1}\n"), "}\n")
 	return strings.Join(slices.Sorted(strings.Lines(text)), "")
 }
 

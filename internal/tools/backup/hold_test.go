@@ -101,3 +101,28 @@ func TestHoldDuringTheRetentionKeepsItsPointUntilItExpires(t *testing.T) {
 		require.Len(t, s.listPoints(), 2)
 	})
 }
+
+func TestHoldKeepsTheFilesOfAPointThatAFailedPassHasDeleted(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		s, first := r.startExpiringPoints()
+		holder, err := first.holdPoint(t.Context(), "target", r.options.Logger)
+		require.NoError(t, err)
+		points, err := s.leader.listPoints(t.Context())
+		require.NoError(t, err)
+		for _, p := range points[:2] { // The leader fails before it lists the holds again.
+			require.NoError(t, s.leader.store.DeleteObjects(t.Context(), pointsDirectory+p.getName()))
+		}
+		countIntervals := func() int {
+			s.applyRetention()
+			numbers, err := s.leader.listNumbers(t.Context(), intervalsDirectory, "/")
+			require.NoError(t, err)
+			return len(numbers)
+		}
+		require.Equal(t, 4, countIntervals())
+		bases, err := s.leader.listNumbers(t.Context(), basesDirectory, "/")
+		require.NoError(t, err)
+		require.ElementsMatch(t, []int{2, 3}, bases)
+		holder.releaseRun(t.Context())
+		require.Equal(t, 3, countIntervals())
+	})
+}

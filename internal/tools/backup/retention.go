@@ -22,9 +22,13 @@ func (b *ContinuousBackup) applyRetention(ctx context.Context) error {
 
 // deleteExpiredObjects deletes points before what they need, so that an interruption leaves every point whole.
 func (a *archive) deleteExpiredObjects(ctx context.Context, retention time.Duration) error {
-	points, err := a.deleteExpiredPoints(ctx, retention)
+	points, holds, err := a.deleteExpiredPoints(ctx, retention)
 	if err != nil {
 		return err
+	}
+	for _, h := range holds { // A pass that failed may have deleted a held point, and not put it back.
+		//mutation:B8.heldFiles skip
+		points = append(points, h.point)
 	}
 	firstNeeded := 0
 	if len(points) > 0 {
@@ -39,15 +43,15 @@ func (a *archive) deleteExpiredObjects(ctx context.Context, retention time.Durat
 		}))
 }
 
-// deleteExpiredPoints returns the points that remain. It keeps a held point and all later ones.
-func (a *archive) deleteExpiredPoints(ctx context.Context, retention time.Duration) ([]point, error) {
+// deleteExpiredPoints returns the points that remain, and the holds after its deletions. It keeps a held point and all later ones.
+func (a *archive) deleteExpiredPoints(ctx context.Context, retention time.Duration) ([]point, []hold, error) {
 	points, err := a.listPoints(ctx)
 	if err != nil || len(points) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	expiredCount, err := a.countExpiredPoints(ctx, points, retention)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// A jump of the monotonic clock of a cluster's only node moves both times of its marks.
 	//mutation:B8.hostClock false 2 of 2
@@ -56,7 +60,7 @@ func (a *archive) deleteExpiredPoints(ctx context.Context, retention time.Durati
 	}
 	oldCount, err := a.countExpiredPoints(ctx, points, holdDuration)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	holds, err := a.deleteHolds(ctx, func(h hold) bool { return oldCount > 0 && h.renewalNumber < points[oldCount].number })
 	isKept := func(p point) bool {
@@ -75,7 +79,7 @@ func (a *archive) deleteExpiredPoints(ctx context.Context, retention time.Durati
 		deletedCount--
 		err = createEmptyObject(ctx, a.store, pointsDirectory+points[deletedCount].getName())
 	}
-	return points[deletedCount:], err
+	return points[deletedCount:], holds, err
 }
 
 func compareBaseNumbers(x, y point) int { return x.baseNumber - y.baseNumber }

@@ -33,6 +33,7 @@ var continuousBackupMutations = []mutation{
 	{name: "B8.hold", detector: "TestRetentionKeepsThePointOfAnUnfinishedRestore", testPackage: backupPackage},
 	{name: "B8.heldPointExists", detector: "TestRetentionKeepsThePointOfAnUnfinishedRestore", testPackage: backupPackage},
 	{name: "B8.lateHold", detector: "TestHoldDuringTheRetentionKeepsItsPointUntilItExpires", testPackage: backupPackage},
+	{name: "B8.heldFiles", detector: "TestHoldKeepsTheFilesOfAPointThatAFailedPassHasDeleted", testPackage: backupPackage},
 	{name: "B9.checkPoint", detector: "TestDamageOfTheLatestPointStartsANewBase", testPackage: backupPackage},
 	{name: "B9.otherBackup", detector: "TestBackupEndsWhenItsLocationHoldsAnotherBackup", testPackage: backupPackage},
 	{name: "B10.history", detector: "TestLossBeforeThePublicationOfAPointIsAGap", testPackage: backupPackage},
