@@ -28,7 +28,7 @@ On real clusters of 0.4.0 and 0.5.0, their command line and coordinator accepted
 - Go programs and coordinators of earlier releases refuse an element that TypeScript has signed. They accept only the cluster's key, which a client must not have, so no encoding avoids that.
   A TypeScript session that meets such a coordinator fails one commit with `unsettled_commit`.
 - A TypeScript client whose commits all have the caller's IDs sends one more request per minute.
-- Merging an earlier token again, such as that of a running watch, adds its ID again. That fails one more commit.
+- Merging an earlier token again adds its ID again. That fails one more commit. [A watch did so without end](bug-watch-token-repeats-unknown-commit.md).
 
 **Tests.** `unknowntoken_test.go` in the root package and in `internal/server/coordinator`, `internal/protocol/token/unknown_test.go`, and `clients/typescript/test/unknowntoken.test.ts`.
 The audit now makes half of its commits after an abandoned one with only the token.

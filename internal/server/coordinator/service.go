@@ -102,6 +102,8 @@ func (s *service) executeRead(ctx context.Context, message *jubileev1.ReadReques
 	}
 	var result jubilee.ReadResult
 	token, err := s.runInSession(header, message.GetSessionToken(), func(session *jubilee.Session) (err error) {
+		//mutation:T2.readCommitted skip
+		s.resolveUnknownCommits(ctx, session, readOutcomeTimeout)
 		result, err = session.Read(ctx, request)
 		return err
 	})

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/api/jubileev1"
+	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/verify/apiclient"
@@ -53,4 +56,90 @@ func TestOnlyAStreamOfFormat3GetsItsUnknownCommitAndTheKey(t *testing.T) {
 		require.NoError(t, stream.CloseRequest())
 		require.NoError(t, stream.CloseResponse())
 	}
+}
+
+// failRemoval returns the ID of a commit with an unknown outcome, and the token of its error.
+func (s *testServer) failRemoval(shouldCommit bool) (id, sessionToken string) {
+	id = newTransactionID()
+	s.cluster.InjectUnknownOutcome(shouldCommit)
+	_, err := s.callCommit(id, addedMember)
+	require.Error(s, err)
+	require.True(s, hasUnknownCommit(getSessionTokens(err)[0]))
+	return id, getSessionTokens(err)[0]
+}
+
+func hasUnknownCommit(sessionToken string) bool {
+	return slices.ContainsFunc(strings.Split(sessionToken, token.ElementSeparator), token.IsUnknownCommitElement)
+}
+
+func (s *testServer) settleAsAborted(id string) {
+	response, err := s.client.Settle(s.Context(), connect.NewRequest(&jubileev1.SettleRequest{TransactionId: id}))
+	require.NoError(s, err)
+	require.Equal(s, jubileev1.Outcome_OUTCOME_ABORTED, response.Msg.GetOutcome())
+}
+
+func TestWatchKeepsAnUnknownCommitOnlyUntilItIsResolved(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
+	for _, outcome := range []string{"committed", "aborted", "aborted before the watch"} {
+		id, sessionToken := s.failRemoval(false)
+		if outcome == "aborted before the watch" {
+			s.settleAsAborted(id)
+		}
+		request := parseMessage[jubileev1.ReadRequest](s, fmt.Sprintf(`{"sessionToken": %q, "keys": [{"key": "card"}]}`, sessionToken))
+		stream, err := s.client.Watch(s.Context(), connect.NewRequest(request))
+		require.NoError(t, err)
+		var reports string
+		receiveToken := func() string {
+			for stream.Receive() && stream.Msg().GetSnapshot() == nil {
+				reports += stream.Msg().GetInterruption().GetMessage()
+			}
+			require.NoError(t, stream.Err())
+			defer s.mustCommit(changedCard)
+			return stream.Msg().GetSnapshot().GetSessionToken()
+		}
+		require.True(t, hasUnknownCommit(receiveToken()), outcome)
+		if outcome != "aborted before the watch" {
+			require.True(t, hasUnknownCommit(receiveToken()), "an undecided ID must remain")
+		}
+		if outcome == "committed" {
+			_, err = s.callCommit(id, addedMember)
+			require.NoError(t, err)
+		} else {
+			s.settleAsAborted(id)
+		}
+		for snapshotCount := 0; hasUnknownCommit(receiveToken()); snapshotCount++ { // A query can time out on a loaded host.
+			require.Less(t, snapshotCount, 20, outcome)
+		}
+		require.False(t, hasUnknownCommit(receiveToken()), outcome)
+		require.Equal(t, outcome != "committed", strings.Count(reports, id) == 1, "%s: %s", outcome, reports)
+		require.NoError(t, stream.Close())
+	}
+}
+
+func TestReadReplacesOnlyACommittedIDWithItsTimestamp(t *testing.T) {
+	t.Parallel()
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{})
+	readToken := func(sessionToken string) string {
+		response, err := s.callRead(fmt.Sprintf(`{"sessionToken": %q, "keys": [{"key": "card"}]}`, sessionToken))
+		require.NoError(t, err)
+		return response.Msg.GetSessionToken()
+	}
+	id, sessionToken := s.failRemoval(false)
+	require.True(t, hasUnknownCommit(readToken(sessionToken)))
+	s.settleAsAborted(id)
+	require.True(t, hasUnknownCommit(readToken(sessionToken)))
+
+	id, sessionToken = s.failRemoval(true)
+	for readCount := 0; hasUnknownCommit(sessionToken); readCount++ { // A query can time out on a loaded host.
+		require.Less(t, readCount, 500)
+		sessionToken = readToken(sessionToken)
+	}
+	timestamp, err := (*writerhost.Handle)(s.cluster.Client).GetHost().GetTokens().Parse(sessionToken)
+	require.NoError(t, err)
+	transactionID, err := parseTransactionID(id)
+	require.NoError(t, err)
+	outcome, err := s.cluster.Client.NewSession().GetOutcome(t.Context(), transactionID)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, timestamp, uint64(outcome.Version))
 }

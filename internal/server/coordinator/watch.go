@@ -34,6 +34,8 @@ type watchStream struct {
 	session       *jubilee.Session
 	watch         *jubilee.Watch
 	weight        int64
+	// hasSentSnapshot means that the caller has received the unknown commits of session.
+	hasSentSnapshot bool
 	// call ends when the caller leaves, and at its deadline.
 	call               context.Context
 	cancelDeadline     context.CancelFunc
@@ -138,7 +140,7 @@ func (w *watchStream) sendDueResults() error {
 		case errors.Is(err, jubilee.ErrWatchInterrupted):
 			err = w.sendResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
 		case result != nil:
-			err = w.sendSnapshot(result)
+			err = w.sendSnapshot(ctx, result)
 		case err == nil:
 			return nil
 		}
@@ -149,7 +151,11 @@ func (w *watchStream) sendDueResults() error {
 }
 
 // sendSnapshot fails with the code unavailable. If the cause lasts, the caller's next Watch gets its own code.
-func (w *watchStream) sendSnapshot(result *jubilee.ReadResult) error {
+func (w *watchStream) sendSnapshot(ctx context.Context, result *jubilee.ReadResult) error {
+	if err := w.refreshUnknownCommits(ctx); err != nil {
+		return err
+	}
+	w.hasSentSnapshot = true
 	if err := w.reservation.handler.authenticateCaller(http.Header{"Authorization": {w.authorization}}); err != nil {
 		return err
 	}
