@@ -75,12 +75,10 @@ func TestExpiredIDOfATokenFailsOneRequest(t *testing.T) {
 	require.NoError(t, first.AddUnknownCommit(expiredID))
 	for _, reportExpiry := range []func(*jubilee.Session){
 		func(session *jubilee.Session) {
-			for range 2 {
-				_, err := session.Commit(t.Context(), newIncrement(generateID(t, cluster), "card"))
-				require.ErrorIs(t, err, jubilee.ErrUnsettledCommit)
-				require.ErrorIs(t, err, jubilee.ErrNotCommitted)
-				require.ErrorContains(t, err, expiredID.String())
-			}
+			_, err := session.Commit(t.Context(), newIncrement(generateID(t, cluster), "card"))
+			require.ErrorIs(t, err, jubilee.ErrUnsettledCommit)
+			require.ErrorIs(t, err, jubilee.ErrNotCommitted)
+			require.ErrorContains(t, err, expiredID.String())
 		},
 		func(session *jubilee.Session) {
 			post := newIncrement(uuid.Nil, "card")
@@ -98,7 +96,28 @@ func TestExpiredIDOfATokenFailsOneRequest(t *testing.T) {
 		reportExpiry(session)
 		require.False(t, readItem(t, session, "card").Exists)
 		commitWrites(t, transferSession(t, cluster, session), jubilee.PutValue("other", nil))
+		commitWrites(t, session, jubilee.PutValue("other", nil))
 	}
+	for range 2 { // The session's own ID needs a waiver, and leaves only its token.
+		_, err := first.Commit(t.Context(), newIncrement(uuid.Nil, "card"))
+		require.ErrorIs(t, err, jubilee.ErrUnsettledCommit)
+	}
+	commitWrites(t, transferSession(t, cluster, first), jubilee.PutValue("other", nil))
+}
+
+func TestReportOfAnExpiredMergedIDFailsTheCallsInProgress(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	first, session := cluster.Client.NewSession(), cluster.Client.NewSession()
+	require.NoError(t, first.AddUnknownCommit(record.NewID(time.Now().Add(-time.Hour).UnixMilli(), 1, 1).UUID()))
+	_, err := session.RunTransaction(t.Context(), jubilee.TransactionOptions{}, func(_ context.Context, tx *jubilee.Transaction) error {
+		require.NoError(t, session.MergeToken(first.GetToken()))
+		_, err := session.Commit(t.Context(), newIncrement(uuid.Nil, "other"))
+		require.ErrorIs(t, err, jubilee.ErrUnsettledCommit)
+		return tx.AddWrites(jubilee.PutValue("card", nil))
+	})
+	require.ErrorIs(t, err, jubilee.ErrUnsettledCommit)
+	require.False(t, readItem(t, session, "card").Exists)
 }
 
 func TestTokenWithTooManyUnknownCommitsFailsThePost(t *testing.T) {

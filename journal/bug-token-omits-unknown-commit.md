@@ -12,7 +12,7 @@ on another server and posted the card. The member read it, and the removal then 
 | Problem | Chosen | Rejected |
 |---|---|---|
 | Earlier releases refuse any new size or format version. | An element of the old size with the shard 2³¹ − 1, whose evidence they ignore. | A new format. The marker of expiring evidence: each parse would read the key files. |
-| A cookie has an expired ID, and HTTP has no waiver. | One request fails, with a final abort, and its token omits the ID. The session object keeps it until a waiver, as before. | Failing for ever. Dropping it silently. A refusal that is not final: the documented retry would pass with the error's token. |
+| A cookie has an expired ID, and HTTP has no waiver. | One request fails for each such ID, with a final abort, and its token omits the ID. The session object keeps only [its own IDs](bug-unsigned-token-blocks-long-session.md) until a waiver. | Failing for ever. Dropping it silently. A refusal that is not final: the documented retry would pass with the error's token. |
 | More IDs than 807 characters hold. | A constant, expired ID replaces the rest, so the same rule reports it. | Two IDs per element: TypeScript cannot split a signed element when one is resolved. |
 | TypeScript has no key, and no reply after a timeout. | `NewTransactionId` returns a key that signs only such elements. | Unsigned IDs: a user could abort another's transaction. A signature request after the failure: it exceeds the timeout, and fails in the same outage. One for each commit: a cost on the main path. |
 | TypeScript clients of 0.5.0 could not waive an ID in a token. | Their streams, which declare format 2, get no token with the call's own ID. | |

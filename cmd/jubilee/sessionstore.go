@@ -18,10 +18,13 @@ import (
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/token"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 const (
 	tokenFilePrefix, unknownCommitFilePrefix = "token.", "unknown."
+	// mergedCommitFilePrefix names an unknown commit that only a --session-token has added. It needs no waiver once it has expired.
+	mergedCommitFilePrefix = "merged."
 	// nonceSeparator follows the random prefix of a file name. The files of earlier releases have neither.
 	nonceSeparator = "@"
 	// maxTokenFileCount bounds the token files that one command creates, and the invalid ones that it keeps.
@@ -43,6 +46,8 @@ type sessionStore struct {
 	loadedNames []string
 	// loadedElements are the valid tokens in loadedNames.
 	loadedElements []string
+	// mergedIDs are the unknown commits that the session had before loadSession, and those of merged files.
+	mergedIDs []jubilee.TransactionID
 	// nextKeyCodec is the result of loadNextKeyCodec.
 	nextKeyCodec *token.Codec
 	running      runningCommit
@@ -115,6 +120,7 @@ func readDirectoryNames(path string) (names []string, _ error) {
 // loadSession merges the tokens and unknown commits that are stored, or were at an earlier listFiles, into session.
 func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) error {
 	err := s.listFiles(clusterID)
+	s.mergedIDs = session.GetUnknownCommits()
 	var invalidNames []string
 	for _, name := range s.listedNames {
 		if element, isToken := strings.CutPrefix(trimNonce(name), tokenFilePrefix); isToken {
@@ -126,13 +132,29 @@ func (s *sessionStore) loadSession(clusterID string, session *jubilee.Session) e
 				continue
 			}
 			s.loadedElements = append(s.loadedElements, element)
-		} else if id, err := jubilee.ParseTransactionID(strings.TrimPrefix(trimNonce(name), unknownCommitFilePrefix)); err != nil || session.AddUnknownCommit(id) != nil {
+		} else if s.loadUnknownCommit(trimNonce(name), session) != nil {
 			continue
 		}
 		s.loadedNames = append(s.loadedNames, name)
 	}
 	s.loadedNames = append(s.loadedNames, s.selectExcessFiles(invalidNames)...)
 	return err
+}
+
+func (s *sessionStore) loadUnknownCommit(content string, session *jubilee.Session) error {
+	text, isMerged := strings.CutPrefix(strings.TrimPrefix(content, unknownCommitFilePrefix), mergedCommitFilePrefix)
+	id, err := jubilee.ParseTransactionID(text)
+	if err != nil {
+		return err
+	}
+	if isMerged {
+		s.mergedIDs = append(s.mergedIDs, id)
+	}
+	return session.AddUnknownCommit(id)
+}
+
+func (s *sessionStore) hasLoaded(content string) bool {
+	return slices.ContainsFunc(s.loadedNames, func(name string) bool { return trimNonce(name) == content })
 }
 
 // selectExcessFiles returns all but the newest maxTokenFileCount of invalidNames. The others stay, because
@@ -170,8 +192,14 @@ func (s *sessionStore) planSave(session *jubilee.Session, operationErr error) (s
 	hasOwnCommit := errors.Is(operationErr, jubilee.ErrOutcomeUnknown)
 	for _, id := range session.GetUnknownCommits() {
 		content := unknownCommitFilePrefix + id.String()
-		isLoaded := slices.ContainsFunc(s.loadedNames, func(name string) bool { return trimNonce(name) == content })
-		if isLoaded && !hasOwnCommit { // A copy would undo a concurrent waiver or settlement.
+		if slices.Contains(s.mergedIDs, id) && !s.hasLoaded(content) {
+			unsettled, isUnsettled := errors.AsType[*jubilee.UnsettledCommitError](operationErr)
+			if isUnsettled && unsettled.ID == id && errors.Is(operationErr, writer.ErrPredecessorOutOfRange) && !hasOwnCommit {
+				continue
+			}
+			content = mergedCommitFilePrefix + id.String()
+		}
+		if s.hasLoaded(content) && !hasOwnCommit { // A copy would undo a concurrent waiver or settlement.
 			keptContents = append(keptContents, content)
 		} else {
 			createdContents = append(createdContents, content)

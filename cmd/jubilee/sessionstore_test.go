@@ -14,6 +14,7 @@ import (
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/config/credentials"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/jubileetest"
 )
@@ -163,4 +164,33 @@ func TestTokenOfTheNextKeyIsKeptUntilTheSwitch(t *testing.T) {
 	_, err = credentials.RotateSessionTokenKey(config, credentials.StepSwitch)
 	require.NoError(t, err)
 	require.Len(t, runTwoCommands(), 1)
+}
+
+func TestExpiredIDOfAMergedTokenFailsOneCommand(t *testing.T) {
+	client := jubileetest.NewCluster(t, jubileetest.Options{}).Client
+	other := client.NewSession()
+	expiredID := record.NewID(time.Now().Add(-time.Hour).UnixMilli(), 1, 1).UUID()
+	require.NoError(t, other.AddUnknownCommit(expiredID))
+	runCommand := func(sessionToken jubilee.Token, operation func(*jubilee.Session) error) error {
+		var store sessionStore
+		session, err := client.ResumeSession(sessionToken)
+		require.NoError(t, err)
+		require.NoError(t, store.loadSession("cluster", session))
+		err = operation(session)
+		require.NoError(t, store.saveSession(session, err))
+		return err
+	}
+	putValue := func(session *jubilee.Session) error {
+		_, err := session.Commit(t.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("key", nil)}})
+		return err
+	}
+	for _, isOwn := range []bool{false, true} {
+		t.Setenv("XDG_CACHE_HOME", t.TempDir())
+		if isOwn {
+			require.NoError(t, runCommand("", func(session *jubilee.Session) error { return session.AddUnknownCommit(expiredID) }))
+		}
+		require.NoError(t, runCommand(other.GetToken(), func(*jubilee.Session) error { return nil }))
+		require.ErrorIs(t, runCommand("", putValue), jubilee.ErrUnsettledCommit)
+		require.Equal(t, isOwn, runCommand("", putValue) != nil, "only the user's own ID needs a waiver")
+	}
 }

@@ -82,9 +82,11 @@ export class UnknownCommits {
     if (!this.hasId(transactionId)) this.#commits.set(transactionId, { transactionId, predecessors: [], element, isUnverified: true });
   }
 
+  /** A merged ID also leaves the session. The calls in progress have it in their predecessors. */
   reportExpiry(transactionId: string): void {
     const commit = this.#commits.get(transactionId);
     if (commit) commit.isExpired = true;
+    if (commit?.element !== undefined) this.removeId(transactionId);
   }
 
   hasId(transactionId: string): boolean {
@@ -154,10 +156,7 @@ export class UnknownCommits {
       for (const commit of queue) if (!controller.signal.aborted) await this.#waitForOutcome(commit, context, cancellation);
     };
     await Promise.all(commits.slice(0, maxConcurrentSettleCount).map(runWorker)).finally(() => controller.abort()).catch((error: unknown) => {
-      if (error instanceof UnsettledCommitError && error.reason.code === "out_of_range") {
-        this.reportExpiry(error.unsettledId);
-        if (this.#commits.get(error.unsettledId)?.isUnverified) this.removeId(error.unsettledId); // `getIds` does not list it for a waiver.
-      }
+      if (error instanceof UnsettledCommitError && error.reason.code === "out_of_range") this.reportExpiry(error.unsettledId);
       throw error;
     });
     return listAbortedIds(commits);

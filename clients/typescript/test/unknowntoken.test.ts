@@ -81,8 +81,9 @@ test("an expired ID in a token fails one request", async () => {
   await assert.rejects(session.commit({ ...newPut("removal"), transactionId }), { name: "OutcomeUnknownError" });
   const poster = transferSession(session);
   await assert.rejects(poster.commit(newPut("card/4")), { code: "unsettled_commit" });
-  assert.deepEqual(poster.getUnknownCommits(), [transactionId]);
+  assert.deepEqual([session.getUnknownCommits(), poster.getUnknownCommits()], [[transactionId], []]);
   await transferSession(poster).commit(newPut("other"));
+  await poster.commit(newPut("other"));
 });
 
 test("a forged element aborts nothing, and is neither listed nor signed", async () => {

@@ -24,6 +24,7 @@ type Session struct {
 	// isAborted has the elements of unknownIDs that are settled as aborted, which no result has reported yet.
 	isAborted map[record.ID]bool
 	// isMerged has the elements of unknownIDs that only a token has added. isExpired has those that a result has reported as out of range.
+	// No ID is in both: see reportExpiry.
 	isMerged, isExpired map[record.ID]bool
 	// nextAbortReport is the empty last element of the list of reports, or nil before the first getFirstAbortReport.
 	// A commit fails if the list grows between the start of its call and its first attempt.
@@ -38,8 +39,10 @@ type Session struct {
 // abortReport has the unknown commits that one result has reported as aborted. Session.mutex guards it.
 // Only the calls in progress and the session's two maps refer to past reports, so the list needs no truncation.
 type abortReport struct {
-	ids  []record.ID
-	next *abortReport
+	ids []record.ID
+	// expiredID is zero, or a merged ID that the result has reported as out of range instead.
+	expiredID record.ID
+	next      *abortReport
 	// offset is the number of IDs in all earlier reports.
 	offset int
 }
@@ -71,12 +74,18 @@ func (s *Session) AddUnknownID(id record.ID) {
 	if !slices.Contains(s.unknownIDs, id) {
 		s.unknownIDs = append(s.unknownIDs, id)
 	}
+	delete(s.isMerged, id)
 }
 
 // RemoveUnknownID waives the order after id.
 func (s *Session) RemoveUnknownID(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.removeID(id)
+}
+
+// removeID is RemoveUnknownID for a caller that holds mutex.
+func (s *Session) removeID(id record.ID) {
 	s.unknownIDs = slices.DeleteFunc(s.unknownIDs, func(other record.ID) bool { return other == id })
 	s.clearFlags(id)
 	delete(s.firstAbortReports, id)
@@ -136,12 +145,19 @@ func (s *Session) reportAbort(ids ...record.ID) {
 		}
 	}
 	if report := s.nextAbortReport; removedIDs != nil && report != nil {
-		s.nextAbortReport = &abortReport{offset: report.offset + len(removedIDs)}
-		report.ids, report.next = removedIDs, s.nextAbortReport
-		maps.DeleteFunc(s.abortedCommitReports, func(_ record.ID, first *abortReport) bool {
-			return s.nextAbortReport.offset-first.offset > maxRetainedAbortCount
-		})
+		report.ids = removedIDs
+		s.closeReport(len(removedIDs))
 	}
+}
+
+// closeReport appends an empty element to the list of reports, whose last one has got idCount IDs. The caller holds mutex.
+func (s *Session) closeReport(idCount int) {
+	report := s.nextAbortReport
+	report.next = &abortReport{offset: report.offset + idCount}
+	s.nextAbortReport = report.next
+	maps.DeleteFunc(s.abortedCommitReports, func(_ record.ID, first *abortReport) bool {
+		return s.nextAbortReport.offset-first.offset > maxRetainedAbortCount
+	})
 }
 
 // retainFirstAbortReport moves the entry of id from firstAbortReports to abortedCommitReports. The caller holds mutex.

@@ -36,17 +36,41 @@ func (s *Session) MergeUnknownIDs(ids []record.ID) {
 	}
 }
 
-func (s *Session) hasMergedID(id record.ID) bool {
+// hasOwnID reports whether id is an unknown commit that no token has added.
+func (s *Session) hasOwnID(id record.ID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isMerged[id]
+	return slices.Contains(s.unknownIDs, id) && !s.isMerged[id]
 }
 
 // reportExpiry removes id from the session's later tokens, because the result of a call states that it is out of range.
+// A merged ID also leaves the session, except for the calls in progress.
 func (s *Session) reportExpiry(id record.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.setFlag(&s.isExpired, id)
+	//mutation:T2.removeMerged true
+	if !s.isMerged[id] {
+		s.setFlag(&s.isExpired, id)
+		return
+	}
+	s.removeID(id)
+	if s.nextAbortReport != nil {
+		//mutation:T2.concurrentExpiry skip
+		s.nextAbortReport.expiredID = id
+		s.closeReport(1)
+	}
+}
+
+// appendReportedExpiries adds to ids those other than ownID that reportExpiry has removed since first.
+func (s *Session) appendReportedExpiries(ids []record.ID, first *abortReport, ownID record.ID) []record.ID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for report := first; report != nil; report = report.next {
+		if id := report.expiredID; id != (record.ID{}) && id != ownID && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // handleExpiredPredecessor fails the commit, because the unknown commit id is out of range. For the ID of a token the failure is final:
@@ -54,7 +78,7 @@ func (s *Session) reportExpiry(id record.ID) {
 func (c *Commit) handleExpiredPredecessor(id record.ID) {
 	c.expiredID, c.failure = id, newExpiredPredecessorError(id)
 	//mutation:T2.mergedExpired false
-	if c.session.hasMergedID(id) {
+	if !c.session.hasOwnID(id) {
 		c.abortWithFailure(c.failure)
 		return
 	}

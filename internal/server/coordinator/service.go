@@ -124,7 +124,8 @@ func (s *service) executeCommit(ctx context.Context, message *jubileev1.CommitRe
 	var result jubilee.CommitResult
 	token, err := s.runInSession(header, message.GetSessionToken(), func(session *jubilee.Session) (err error) {
 		result, err = session.Commit(ctx, request)
-		if header.format == formatEvidence {
+		isOutOfRange := errors.Is(err, jubilee.ErrIDOutOfRange) && !errors.Is(err, writer.ErrIDExpiredDuringCall)
+		if header.format == formatEvidence || isOutOfRange { // The code out_of_range reports the ID (T2).
 			session.WaiveUnknownCommit(request.ID)
 		}
 		// out_of_range states that this call executed nothing, which is false if the ID expired after

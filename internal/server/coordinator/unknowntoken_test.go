@@ -23,11 +23,18 @@ func TestTokenOfAnErrorCarriesTheUnknownCommit(t *testing.T) {
 			return fmt.Sprintf(`{"sessionToken": %q, "writes": [{"key": %q, "put": {}}]}`, sessionToken, key)
 		}
 		s.cluster.InjectUnknownOutcome(false)
-		for _, removalID := range []string{newTransactionID(), record.NewID(time.Now().Add(-time.Hour).UnixMilli(), 1, 1).UUID().String()} {
-			_, err := s.callCommit(removalID, newPut("acl", ""))
-			require.Error(s, err)
+		unknownID, expiredID := newTransactionID(), record.NewID(time.Now().Add(-time.Hour).UnixMilli(), 1, 1).UUID()
+		_, unknownErr := s.callCommit(unknownID, newPut("acl", ""))
+		require.Error(s, unknownErr)
+		_, err := s.callCommit(expiredID.String(), newPut("acl", ""))
+		s.requireError(err, connect.CodeOutOfRange)
+		s.mustCommit(newPut("other", getSessionTokens(err)[0]))
+
+		oldSession := s.cluster.Client.NewSession()
+		require.NoError(s, oldSession.AddUnknownCommit(expiredID))
+		for removalID, sessionToken := range map[string]string{unknownID: getSessionTokens(unknownErr)[0], expiredID.String(): string(oldSession.GetToken())} {
 			postID := newTransactionID()
-			_, err = s.callCommit(postID, newPut("card", getSessionTokens(err)[0]))
+			_, err = s.callCommit(postID, newPut("card", sessionToken))
 			s.requireError(err, connect.CodeFailedPrecondition, removalID)
 			require.Equal(s, jubileev1.Outcome_OUTCOME_ABORTED, s.getOutcome(postID).GetOutcome())
 			require.False(s, s.readItem("card").GetExists())

@@ -20,6 +20,8 @@ var timestampMutations = []mutation{
 	{name: "T2.firstSnapshot", detector: "TestWatchKeepsAnUnknownCommitOnlyUntilItIsResolved", testPackage: "./internal/server/coordinator"},
 	{name: "T2.watchFailed", detector: "TestWatchKeepsAnUnknownCommitOnlyUntilItIsResolved", testPackage: "./internal/server/coordinator"},
 	{name: "T2.readCommitted", detector: "TestReadReplacesOnlyACommittedIDWithItsTimestamp", testPackage: "./internal/server/coordinator"},
+	{name: "T2.removeMerged", detector: "TestExpiredIDOfATokenFailsOneRequest", testPackage: "."},
+	{name: "T2.concurrentExpiry", detector: "TestReportOfAnExpiredMergedIDFailsTheCallsInProgress", testPackage: "."},
 	{name: "T2.abortedUnknown", detector: "all"},
 	{name: "T2.afterIDs", detector: "all"},
 	{name: "T3.statusKey", detector: "all"},
