@@ -28,6 +28,9 @@ That took about 72 kB of data records per commit instead of 60 kB. The script's 
 - A prepare record is dropped only if all its entries are finished, so F3 needs none. Its store version and firstTs stay those of the stored value.
 - The guard of an outside store increments a counter after a batch. It removes `kv.ErrNoSpace` from that error, because the batch has executed.
 
+A model reviewing this found that a stalled write which the store then refused permanently stayed counted, and so stopped the shard's commits until a takeover.
+It found no trigger with etcd. `TestPermanentRefusalOfAStalledWriteLetsOthersStart` shows it.
+
 ## Cost
 
 Between 70 and 75% of etcd's quota, a small update could sometimes commit. It now waits like the others. A write that fails for 500 ms delays all new writes of its shard.

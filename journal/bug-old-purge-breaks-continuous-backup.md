@@ -11,6 +11,7 @@ Found by a model testing upgrades. `node purge` of 0.4.0 exited with 0, and a he
 | The agent waits until its clock reached the purge's timestamp a minute ago | Chosen. The wait of a command counts. |
 
 The minute is in [service time](bug-one-clock-jump-erases-feed.md). The agent samples its logical clock at each pass of F7, so a jump does not shorten the delay.
-A takeover starts it again, and a shard whose clock lagged behind the purge's timestamp waits for that much longer. The current command keeps its own wait, for agents of 0.5.0.
+At first a takeover started it again. A model reading the code noted that a shard which changes its owner more than once a minute then never completes a purge, so the shard record now has the sample.
+A shard whose clock lagged behind the purge's timestamp waits for that much longer. The current command keeps its own wait, for agents of 0.5.0.
 
-Tests: `TestPurgeOfAnEarlierReleaseCausesNoGap`, `TestPurgeGivesConsumersTheirTimeAfterAClockJump` and `TestPurgeDoesNotRepeatTheDelayOfItsCommand`.
+Tests: `TestTakeoversContinueTheDelayOfAPurge`, `TestPurgeOfAnEarlierReleaseCausesNoGap`, `TestPurgeGivesConsumersTheirTimeAfterAClockJump` and `TestPurgeDoesNotRepeatTheDelayOfItsCommand`.

@@ -145,6 +145,21 @@ func TestPurgeGivesConsumersTheirTimeAfterAClockJump(t *testing.T) {
 	}
 }
 
+func TestTakeoversContinueTheDelayOfAPurge(t *testing.T) {
+	h := newFeedHarness(func(definition *record.Feed) { definition.Name, definition.RetentionMs = feedlog.BackupFeedName, 3_600_000 })
+	for _, sender := range []transaction{t1, t2} { // The sample of the first purge must not shorten the second.
+		sender.requireCommit(t, h, setField("a"))
+		purgeTs := h.agent.clock.Read()
+		for _, expectedCount := range []int{1, 1, 0} {
+			h.agent.purger.startPurge(purgeTs)
+			h.advanceTime(27 * time.Second)
+			require.Equal(t, expectedCount, h.countSegments())
+			h.replaceAgent()
+			h.advanceTime(time.Second)
+		}
+	}
+}
+
 // The command of release 0.5.0 waits for the backup before it sends its request.
 func TestPurgeDoesNotRepeatTheDelayOfItsCommand(t *testing.T) {
 	h := newFeedHarness(func(definition *record.Feed) { definition.Name = feedlog.BackupFeedName })

@@ -247,3 +247,20 @@ func TestDelayedLargeWritesOfOneKeyStartOneAtATime(t *testing.T) {
 	h.advanceTime(200 * time.Millisecond)
 	require.Equal(t, []transaction{t1, t2}, h.listReceivers("prepared"))
 }
+
+func TestPermanentRefusalOfAStalledWriteLetsOthersStart(t *testing.T) {
+	h, failure := newHarness(nil), fmt.Errorf("%w: %w", kv.ErrUnavailable, kv.ErrNoSpace)
+	h.interceptBatch = func(batch kv.Batch, done func([]kv.Result, error)) bool {
+		isRefused := slices.ContainsFunc(batch.Operations, func(write kv.Operation) bool { return strings.Contains(string(write.Value), "refused") })
+		if isRefused {
+			h.completions = append(h.completions, func() { done(nil, failure) })
+		}
+		return isRefused
+	}
+	t1.sendPrepare(setField("refused")).run(h)
+	h.advanceTime(time.Second)
+	failure = kv.ErrInvalidRequest
+	h.advanceTime(time.Second)
+	require.Equal(t, []transaction{t1}, h.listReceivers("INVALID"))
+	t2.requireCommit(t, h, setField("a"))
+}

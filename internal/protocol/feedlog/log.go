@@ -101,6 +101,7 @@ func (l *Log) Start() {
 	l.epoch, l.stored, l.proposed = shard.Epoch, shard.FeedState, shard.FeedState
 	l.takeoverTs, l.latestCursors = shard.CeilingTs, map[uint64]hlc.Timestamp{}
 	l.resumeServiceTime()
+	l.resumePurgeDelay()
 	l.isRecovered = l.stored == nil
 	if !l.isRecovered {
 		l.recoverEntries()
@@ -146,6 +147,7 @@ func (l *Log) ProposeCatalog(catalog *record.FeedCatalog) {
 
 func (l *Log) proposeState(state *record.FeedState, isUrgent bool) {
 	state.ServiceTimeMs, state.ServiceTimeEpoch = uint64(l.getServiceTime().Milliseconds()), l.serviceTimeEpoch
+	l.addPurgeSample(state)
 	l.proposed = state
 	l.environment.ProposeState(state, isUrgent)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
+	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 const (
@@ -46,6 +47,24 @@ func (l *Log) addClockSample() {
 	l.clockSamples = append(l.clockSamples, clockSample{l.clock.Read(), now})
 	for len(l.clockSamples) > 1 && now-l.clockSamples[1].serviceTime >= max(l.config.PurgeDelay, l.config.BackupPurgeDelay) {
 		l.clockSamples = l.clockSamples[1:]
+	}
+}
+
+// addPurgeSample lets the next owner continue the delay of a purge. Before any purge request, state keeps the earlier sample.
+func (l *Log) addPurgeSample(state *record.FeedState) {
+	state.PurgeClockTs, state.PurgeServiceTimeMs = l.proposed.GetPurgeClockTs(), l.proposed.GetPurgeServiceTimeMs()
+	if l.purgeTs <= state.PurgeClockTs {
+		return
+	}
+	if index := slices.IndexFunc(l.clockSamples, func(sample clockSample) bool { return sample.timestamp >= l.purgeTs }); index >= 0 {
+		state.PurgeClockTs, state.PurgeServiceTimeMs = l.clockSamples[index].timestamp, uint64(l.clockSamples[index].serviceTime.Milliseconds())
+	}
+}
+
+func (l *Log) resumePurgeDelay() {
+	//mutation:F8.resumeDelay false
+	if l.stored.GetPurgeClockTs() != 0 {
+		l.clockSamples = []clockSample{{l.stored.PurgeClockTs, time.Duration(l.stored.PurgeServiceTimeMs) * time.Millisecond}}
 	}
 }
 

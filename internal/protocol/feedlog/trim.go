@@ -81,8 +81,8 @@ func (l *Log) scheduleTrim(delay time.Duration) {
 func (l *Log) startTrim() {
 	l.isTrimming, l.isTrimRequested, l.passPurgeTs = true, false, 0
 	l.trimCount++
-	l.proposeLoggedTs()
 	l.addClockSample()
+	l.proposeLoggedTs()
 	if l.canPurge() {
 		l.passPurgeTs = l.purgeTs
 	}

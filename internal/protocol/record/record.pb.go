@@ -1480,8 +1480,11 @@ type FeedState struct {
 	// The service time of the shard (F7), and the epoch from which it counts. Both are 0 if an agent of release 0.5.0 has written the state.
 	ServiceTimeMs    uint64 `protobuf:"varint,10,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
 	ServiceTimeEpoch uint64 `protobuf:"varint,11,opt,name=service_time_epoch,json=serviceTimeEpoch,proto3" json:"service_time_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A reading of the clock at or above the timestamp of the latest purge, and its service time, or 0 (F8).
+	PurgeClockTs       uint64 `protobuf:"fixed64,12,opt,name=purge_clock_ts,json=purgeClockTs,proto3" json:"purge_clock_ts,omitempty"`
+	PurgeServiceTimeMs uint64 `protobuf:"varint,13,opt,name=purge_service_time_ms,json=purgeServiceTimeMs,proto3" json:"purge_service_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FeedState) Reset() {
@@ -1545,6 +1548,20 @@ func (x *FeedState) GetServiceTimeMs() uint64 {
 func (x *FeedState) GetServiceTimeEpoch() uint64 {
 	if x != nil {
 		return x.ServiceTimeEpoch
+	}
+	return 0
+}
+
+func (x *FeedState) GetPurgeClockTs() uint64 {
+	if x != nil {
+		return x.PurgeClockTs
+	}
+	return 0
+}
+
+func (x *FeedState) GetPurgeServiceTimeMs() uint64 {
+	if x != nil {
+		return x.PurgeServiceTimeMs
 	}
 	return 0
 }
@@ -2255,14 +2272,16 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\fstart_offset\x18\x03 \x01(\x04R\vstartOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12#\n" +
-	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"\xe8\x01\n" +
+	"\ris_incomplete\x18\x05 \x01(\bR\fisIncomplete\"\xc1\x02\n" +
 	"\tFeedState\x128\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\acatalog\x12.\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1a.jubilee.record.v1.FeedLogR\x04logs\x12\x1b\n" +
 	"\tlogged_ts\x18\x03 \x01(\x06R\bloggedTs\x12&\n" +
 	"\x0fservice_time_ms\x18\n" +
 	" \x01(\x04R\rserviceTimeMs\x12,\n" +
-	"\x12service_time_epoch\x18\v \x01(\x04R\x10serviceTimeEpoch\"Z\n" +
+	"\x12service_time_epoch\x18\v \x01(\x04R\x10serviceTimeEpoch\x12$\n" +
+	"\x0epurge_clock_ts\x18\f \x01(\x06R\fpurgeClockTs\x121\n" +
+	"\x15purge_service_time_ms\x18\r \x01(\x04R\x12purgeServiceTimeMs\"Z\n" +
 	"\bKeyWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\n" +

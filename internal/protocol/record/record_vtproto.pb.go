@@ -1182,6 +1182,17 @@ func (m *FeedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeServiceTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeServiceTimeMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.PurgeClockTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PurgeClockTs))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.ServiceTimeEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceTimeEpoch))
 		i--
@@ -2202,6 +2213,12 @@ func (m *FeedState) SizeVT() (n int) {
 	}
 	if m.ServiceTimeEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceTimeEpoch))
+	}
+	if m.PurgeClockTs != 0 {
+		n += 9
+	}
+	if m.PurgeServiceTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeServiceTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5194,6 +5211,35 @@ func (m *FeedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServiceTimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeClockTs", wireType)
+			}
+			m.PurgeClockTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PurgeClockTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeServiceTimeMs", wireType)
+			}
+			m.PurgeServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeServiceTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9123,6 +9169,35 @@ func (m *FeedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ServiceTimeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeClockTs", wireType)
+			}
+			m.PurgeClockTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PurgeClockTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeServiceTimeMs", wireType)
+			}
+			m.PurgeServiceTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeServiceTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

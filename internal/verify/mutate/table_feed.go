@@ -50,6 +50,7 @@ var feedMutations = []mutation{
 	{name: "F7.trimmedTs", detector: "feeds"},
 	{name: "F8.agentBackupDelay", detector: "TestPurgeGivesConsumersTheirTimeAfterAClockJump", testPackage: agentPackage},
 	{name: "F8.feedPins", detector: "TestPurgeEndsThePinOfAFeedOnlyIfThatKeepsReplacedData", testPackage: agentPackage},
+	{name: "F8.resumeDelay", detector: "TestTakeoversContinueTheDelayOfAPurge", testPackage: agentPackage},
 	{name: "F8.serviceTime", detector: "TestPurgeGivesConsumersTheirTimeAfterAClockJump", testPackage: agentPackage},
 	{name: "F8.prepareRecords", detector: "feeds"},
 	{name: "F8.purge", detector: "feeds"},

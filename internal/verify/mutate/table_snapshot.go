@@ -31,6 +31,7 @@ var snapshotMutations = []mutation{
 	{name: "S6.unknownHeadroom", detector: "TestFeedAndPinBelowTheHeadroomOutlastAFullStore", testPackage: agentPackage},
 	{name: "S6.preImageBytes", detector: "TestFeedAndPinYieldToAStoreThatIsFullBetweenItsCompactions", testPackage: agentPackage},
 	{name: "S6.inheritedPin", detector: "TestPinOfAnEarlierOwnerYieldsWhateverTheHeadroom", testPackage: agentPackage},
+	{name: "O8.refusedStall", detector: "TestPermanentRefusalOfAStalledWriteLetsOthersStart", testPackage: agentPackage},
 	{name: "O8.stalledWrites", detector: "TestRefusedWritesDoNotAccumulate", testPackage: agentPackage},
 	{name: "O8.abandonEntries", detector: "TestFullStoreNeverGetsTheWritesOfAnAbortedAttempt", testPackage: agentPackage},
 	{name: "O8.abandonVersions", detector: "TestFullStoreNeverGetsTheWritesOfAnAbortedAttempt", testPackage: agentPackage},
