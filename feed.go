@@ -40,7 +40,8 @@ const (
 	// StartAtSnapshot first yields every item under the feed's prefix, and then the transactions after that snapshot.
 	StartAtSnapshot = FeedStart(feed.StartAtSnapshot)
 	// StartAtPresent has the transactions that begin after the call, and omits those that were acknowledged before it.
-	// If a shard answers late, it starts earlier instead of skipping any.
+	// After a failover or a late answer of a shard, it starts earlier instead of skipping any. A commit can overtake the
+	// first requests of the scan, so await the first batch before one that the scan must have.
 	StartAtPresent = FeedStart(feed.StartAtPresent)
 )
 

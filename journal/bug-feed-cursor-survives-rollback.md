@@ -14,10 +14,11 @@ The cursor has expired if that list begins below its timestamp, and the witness 
 No valid cursor expires: ceilings rise, so if its witness has left the list, the first entry is at or above its timestamp. An agent of 0.5.0 drops the whole list, which has the same effect.
 The witness takes the unused place of the snapshot's key, so 0.5.0 accepts the new cursors. That release copies those bytes to its later cursors, so they have a checksum of the position.
 
+A review found that a consumer which ran through the rollback never checked its witness. It now does at each change of that shard's owner, with one more request (`TestRunningConsumerDetectsARollback`).
+
 **Cost.** A cursor has 63 characters instead of 48, and the shard record up to 640 more bytes. Two consumers can get different cursors for one transaction.
 `TestFeedIsFollowedAcrossALeaderChange` compared those. It now compares the transactions, and continues from both cursors.
 
-**Limits.** Old copies of all disks are outside the fault model. Cursors of 0.5.0 have no witness, and keep the check of the clocks. The check misses a cursor within the ceiling, about 1 s, of a copy of running nodes,
-and one that returns after 32 more takeovers of its shard.
+**Limits.** [Some cursors](bug-feed-cursor-outlasts-its-witness.md) still survive.
 
 **Tests.** `TestCursorOfAnAbandonedHistoryExpires`, `TestParseCursorIgnoresTheWitnessOfAnotherPosition`, and the simulation, where no other cursor may expire.

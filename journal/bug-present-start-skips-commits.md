@@ -18,7 +18,6 @@ A commit can also begin between the call and the reply, and no message distingui
 
 **Cost.** After a late reply, the consumer may also get transactions from shortly before its call.
 
-**Limits.** A commit that begins within 100 ms of the call, and overtakes the consumer's request to its status shard, counts as earlier. A coordinator cannot know how long a request waited before it read it, as when it was paused.
-An application that needs an exact start awaits the first batch, or starts from a snapshot.
+**Limits.** This fix [missed the time before the first probe](bug-present-start-skips-commit-after-call.md), and a commit can still [overtake that probe](bug-commit-overtakes-present-start.md).
 
 **Tests.** `TestPresentSkipsNothingThatBeganWhileShardsWereSilent`, `TestPresentRefersToTheFirstAttemptOfACall`, and "the present is that of the call" in TypeScript. The simulation checks the clause without clocks, and the audit scans from the present during its faults.

@@ -172,8 +172,8 @@ export class FeedPool {
     });
     options.signal.addEventListener("abort", removeWatch); // `finally` does not run for an iterator that is abandoned at a `yield`.
     try {
-      const callAgeMs = Math.min(Math.floor(performance.now() - callTimeMs), 2 ** 32 - 1);
-      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}`, "Jubilee-Call-Age-Ms": String(callAgeMs) };
+      connection.session.getSendTimeHeaders = () => ({ "jubilee-call-age-ms": String(Math.min(Math.ceil(performance.now() - callTimeMs), 2 ** 32 - 1)) });
+      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}` };
       const responses = connection.service.scanChanges({ ...message }, { headers, signal: options.signal })[Symbol.asyncIterator]();
       for (;;) {
         // Only a failure of the stream is caught: an exception of `onInterruption` or of a conversion ends the scan.

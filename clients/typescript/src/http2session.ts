@@ -20,6 +20,8 @@ export class SingleSessionManager {
   readonly #socket: net.Socket;
   readonly #session: http2.ClientHttp2Session;
   readonly #connected: Promise<void>;
+  /** Returns the headers that depend on when a request is sent, which is only after the session has connected. */
+  getSendTimeHeaders: (() => http2.OutgoingHttpHeaders) | undefined;
 
   constructor(readonly authority: string, caCertificate: string | Buffer | undefined) {
     const url = new URL(authority);
@@ -54,7 +56,7 @@ export class SingleSessionManager {
 
   async request(method: string, path: string, headers: http2.OutgoingHttpHeaders): Promise<http2.ClientHttp2Stream> {
     await this.#connected;
-    return this.#session.request({ ...headers, ":method": method, ":path": path }).on("error", ignoreError);
+    return this.#session.request({ ...headers, ...this.getSendTimeHeaders?.(), ":method": method, ":path": path }).on("error", ignoreError);
   }
 
   /** Sends nothing before the session is connected, or after its end. */

@@ -104,3 +104,12 @@ test("the present is that of the call, also if its first attempts fail", { timeo
   assert.equal(batches.at(-1)?.isPartial, false);
   await newClient(t).newSession(batches.at(-1)!.sessionToken).commit({ writes: [deleteKey("d/1")] });
 });
+
+test("the present is that of the call, also if the loop begins after a commit", { timeout: 120_000 }, async (t) => {
+  runFeedCommand("create", "e", "--prefix=e/");
+  const client = newClient(t);
+  const batches = client.scanChanges({ feed: "e", start: "present" });
+  await sleep(40); // The age of the call omits the transit of its request.
+  const { transactionId } = await client.newSession().commit({ writes: [putValue("e/1", "x")] });
+  assert.deepEqual((await collectBatches(batches)).flatMap((batch) => batch.transactions.map((transaction) => transaction.transactionId)), [transactionId]);
+});

@@ -66,6 +66,6 @@ func (r *feedProbe) makeProgress() {
 	}
 	r.finishWithReply(&message.Message{Body: &message.Message_FeedReply{FeedReply: &message.FeedReply{
 		State: a.storedShard.FeedState, ClockTs: a.clock.Read(), SpentBudgetMs: a.feedBarriers.getSpentBudgetMs(a.now),
-		PastOwners: a.storedShard.PastOwners, OwnerAgeMs: uint64((a.now - a.takeoverAt).Milliseconds()) + 1,
+		PastOwners: a.storedShard.PastOwners, JumpAgeMs: uint64(min(a.clock.GetJumpAge(), a.now-a.takeoverAt).Milliseconds()) + 1,
 	}}})
 }

@@ -24,6 +24,8 @@ type probeResult struct {
 var errAcceptedLoss = fmt.Errorf("%w: an operator has since accepted a loss of writes, so the cluster may lack transactions from before it; %s",
 	ErrCursorExpired, restartAdvice)
 
+var errRolledBack = fmt.Errorf("%w: the cluster has returned to a state from before it; %s", ErrCursorExpired, restartAdvice)
+
 // probeCluster starts or restarts the Reader. A cursor with a witness waits for the shards outside its partition only until
 // StatusTimeout, and their histories are compared once they have answered.
 func (r *Reader) probeCluster() {
@@ -110,7 +112,7 @@ func (r *Reader) choosePosition(hasAllProbes bool) error {
 	if given != nil {
 		r.position, r.position.Partition = *given, partition
 	} else if r.request.Start == StartAtPresent {
-		r.callClocks = estimateCallClocks(r.probes, r.config.PromptProbeTime)
+		r.callClocks = estimateCallClocks(r.probes, r.request.CallAge, r.config.PromptProbeTime)
 		//mutation:F12.lowestClock replace slices.Min => slices.Max
 		r.position.Timestamp = max(r.position.Timestamp, slices.Min(r.callClocks))
 	}
@@ -134,7 +136,7 @@ func (r *Reader) checkCursor(given *Cursor, hasAllProbes bool) error {
 		return errAcceptedLoss
 	//mutation:F13.witness false 3 of 3
 	case given.Timestamp > r.clockTs || hasWitness && isRolledBack(given, r.probes[given.Partition.Index].reply):
-		return fmt.Errorf("%w: the cluster has returned to a state from before it; %s", ErrCursorExpired, restartAdvice)
+		return errRolledBack
 	}
 	return nil
 }
@@ -147,6 +149,23 @@ func isRolledBack(cursor *Cursor, probeReply *message.Message) bool {
 	}
 	return !slices.ContainsFunc(owners, func(past *record.PastOwner) bool {
 		return uint32(past.Owner) == cursor.Witness.Owner && past.CeilingTs >= cursor.Timestamp
+	})
+}
+
+// checkWitness passes page on unless it comes from a new owner, in whose history the witness did not reach throughTs (F13).
+func (r *Reader) checkWitness(page *message.Message, throughTs hlc.Timestamp, done func(*message.Message)) {
+	//mutation:F13.runningConsumer true
+	if page.Shard != uint32(r.request.Partition.Index) || uint32(page.Owner) == r.position.Witness.Owner {
+		done(page)
+		return
+	}
+	r.callShard(newFeedMessage(int(page.Shard), &message.FeedRequest{}), func(reply *message.Message) {
+		reached := r.position
+		if reached.Timestamp = throughTs; isRolledBack(&reached, reply) {
+			r.failWithError(errRolledBack)
+		} else {
+			done(page)
+		}
 	})
 }
 

@@ -10,27 +10,33 @@ import (
 const (
 	// lateProbeFactor, in units of ReaderConfig.PromptProbeTime, is the wait for a first reply from which any clock may have jumped.
 	lateProbeFactor = 5
-	// minJumpMargin covers the jump of a takeover (O1). A longer wait gets a larger margin, since it may have had several.
+	// minJumpMargin covers the jump of a takeover (O1) or a snapshot (S1). A longer wait gets a larger margin, since it may have had several.
 	minJumpMargin = 2 * time.Second
 )
 
 // estimateCallClocks returns, by shard, a timestamp below the commits of that status shard that began after the call (F12).
-func estimateCallClocks(probes []probeResult, promptTime time.Duration) []hlc.Timestamp {
-	lowestTs, firstDelay, hasTakeover := hlc.Infinity, probes[0].delay, false
+// callAge is the time from the call to the first probes.
+func estimateCallClocks(probes []probeResult, callAge, promptTime time.Duration) []hlc.Timestamp {
+	lowestTs, firstDelay, mayHaveJumped, hasJumped := hlc.Infinity, probes[0].delay, false, false
 	for _, probe := range probes {
 		reply := probe.reply.GetFeedReply()
 		lowestTs, firstDelay = min(lowestTs, subtractDuration(reply.GetClockTs(), probe.delay)), min(firstDelay, probe.delay)
-		hasTakeover = hasTakeover || reply.GetOwnerAgeMs() != 0 && reply.OwnerAgeMs <= uint64(probe.delay.Milliseconds())+1
+		if jumpAgeMs := reply.GetJumpAgeMs(); jumpAgeMs != 0 {
+			mayHaveJumped = mayHaveJumped || jumpAgeMs <= uint64(probe.delay.Milliseconds())+1
+			//mutation:F12.jumpBeforeProbe false 2 of 2
+			hasJumped = hasJumped || jumpAgeMs <= uint64(callAge.Milliseconds())
+		}
 	}
 	//mutation:F12.jump false
-	if firstDelay > promptTime && (hasTakeover || firstDelay > lateProbeFactor*promptTime) {
+	if hasJumped || firstDelay > promptTime && (mayHaveJumped || firstDelay > lateProbeFactor*promptTime) {
 		lowestTs = subtractDuration(lowestTs, minJumpMargin+firstDelay/4)
 	}
 	clocks := slices.Repeat([]hlc.Timestamp{lowestTs}, len(probes))
 	for shard, probe := range probes {
-		//mutation:F12.lateProbe true
-		if probe.delay <= promptTime {
-			clocks[shard] = probe.reply.GetFeedReply().GetClockTs()
+		//mutation:F12.lateProbe true 1 of 2
+		if probe.delay <= promptTime && !hasJumped {
+			//mutation:F12.callAge replace callAge => 0
+			clocks[shard] = subtractDuration(probe.reply.GetFeedReply().GetClockTs(), callAge)
 		}
 	}
 	return clocks

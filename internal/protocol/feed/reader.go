@@ -265,7 +265,7 @@ func (r *Reader) requestPage(s *stream) {
 		FeedId: r.position.FeedID, AfterTs: max(s.throughTs, r.mergedTs), MaxBytes: uint32(r.config.PageBytes),
 		ScanStartTs: s.scanStartTs, ScanOwner: s.scanOwner, ClockTs: r.clockTs, KeyPrefix: r.keyPrefix,
 	}
-	r.callShard(newFeedMessage(s.shard, body), func(reply *message.Message) {
+	addPage := func(reply *message.Message) {
 		page := reply.GetFeedReply()
 		if page.ScanStartTs != 0 {
 			s.scanStartTs, s.scanOwner = page.ScanStartTs, reply.Owner
@@ -284,7 +284,8 @@ func (r *Reader) requestPage(s *stream) {
 		} else if s.throughTs < r.endTs {
 			r.environment.ScheduleAfter(r.config.PollInterval, r.bindCallback(resume))
 		}
-	})
+	}
+	r.callShard(newFeedMessage(s.shard, body), func(reply *message.Message) { r.checkWitness(reply, s.throughTs, addPage) })
 }
 
 func sumChangeBytes(changes []*record.Change) (sizeBytes int) {

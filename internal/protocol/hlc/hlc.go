@@ -33,11 +33,15 @@ func GetStatusShard(commitTs Timestamp) int { return int(commitTs % MaxShardCoun
 // It never decreases. It is not safe for concurrent use.
 type Clock struct {
 	current Timestamp
-	elapsed time.Duration
+	// jumpedAt is the value of elapsed at the last step of at least minJump.
+	elapsed, jumpedAt time.Duration
 }
 
+// minJump is 10 ms, which is above the steps that ordinary messages cause.
+const minJump = 10_000 << shardBits
+
 // NewClock returns a clock that reads 0 at the monotonic time elapsed.
-func NewClock(elapsed time.Duration) Clock { return Clock{elapsed: elapsed} }
+func NewClock(elapsed time.Duration) Clock { return Clock{elapsed: elapsed, jumpedAt: elapsed} }
 
 // Advance adds the monotonic time that has passed since the previous call.
 func (c *Clock) Advance(elapsed time.Duration) {
@@ -48,7 +52,15 @@ func (c *Clock) Advance(elapsed time.Duration) {
 }
 
 // Observe moves the clock up to timestamp.
-func (c *Clock) Observe(timestamp Timestamp) { c.current = max(c.current, timestamp) }
+func (c *Clock) Observe(timestamp Timestamp) {
+	if timestamp >= c.current+minJump {
+		c.jumpedAt = c.elapsed
+	}
+	c.current = max(c.current, timestamp)
+}
+
+// GetJumpAge returns for how long the clock has advanced without a large step.
+func (c *Clock) GetJumpAge() time.Duration { return c.elapsed - c.jumpedAt }
 
 // Read returns the current timestamp.
 func (c *Clock) Read() Timestamp { return c.current }

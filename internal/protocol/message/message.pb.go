@@ -4095,9 +4095,9 @@ type FeedReply struct {
 	BlockingShard uint32            `protobuf:"varint,6,opt,name=blocking_shard,json=blockingShard,proto3" json:"blocking_shard,omitempty"`
 	ClockTs       uint64            `protobuf:"fixed64,7,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
 	Barrier       *FeedBarrierReply `protobuf:"bytes,11,opt,name=barrier,proto3" json:"barrier,omitempty"`
-	// With the state: those of the shard record (F13), and the time since the takeover, rounded up (F12).
+	// With the state: those of the shard record (F13), and the time since the clock has jumped, rounded up (F12).
 	PastOwners []*record.PastOwner `protobuf:"bytes,12,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
-	OwnerAgeMs uint64              `protobuf:"varint,13,opt,name=owner_age_ms,json=ownerAgeMs,proto3" json:"owner_age_ms,omitempty"`
+	JumpAgeMs  uint64              `protobuf:"varint,13,opt,name=jump_age_ms,json=jumpAgeMs,proto3" json:"jump_age_ms,omitempty"`
 	// With the state or `barrier`: the part of the budget for pauses that the shard has not yet regained (F11).
 	SpentBudgetMs uint32 `protobuf:"varint,14,opt,name=spent_budget_ms,json=spentBudgetMs,proto3" json:"spent_budget_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4197,9 +4197,9 @@ func (x *FeedReply) GetPastOwners() []*record.PastOwner {
 	return nil
 }
 
-func (x *FeedReply) GetOwnerAgeMs() uint64 {
+func (x *FeedReply) GetJumpAgeMs() uint64 {
 	if x != nil {
-		return x.OwnerAgeMs
+		return x.JumpAgeMs
 	}
 	return 0
 }
@@ -5110,7 +5110,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rstatus_shards\x18\x02 \x03(\rR\fstatusShards\x12\x1b\n" +
 	"\tis_intact\x18\x03 \x01(\bR\bisIntact\x12\x1b\n" +
 	"\tpaused_us\x18\x04 \x01(\rR\bpausedUs\x12=\n" +
-	"\x06result\x18\x05 \x01(\v2%.jubilee.message.v1.FeedBarrierResultR\x06result\"\xdd\x03\n" +
+	"\x06result\x18\x05 \x01(\v2%.jubilee.message.v1.FeedBarrierResultR\x06result\"\xdb\x03\n" +
 	"\tFeedReply\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x123\n" +
 	"\achanges\x18\x02 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x1d\n" +
@@ -5122,9 +5122,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\bclock_ts\x18\a \x01(\x06R\aclockTs\x12>\n" +
 	"\abarrier\x18\v \x01(\v2$.jubilee.message.v1.FeedBarrierReplyR\abarrier\x12=\n" +
 	"\vpast_owners\x18\f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
-	"pastOwners\x12 \n" +
-	"\fowner_age_ms\x18\r \x01(\x04R\n" +
-	"ownerAgeMs\x12&\n" +
+	"pastOwners\x12\x1e\n" +
+	"\vjump_age_ms\x18\r \x01(\x04R\tjumpAgeMs\x12&\n" +
 	"\x0fspent_budget_ms\x18\x0e \x01(\rR\rspentBudgetMs\"f\n" +
 	"\x0eKeyScanRequest\x12\x1d\n" +
 	"\n" +

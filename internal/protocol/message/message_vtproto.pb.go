@@ -3782,8 +3782,8 @@ func (m *FeedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.OwnerAgeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnerAgeMs))
+	if m.JumpAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JumpAgeMs))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -6083,8 +6083,8 @@ func (m *FeedReply) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.OwnerAgeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnerAgeMs))
+	if m.JumpAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JumpAgeMs))
 	}
 	if m.SpentBudgetMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpentBudgetMs))
@@ -14242,9 +14242,9 @@ func (m *FeedReply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwnerAgeMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field JumpAgeMs", wireType)
 			}
-			m.OwnerAgeMs = 0
+			m.JumpAgeMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14254,7 +14254,7 @@ func (m *FeedReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OwnerAgeMs |= uint64(b&0x7F) << shift
+				m.JumpAgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -36,6 +36,8 @@ type feedConsumer struct {
 	hasPromptProbes bool
 	// probeSequences holds, by shard, the time at which the reply to the latest probe has arrived.
 	probeSequences []uint64
+	// isHandlingPage marks the probes that only check a witness (F13).
+	isHandlingPage bool
 }
 
 type savedCursor struct {
@@ -101,8 +103,9 @@ func (s *simulation) startConsumer(settings *record.Feed, request feed.Request) 
 
 // CallShard implements feed.Environment.
 func (c *feedConsumer) CallShard(request *message.Message, done func(*message.Message)) {
+	isWitnessCheck := c.isHandlingPage
 	c.feedProcess.CallShard(request, func(reply *message.Message) {
-		if reply.GetFeedReply().GetState() != nil {
+		if reply.GetFeedReply().GetState() != nil && !isWitnessCheck {
 			c.probeSequences[reply.Shard] = c.nextSequence()
 		}
 		if reply.GetFeedReply().GetBarrier().GetPausedUs() != 0 {
@@ -111,7 +114,9 @@ func (c *feedConsumer) CallShard(request *message.Message, done func(*message.Me
 		if reply.GetFeedReply().GetBarrier().GetResult().GetIsIntact() {
 			c.countPath("feed: delegated barrier was intact")
 		}
+		c.isHandlingPage = request.GetFeed().GetFeedId() != 0 && reply.GetFailure() == nil
 		done(reply)
+		c.isHandlingPage = false
 	})
 }
 

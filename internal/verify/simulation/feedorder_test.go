@@ -1,17 +1,22 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/feed"
 	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
@@ -329,6 +334,110 @@ func TestPresentRefersToTheFirstAttemptOfACall(t *testing.T) {
 		s.Empty(s.takeCommitTimestamps(s.startReader(request)))
 		request.CallAge = 1500 * time.Millisecond
 		s.Equal([]hlc.Timestamp{commitTs}, s.takeCommitTimestamps(s.startReader(request)))
+	})
+}
+
+func TestPresentHasACommitBetweenTheCallAndTheFirstProbe(t *testing.T) {
+	for _, delay := range []time.Duration{0, 200 * time.Millisecond} {
+		for _, hasSnapshot := range []bool{false, true} {
+			t.Run(fmt.Sprint(delay, " ", hasSnapshot), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					settings, c := s.requireFeed(""), s.addClient()
+					s.runFor(100 * time.Millisecond)
+					expected := []hlc.Timestamp{s.requireCommit(c, putCounter(s.keys[0], 1))}
+					s.runFor(5 * time.Millisecond)
+					calledAt := s.now
+					expected = append(expected, s.requireCommit(c, putCounter(s.keys[0], 2)))
+					if hasSnapshot { // The margin for its jump includes the earlier commit.
+						s.takeCommitTimestamps(s.startReader(feed.Request{Name: settings.Name, Start: feed.StartAtSnapshot}))
+					} else {
+						expected = expected[1:]
+					}
+					s.runFor(delay)
+					s.Equal(expected, s.takeCommitTimestamps(s.startReader(feed.Request{Name: settings.Name, Start: feed.StartAtPresent, CallAge: s.now - calledAt})))
+				})
+			})
+		}
+	}
+}
+
+func TestPresentHasACommitThatOvertakesItsProbe(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings := s.requireFeed("")
+		probes := s.holdMessages(func(e envelope) bool { return e.message.GetFeed() != nil })
+		reader := s.startReader(feed.Request{Name: settings.Name, Start: feed.StartAtPresent})
+		commitTs := s.requireCommit(s.addClient(), putCounter(s.keys[0], 1))
+		probes.deliverAll()
+		delivered := s.takeCommitTimestamps(reader)
+		knownbug.ExpectFailure(s.t, "commit-overtakes-present-start", func(t require.TestingT) { require.Contains(t, delivered, commitTs) })
+	})
+}
+
+func TestRunningConsumerDetectsARollback(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings := s.requireFeed("")
+		reader := s.startReader(feed.Request{Name: settings.Name, Follows: true})
+		s.runFor(300 * time.Millisecond)
+		s.restartAgent(0)
+		s.runFor(300 * time.Millisecond)
+		s.NoError(reader.Err())
+		s.interceptMessage = func(e envelope) bool {
+			if reply := e.message.GetFeedReply(); reply.GetState() != nil { // The next owner has started from an early copy.
+				reply.PastOwners = []*record.PastOwner{{Owner: 1, CeilingTs: 1}}
+			}
+			return false
+		}
+		s.restartAgent(0)
+		s.ErrorContains(s.waitForError(reader), "returned to a state")
+	})
+}
+
+func TestPausedTransactionDoesNotDelayAConditionOutsideTheFeed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireFeed(s.keys[0])
+		deleteField := writer.Write{Key: s.keys[1], Kind: record.Operation_DELETE_FIELD, Name: entryNames[0]}
+		s.openBarrier(s.keys[0], 200*time.Millisecond)
+		waitForCommit := s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(0), Writes: []writer.Write{putCounter(s.keys[0], 1), deleteField}})
+		s.runFor(20 * time.Millisecond)
+		startedAt, condition := s.now, writer.Condition{Key: s.keys[1], Kind: record.Condition_FIELD_ABSENT, Name: entryNames[0]}
+		s.startCommit(s.addWaitingClient(), writer.CommitRequest{ID: s.newID(2), Conditions: []writer.Condition{condition}, Writes: []writer.Write{putCounter(s.keys[2], 1)}})()
+		duration := s.now - startedAt
+		s.NoError(waitForCommit().Err)
+		s.Less(duration, 250*time.Millisecond)
+		knownbug.ExpectFailure(s.t, "feed-pause-delays-other-keys", func(t require.TestingT) { require.Less(t, duration, 100*time.Millisecond) })
+	})
+}
+
+func TestCursorIsRefusedAfterARollbackAndManyTakeovers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings := s.requireFeed("")
+		s.restartAgent(0)
+		s.runFor(time.Second)
+		abandoned := s.readFeed(settings, feed.Request{}).position
+		abandoned.Witness.Owner = 1 // That agent has served only in the history that a rollback has removed.
+		s.ErrorIs(s.waitForError(s.startReader(feed.Request{Name: settings.Name, Cursor: &abandoned, Follows: true})), feed.ErrCursorExpired)
+		for range 33 {
+			s.restartAgent(0)
+		}
+		reader := s.startReader(feed.Request{Name: settings.Name, Cursor: &abandoned})
+		s.waitUntil("the reader has ended", func() bool {
+			reader.TakeBatch()
+			return reader.IsDone() || reader.Err() != nil
+		})
+		knownbug.ExpectFailure(s.t, "feed-cursor-outlasts-its-witness", func(t require.TestingT) { require.ErrorIs(t, reader.Err(), feed.ErrCursorExpired) })
+	})
+}
+
+func TestNewPartitionStartsWhileAnotherShardIsSilent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings := s.requireFeed("")
+		held := s.holdMessages(func(e envelope) bool { return e.message.GetFeed() != nil && e.message.Shard == 2 })
+		reader := s.startReader(feed.Request{Name: settings.Name, Partition: feed.Partition{Index: 1, Count: 3}})
+		s.runFor(3 * time.Second)
+		_, isTaken := reader.TakeBatch()
+		knownbug.ExpectFailure(s.t, "new-partition-needs-all-shards", func(t require.TestingT) { require.True(t, isTaken) })
+		held.deliverAll()
+		s.takeCommitTimestamps(reader)
 	})
 }
 

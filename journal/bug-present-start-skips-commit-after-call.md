@@ -1,0 +1,17 @@
+# A scan from the present skipped a commit between its call and its loop
+
+State: fixed.
+
+Found by a model testing [the earlier fix](bug-present-start-skips-commits.md). A program called `ScanChanges`, committed, and then iterated. The commit was missing in 20 of 20 trials, in Go and in TypeScript.
+It was also missing if the loop began after 300 ms, and another consumer had read a snapshot meanwhile.
+
+**Cause.** Both iterators are lazy, and a reply within 100 ms of the call counted as the clock at the call, although its probe was sent after the commit. The margin for jumps applied only after a takeover, but snapshots and backups move the clocks too.
+
+**Options.** Subtracting the whole time until the reply would sometimes deliver a commit that was acknowledged just before the call. The margin for every late reply would repeat 2 s of transactions for each distant consumer.
+
+**Fix (F12).** The consumer subtracts the time from the call to its probes, which it knows exactly. Each clock records its last step of at least 10 ms, whatever has caused it, and the margin follows from that.
+TypeScript reads the age of the call only once its connection is established.
+
+**Cost.** One comparison whenever a clock observes a timestamp. A consumer gets up to 2 s of earlier transactions if a clock has jumped between its call and its probes.
+
+**Tests.** `TestPresentHasACommitBetweenTheCallAndTheFirstProbe`, and "also if the loop begins after a commit" in TypeScript.
