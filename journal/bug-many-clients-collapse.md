@@ -15,3 +15,5 @@ cluster of any size. The rule for three nodes is removed.
 
 Tests in `internal/client/writerhost`: `TestManySmallClientsDoNotOverloadTheCluster`, and `TestFewClientsOfSlowNodesAreNotRefused`, which failed 5 of 5 runs with
 a share that ignores the count.
+
+A cluster with a thousand clients [still collapses](bug-thousand-clients-collapse.md).

@@ -81,7 +81,7 @@ Letting every call wait until its deadline after such an outage failed 5 of 120,
 - On 42 VMs, 63,000/s had a p99 of 3.1 s, with 28% refused. The refusals name single nodes. Severity applies to all nodes of a client, and whether that cost goodput there was not measured.
 - Flow control was to end with half of its 14 mechanisms. The [memory pool](memory-pool.md) joined five, and severity added one.
 - **Very small clients react too late.** With 7 calls per second each, 160 clients need 0.7 s to see the overload. Commits then outlast the orphan timeout, and the model does under 10% for 6 s. At four times the capacity it had not recovered after 16 s.
-- A gradual slowdown of a link or an outside store is no step, and nothing at the node tells it from a slight overload. It still counts as normal only after 5 to 20 s.
+- A gradual slowdown of a link or an outside store is no step, and nothing at the node tells it from a slight overload. It still counts as normal only after 5 to 20 s. Later runs found [a minute or more](bug-gradual-slowdown-refuses-calls.md).
 - Clients still learn a normal latency, for the queues in their own process and connections.
 
 ## Remaining refusals

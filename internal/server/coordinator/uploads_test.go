@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/verify/apiclient"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -86,4 +88,19 @@ func TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers(t *testing.T) {
 	s.mustCommit(incrementViews)
 	require.Eventually(s, func() bool { return hasEndedUpload() && !s.server.admission.budget.isLow() }, stallTestTimeout, time.Millisecond)
 	require.NoError(s, commitWrites(s, s.client, newPuts("other", 1, 480<<10)...))
+}
+
+func TestCommitIsNotRefusedWhileSlowUploadsHoldTheBudget(t *testing.T) {
+	t.Parallel()
+	// If the host stalls a trial for seconds, its uploads are reset before the commit.
+	const trialCount = 10
+	var err error
+	for range trialCount {
+		s, _ := fillBudgetFromManyConnections(t, time.Hour)
+		if err = commitWrites(s, s.client, newPuts("other", 1, 480<<10)...); err != nil {
+			require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), "%v", err)
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "slow-uploads-refuse-other-calls", func(t require.TestingT) { require.NoError(t, err) })
 }

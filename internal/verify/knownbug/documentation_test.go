@@ -3,6 +3,7 @@ package knownbug
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,9 +13,10 @@ import (
 )
 
 var (
-	rowPattern  = regexp.MustCompile("(?m)^\\| \\[[\\w-]+\\]\\(\\.\\./journal/bug-([\\w-]+)\\.md\\).*`(Test\\w+)` \\|$")
-	linkPattern = regexp.MustCompile(`journal/bug-([\w-]+)\.md`)
-	markPattern = regexp.MustCompile(`knownbug\.\w+\([\w.]+, "([\w-]+)"`)
+	rowPattern    = regexp.MustCompile("(?m)^\\| \\[[\\w-]+\\]\\(\\.\\./journal/bug-([\\w-]+)\\.md\\).*`(Test\\w+)` \\|$")
+	scriptPattern = regexp.MustCompile("`TestReproduction/([\\w/-]+)`")
+	linkPattern   = regexp.MustCompile(`journal/bug-([\w-]+)\.md`)
+	markPattern   = regexp.MustCompile(`knownbug\.\w+\([\w.]+, "([\w-]+)"`)
 )
 
 func TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests(t *testing.T) {
@@ -53,4 +55,26 @@ func TestKnownIssuesPageListsExactlyTheOpenBugsWithTheirTests(t *testing.T) {
 	for _, mark := range markPattern.FindAllStringSubmatch(testSource.String(), -1) {
 		assert.Contains(t, openNames, mark[1])
 	}
+	checkReproductionRows(t, readText("docs/known-issues.md"))
+}
+
+// checkReproductionRows requires that each script has an entry in reproductions, and is named in the row of that entry's bug.
+func checkReproductionRows(t *testing.T, page string) {
+	var expectedPaths, expectedPairs, listedPairs []string
+	for _, testCase := range reproductions {
+		assert.NotEmpty(t, testCase.verdict, testCase.script)
+		expectedPaths = append(expectedPaths, filepath.Join(reproductionDirectory, testCase.script, "run"))
+		expectedPairs = append(expectedPairs, testCase.bugName+": "+testCase.script)
+	}
+	scriptPaths, err := filepath.Glob(filepath.Join(reproductionDirectory, "*", "*", "run"))
+	require.NoError(t, err)
+	assert.ElementsMatch(t, expectedPaths, scriptPaths)
+	for line := range strings.Lines(page) {
+		for _, script := range scriptPattern.FindAllStringSubmatch(line, -1) {
+			link := linkPattern.FindStringSubmatch(line)
+			require.NotNil(t, link, "%s is not in the row of a bug", script[1])
+			listedPairs = append(listedPairs, link[1]+": "+script[1])
+		}
+	}
+	assert.ElementsMatch(t, expectedPairs, listedPairs)
 }

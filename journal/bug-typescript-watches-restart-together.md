@@ -1,0 +1,13 @@
+# All watches of a TypeScript client reconnect at once
+
+State: open.
+
+Found by a model testing watches and change feeds. A server had 15,000 idle watches, and opened one more per second. At the connection's maximum age it got 6,891 interruptions and 15,082 unchanged results. Its event loop blocked for 6.9 s, and it took up to 1,854 MiB.
+That recurs every 1 to 2 minutes. With `--max-connection-age=1h` none of it happened.
+
+**Suspected cause.** After a GOAWAY the client destroys the session, and every watch reconnects without a delay (`watch.ts`).
+
+No fix has been tried yet. Idea: move the watches gradually, and omit unchanged results.
+
+**Test.** `TestReproduction/changes/typescript-watches-restart-together` is expected to fail.
+The figures above are of 0.5.0.
