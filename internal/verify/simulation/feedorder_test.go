@@ -404,7 +404,9 @@ func TestPausedTransactionDoesNotDelayAConditionOutsideTheFeed(t *testing.T) {
 		duration := s.now - startedAt
 		s.NoError(waitForCommit().Err)
 		s.Less(duration, 250*time.Millisecond)
-		knownbug.ExpectFailure(s.t, "feed-pause-delays-other-keys", func(t require.TestingT) { require.Less(t, duration, 100*time.Millisecond) })
+		knownbug.ExpectFailure(s.t, "feed-pause-delays-other-keys", func(t require.TestingT) {
+			require.Less(t, duration, 10*time.Millisecond) // It takes about 3 ms alone, and otherwise waits for the blocker timeout (Q7).
+		})
 	})
 }
 
