@@ -17,3 +17,5 @@ A run needs its own barrier ID: with the consumer's, a new owner would repeat th
 
 **Tests.** `TestDistantConsumerEndsUnitsWithShortPauses`, `TestConsumerRunsTheBarrierIfItsDelegateCannot`, `TestDelegationRepeatedByANewOwnerIsANewBarrier`, and half of the seeds of the profile `feeds`.
 On real processes at 600 ms, `feed read` now takes 3.9 s, and 9.3 s for a snapshot; release 0.5.0 took 3 and 7 s.
+With seven consumers at 80 ms and six random faults in 30 s, one run each, the one that followed ended 43 units at most 2.6 s apart, and 3 units up to 27 s apart before these fixes.
+An independent checker found no violation in that run, nor lost or repeated transactions while nodes changed between this release and 0.5.0.

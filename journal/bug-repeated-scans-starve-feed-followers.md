@@ -8,9 +8,10 @@ Found by a model testing [the atomic units](bug-feed-card-precedes-removal.md), 
 
 **Options.** Aligning every first pause would delay each lone scan by up to 24 barriers. Refusing short pauses in the agent would leave the budget to whoever asks most often.
 
-**Fix (F11).** Agents report their spent budget. A first pause, or that of a snapshot, waits until at most a quarter is spent; a scan takes the common multiple of the clock if that comes earlier.
+**Fix (F11).** Agents report their spent budget. A first pause waits until at most a quarter is spent, or for the common multiple of the clock if that comes earlier.
+A snapshot waits once until at most half is spent. With a quarter before every try, two consumers that repeated snapshots during faults waited up to 15 s.
 Every other pause waits until it fits, and a shortened one [no longer changes the interval](bug-feed-stalls-after-short-pause.md).
 
-**Cost.** While the budget is spent, a snapshot starts up to 7.5 s later.
+**Cost.** While the budget is spent, a snapshot starts up to 5 s later.
 
 **Tests.** `TestRepeatedScansLeaveTheBudgetToAFollower` and `TestSnapshotWaitsUntilTheShardsHaveRegainedTheirBudget`. On real processes, the follower now ends 32 units in 35 s, at most 1.6 s apart.

@@ -256,7 +256,7 @@ func (c *feedConsumer) explainDelay() error {
 		return c.newTimeoutError(shard)
 	}
 	if duration, isWaiting := c.reader.GetBrokenBarrierDuration(); isWaiting {
-		return fmt.Errorf("all shards answer, but continuous writes prevent the end of an atomic unit, whose two round trips take %s: %w",
+		return fmt.Errorf("all shards answer, but continuous writes prevent the end of an atomic unit, whose two round trips take up to %s: %w",
 			duration.Round(time.Millisecond), context.DeadlineExceeded)
 	}
 	if blocking, isKnown := c.reader.FindBlockingShard(); isKnown {

@@ -146,7 +146,9 @@ func TestPurgeGivesConsumersTheirTimeAfterAClockJump(t *testing.T) {
 }
 
 func TestTakeoversContinueTheDelayOfAPurge(t *testing.T) {
-	h := newFeedHarness(func(definition *record.Feed) { definition.Name, definition.RetentionMs = feedlog.BackupFeedName, 3_600_000 })
+	h := newFeedHarness(func(definition *record.Feed) {
+		definition.Name, definition.RetentionMs = feedlog.BackupFeedName, 3_600_000
+	})
 	for _, sender := range []transaction{t1, t2} { // The sample of the first purge must not shorten the second.
 		sender.requireCommit(t, h, setField("a"))
 		purgeTs := h.agent.clock.Read()

@@ -113,11 +113,11 @@ func (r *Reader) recordResult(result *message.FeedBarrierResult) {
 	}
 }
 
-// GetBrokenBarrierDuration returns how long the barriers are open if the next batch waits only for one that writes do not break.
+// GetBrokenBarrierDuration returns how long the latest barriers were open at most, if the next batch waits only for one that writes do not break.
 func (r *Reader) GetBrokenBarrierDuration() (duration time.Duration, isWaiting bool) {
 	result := r.history.lastResult
 	isBroken := result != nil && !result.IsIntact && !result.IsAbandoned
-	return r.history.estimateOpenDuration(), isBroken && (len(r.merged) > 0 || r.streams == nil && !r.position.IsInSnapshot)
+	return slices.Max(r.history.openDurations[:]), isBroken && (len(r.merged) > 0 || r.streams == nil && !r.position.IsInSnapshot)
 }
 
 // pointSchedule decides when the Reader starts a barrier, and whether that may delay Prepares.

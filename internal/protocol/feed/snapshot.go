@@ -23,8 +23,9 @@ const (
 // snapshotReader reads the items of a feed and partition at the timestamp at which its transactions start (F9).
 type snapshotReader struct {
 	*Reader
-	lookahead      time.Duration
-	collisionCount int
+	lookahead          time.Duration
+	collisionCount     int
+	hasWaitedForBudget bool
 	// pinnedTs is 0 unless some shard may have the pin.
 	pinnedTs hlc.Timestamp
 	// scans holds the shards that are not completely delivered, in order.
@@ -45,9 +46,14 @@ func (s *snapshotReader) newRequest(action message.SnapshotRequest_Action) *mess
 }
 
 // schedulePin first lets the shards regain their budget, since the pause of a snapshot coincides with no other (F11).
+// A later try waits only until its pause fits.
 func (s *snapshotReader) schedulePin() {
-	//mutation:F9.budget replace unalignedBudget => time.Hour
-	delay := s.getBudgetDelay(unalignedBudget)
+	maxSpent := MaxPauseTimeout - max(2*s.history.estimateOpenDuration(), s.config.MinPauseTimeout)
+	//mutation:F9.budget false
+	if !s.hasWaitedForBudget {
+		maxSpent, s.hasWaitedForBudget = 2*unalignedBudget, true
+	}
+	delay := s.getBudgetDelay(maxSpent)
 	s.environment.ScheduleAfter(delay, s.bindCallback(func() { s.pinShards(s.clockTs + hlc.ConvertDuration(delay)) }))
 }
 

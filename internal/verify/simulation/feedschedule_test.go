@@ -145,8 +145,8 @@ func TestRepeatedScansLeaveTheBudgetToAFollower(t *testing.T) {
 func TestSnapshotWaitsUntilTheShardsHaveRegainedTheirBudget(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		f := s.startBusyFeed(0)
-		s.openBarrier("", 500*time.Millisecond)
-		s.runFor(500 * time.Millisecond)
+		s.openBarrier("", 750*time.Millisecond)
+		s.runFor(750 * time.Millisecond)
 		reader := f.startBusyReader(feed.Request{Start: feed.StartAtSnapshot})
 		s.False(f.runWithin(time.Second, reader.IsDone))
 		s.True(f.runWithin(2*time.Second, reader.IsDone))
