@@ -1,4 +1,7 @@
 package message
 
 // A commit of MinLargeCommitBytes can reserve capacity for each of its Prepares that has MinReservedBytes (C14).
-const MinLargeCommitBytes, MinReservedBytes = 64 << 10, 8 << 10
+const (
+	MinLargeCommitBytes = 64 << 10
+	MinReservedBytes    = 8 << 10
+)
