@@ -12,4 +12,4 @@ In both cases the first phase has stored the fence, so no node can go back. All 
 No fix has been tried yet. Idea: read the leases concurrently, within the command's timeout; exempt a node that reports a disk error.
 
 **Tests.** `TestReproduction/upgrades/agent-finalize-never-ends` and `TestReproduction/upgrades/finalize-waits-for-rebuilt-dead-node` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

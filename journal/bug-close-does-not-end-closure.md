@@ -9,4 +9,4 @@ Found by a model testing clients, credentials and connectors. A closure waited o
 No fix has been tried yet. Idea: cancel it from `Close`.
 
 **Test.** `TestReproduction/connectors/close-does-not-end-closure` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

@@ -10,4 +10,4 @@ With four `credential add` commands at once, 4 of 40, 9 of 32 and 5 of 40 certif
 No fix has been tried yet. Idea: lock the credentials directory, and pick the ID again after a conflict.
 
 **Tests.** `TestReproduction/upgrades/concurrent-add-breaks-certificate` and `TestReproduction/upgrades/concurrent-credential-add-loses-files` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

@@ -10,4 +10,4 @@ Found by a model testing outside systems. One of three healthy members took no n
 No fix has been tried yet. Idea: keep the earlier verdict while the verified gRPC connection lasts.
 
 **Test.** `TestReproduction/outside/etcd-drained-member-stops-cluster` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

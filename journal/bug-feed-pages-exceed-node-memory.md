@@ -14,4 +14,4 @@ A consumer's bound applies per shard, and each page has at least one transaction
 No fix has been tried yet. Idea: charge pages to the pool, send a put as one write, and let a page name its next commitTs without the writes.
 
 **Tests.** `TestReproduction/changes/feed-pages-exceed-node-memory`, `TestReproduction/public/feed-response-exceeds-reply-limit` and `TestReproduction/changes/feed-consumer-exceeds-buffer-limit` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

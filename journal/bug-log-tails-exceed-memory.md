@@ -11,4 +11,4 @@ An idle replica also takes about 100 KB, for which the default caches do not all
 No fix has been tried yet. Idea: divide one share of the budget among the tails, and subtract the replicas' memory from the caches.
 
 **Tests.** `TestReproduction/storage/log-tails-exceed-memory` and `TestReproduction/limits/many-shards-exhaust-small-nodes` are expected to fail.
-The figures are of 0.5.0. The last script needs an idle machine, and has not run on 0.5.1.
+The figures are of 0.5.0. The last script needs an idle machine, and has not run on 0.5.1. The first showed the fault there, with 655 MiB.

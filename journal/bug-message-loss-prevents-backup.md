@@ -9,4 +9,4 @@ Found by a model testing backups. With 400 shards, 600 commits/s and 5% of the m
 No fix has been tried yet. Idea: retransmit those requests after a few round trips, and keep trying until `--timeout`.
 
 **Test.** `TestReproduction/backups/message-loss-prevents-backup` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. On 0.5.1 it showed the fault in 2 of 2 runs alone. Beside two other scripts on four cores, its one backup succeeded after 23 s, so it runs alone.

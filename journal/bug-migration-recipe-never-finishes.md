@@ -10,4 +10,4 @@ The script passes some of its runs on 0.5.0.
 No fix has been tried yet. Idea: halve a chunk after `ErrInvalidArgument`.
 
 **Test.** `TestReproduction/user/migration-recipe-never-finishes` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

@@ -10,4 +10,4 @@ With @grpc/grpc-js 1.14.7 and keepalive pings, `Watch` and `Execute` ended with 
 No fix has been tried yet. Idea: set that header. None is known for grpc-js.
 
 **Tests.** `TestReproduction/outside/nginx-buffers-json-streams` and `TestReproduction/outside/grpc-js-keepalive-drops-streams` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. In one run of 0.5.1, both showed their fault, but nginx passed the three transactions of the feed.

@@ -10,4 +10,4 @@ The others took up to 288 rounds. With the edits on unreferenced keys, 322 reads
 No fix has been tried yet. Idea: after a few rounds that added keys, synchronize all shards as V3 does, and fetch the new keys at that snapshot.
 
 **Test.** `TestReproduction/history/referenced-read-never-ends` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

@@ -10,4 +10,4 @@ Found by a model testing upgrades and the operator's tools. A cluster in two zon
 No fix has been tried yet. Idea: during a growth, also check the three previous replicas; let `wait-balanced` ask the active dead nodes.
 
 **Tests.** `TestReproduction/upgrades/resize-hides-zone-dependence` and `TestReproduction/upgrades/wait-balanced-ignores-late-node` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

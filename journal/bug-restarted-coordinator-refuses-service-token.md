@@ -10,4 +10,4 @@ An edit of `cluster.yaml` ended a watch with "the credential is revoked": 10 of 
 No fix has been tried yet. Idea: answer `unavailable` until a node has confirmed the table, and pass the table to the client that replaces another.
 
 **Tests.** `TestReproduction/connectors/restarted-coordinator-refuses-service-token` and `TestReproduction/connectors/config-change-revokes-service-watch` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

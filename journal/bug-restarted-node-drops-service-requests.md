@@ -9,4 +9,4 @@ Found by a model testing clients, credentials and connectors. Two of five nodes 
 No fix has been tried yet. Idea: if that wait must stay, reply with its reason, and show it in `status`.
 
 **Test.** `TestReproduction/connectors/restarted-node-drops-service-requests` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

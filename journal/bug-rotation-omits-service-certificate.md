@@ -10,4 +10,4 @@ Only `credential revoke`, `credential add` and a new token repair that.
 No fix has been tried yet. Idea: issue a certificate for each credential of the table.
 
 **Test.** `TestReproduction/upgrades/rotation-omits-service-certificate` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

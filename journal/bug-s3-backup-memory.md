@@ -9,4 +9,4 @@ Found by a model testing backups against a mock of S3. With default flags, a bac
 No fix has been tried yet. Idea: one budget for all uploads.
 
 **Test.** `TestReproduction/outside/s3-backup-memory` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

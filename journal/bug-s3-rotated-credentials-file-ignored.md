@@ -10,4 +10,4 @@ An export exited with 1 and `ExpiredToken` when its temporary credentials expire
 No fix has been tried yet. Idea: load the configuration again after an authentication error, and renew credentials minutes early.
 
 **Tests.** `TestReproduction/outside/s3-rotated-credentials-file-ignored` and `TestReproduction/outside/s3-expiring-credentials-fail-export` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

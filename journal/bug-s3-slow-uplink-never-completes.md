@@ -10,4 +10,4 @@ When one PUT of a mark got no response, the latest restore point became 141 s ol
 No fix has been tried yet. Idea: renew the deadline on each write, and give small requests a few seconds per attempt.
 
 **Tests.** `TestReproduction/outside/s3-slow-uplink-never-completes` and `TestReproduction/public/stalled-s3-request-stops-restore-points` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

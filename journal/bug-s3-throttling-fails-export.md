@@ -10,4 +10,4 @@ It also exited with 1 when its snapshot was dropped, in 4 of 4 runs. An export t
 No fix has been tried yet. Idea: retry until `--timeout`, and repeat the upload after a lost snapshot.
 
 **Tests.** `TestReproduction/outside/s3-throttling-fails-export` and `TestReproduction/backups/s3-export-does-not-restart` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

@@ -9,4 +9,4 @@ Found by models testing the transaction protocol and the clients. A closure of 4
 No fix has been tried yet. Idea: let `Read` take a hold time, which the client derives from the previous run.
 
 **Tests.** `TestReproduction/history/slow-typescript-closure-starves` and `TestReproduction/connectors/typescript-slow-closure-starves` are expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. Each script showed the fault on 0.5.1 too.

@@ -9,4 +9,4 @@ Found by a model testing watches and change feeds. An application server with 12
 No fix has been tried yet. Idea: bound the snapshots in progress per connection, and read only once the connection can send.
 
 **Test.** `TestReproduction/changes/slow-watch-client-blocks-coordinator` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

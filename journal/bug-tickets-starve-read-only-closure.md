@@ -15,4 +15,4 @@ Each step of a synchronized round waits for every shard, and the round is cancel
 **Tried.** An experiment that also counted the restarts of ticket rounds had no failure in 36 closures of the first case. It is not in the product. No fix has been tried yet for the others. Idea: compare only the requested keys with the session's, and let a step proceed without late members that have no key.
 
 **Tests.** `TestReproduction/history/tickets-starve-read-only-closure`, `TestReproduction/history/unrelated-session-calls-starve-closure` and `TestReproduction/size/read-only-closure-starves-under-loss` are expected to fail.
-The figures are of 0.5.0. The last script needs an idle machine, and has not run on 0.5.1.
+The figures are of 0.5.0. The last script needs an idle machine, and has not run on 0.5.1. On 0.5.1, the second showed the fault in one run, and the first in 2 of 2 alone. Beside two other scripts on four cores, the first needed only 19 runs and passed, so it runs alone.

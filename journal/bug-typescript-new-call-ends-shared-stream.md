@@ -9,4 +9,4 @@ Found by a model testing clients, credentials and connectors. A client sent 20 d
 No fix has been tried yet. Idea: after that rejection, repeat each affected call on a stream of its own.
 
 **Test.** `TestReproduction/connectors/typescript-new-call-ends-shared-stream` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. In one run of 0.5.1 the reads failed as before. No commit failed, but one took 8.5 s.

@@ -9,4 +9,4 @@ Found by a model that built a backend from the manual. A consumer indexed 130 ca
 No fix has been tried yet. Idea: use a small receive window for scans, or renew the pin while the connection answers pings.
 
 **Test.** `TestReproduction/user/typescript-snapshot-never-completes` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.

@@ -10,4 +10,4 @@ That recurs every 1 to 2 minutes. With `--max-connection-age=1h` none of it happ
 No fix has been tried yet. Idea: move the watches gradually, and omit unchanged results.
 
 **Test.** `TestReproduction/changes/typescript-watches-restart-together` is expected to fail.
-The figures above are of 0.5.0.
+The figures above are of 0.5.0. One run of 0.5.1, beside two other scripts on four cores, had no unchanged results, but 58,678 interruptions and a block of 13 s.

@@ -33,7 +33,7 @@ type runMode int
 const (
 	modeDefault   runMode = iota // In the integration tier: deterministic, short, and without root or other servers.
 	modeOnRequest                // Only with RUN_REPRODUCTIONS=1.
-	modeExclusive                // The same, and beside no other script, because it measures a machine's capacity.
+	modeExclusive                // The same, and beside no other script, because its result depends on the available CPU time.
 )
 
 // reproduction is a script that shows an open bug on real processes.
@@ -51,8 +51,12 @@ func TestReproduction(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	for _, testCase := range reproductions {
 		t.Run(testCase.script, func(t *testing.T) {
-			if testCase.mode != modeDefault && os.Getenv("RUN_REPRODUCTIONS") != "1" {
-				t.Skip("run it with .ci/reproductions, or set RUN_REPRODUCTIONS=1")
+			if os.Getenv("RUN_REPRODUCTIONS") != "1" {
+				if testCase.mode != modeDefault {
+					t.Skip("run it with .ci/reproductions, or set RUN_REPRODUCTIONS=1")
+				} else if _, err := exec.LookPath("python3"); err != nil {
+					t.Skip("python3 is not in PATH")
+				}
 			}
 			if testCase.mode != modeExclusive {
 				t.Parallel()
