@@ -7,11 +7,12 @@ It was also missing if the loop began after 300 ms, and another consumer had rea
 
 **Cause.** Both iterators are lazy, and a reply within 100 ms of the call counted as the clock at the call, although its probe was sent after the commit. The margin for jumps applied only after a takeover, but snapshots and backups move the clocks too.
 
-**Options.** Subtracting the whole time until the reply would sometimes deliver a commit that was acknowledged just before the call. The margin for every late reply would repeat 2 s of transactions for each distant consumer.
+**Options.** Always subtracting the whole time until the reply would sometimes deliver a commit that was acknowledged just before the call. The margin for every late reply would repeat 2 s of transactions for each distant consumer.
 
-**Fix (F12).** The consumer subtracts the time from the call to its probes, which it knows exactly. Each clock records its last step of at least 10 ms, whatever has caused it, and the margin follows from that.
+**Fix (F12).** If the probes are sent 0.5 ms or more after the call, the consumer subtracts the whole time until the reply.
+With only the time until the probes, an overloaded host still skipped up to 2 of 10, also when the shard reported its clock at the probe's arrival. Each clock records its last step of at least 10 ms, whatever has caused it, and the margin follows from that.
 TypeScript reads the age of the call only once its connection is established.
 
-**Cost.** One comparison whenever a clock observes a timestamp. A consumer gets up to 2 s of earlier transactions if a clock has jumped between its call and its probes.
+**Cost.** One comparison whenever a clock observes a timestamp. A consumer gets up to 2 s of earlier transactions if a clock has jumped between its call and its probes. After a deferred start, it can get a commit that was decided less than one reply's transit before the call.
 
-**Tests.** `TestPresentHasACommitBetweenTheCallAndTheFirstProbe`, and "also if the loop begins after a commit" in TypeScript.
+**Tests.** `TestPresentHasACommitBetweenTheCallAndTheFirstProbe`, `TestPresentDoesNotMoveWithASlowOwnershipCheck`, and "also if the loop begins after a commit" in TypeScript.

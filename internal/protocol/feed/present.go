@@ -12,6 +12,8 @@ const (
 	lateProbeFactor = 5
 	// minJumpMargin covers the jump of a takeover (O1) or a snapshot (S1). A longer wait gets a larger margin, since it may have had several.
 	minJumpMargin = 2 * time.Second
+	// minDeferredAge is the time from the call to the probes within which a commit may have completed. The probe's transit then counts too.
+	minDeferredAge = 500 * time.Microsecond
 )
 
 // estimateCallClocks returns, by shard, a timestamp below the commits of that status shard that began after the call (F12).
@@ -35,8 +37,13 @@ func estimateCallClocks(probes []probeResult, callAge, promptTime time.Duration)
 	for shard, probe := range probes {
 		//mutation:F12.lateProbe true 1 of 2
 		if probe.delay <= promptTime && !hasJumped {
-			//mutation:F12.callAge replace callAge => 0
-			clocks[shard] = subtractDuration(probe.reply.GetFeedReply().GetClockTs(), callAge)
+			age := callAge
+			//mutation:F12.deferredStart false
+			if callAge >= minDeferredAge {
+				age = probe.delay
+			}
+			//mutation:F12.callAge replace age => 0
+			clocks[shard] = subtractDuration(probe.reply.GetFeedReply().GetClockTs(), age)
 		}
 	}
 	return clocks

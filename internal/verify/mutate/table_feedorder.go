@@ -35,6 +35,7 @@ var feedOrderMutations = []mutation{
 	{name: "F11.statusCheck", detector: "TestDeposedAgentReportsNoClockToAConsumer"},
 	{name: "F11.statusShards", detector: "TestBarrierCoversACommitThatOnlyItsStatusShardKnows"},
 	{name: "F12.callAge", detector: "TestPresentHasACommitBetweenTheCallAndTheFirstProbe"},
+	{name: "F12.deferredStart", detector: "TestPresentDoesNotMoveWithASlowOwnershipCheck"},
 	{name: "F12.jump", detector: "TestPresentSkipsNothingThatBeganWhileShardsWereSilent"},
 	{name: "F12.jumpBeforeProbe", detector: "TestPresentHasACommitBetweenTheCallAndTheFirstProbe"},
 	{name: "F12.lateProbe", detector: "TestPresentSkipsNothingThatBeganWhileShardsWereSilent"},

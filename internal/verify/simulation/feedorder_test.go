@@ -361,6 +361,24 @@ func TestPresentHasACommitBetweenTheCallAndTheFirstProbe(t *testing.T) {
 	}
 }
 
+func TestPresentDoesNotMoveWithASlowOwnershipCheck(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings, calledAt := s.requireFeed(""), s.now
+		commitTs := s.requireCommit(s.addClient(), putCounter(s.keys[0], 1))
+		isSlow := true
+		s.interceptBatch = func(host *agentHost, batch kv.Batch, done func([]kv.Result, error)) bool {
+			if isSlow {
+				s.schedule(20*time.Millisecond, func() { host.storeClient.Submit(batch, done) })
+			}
+			return isSlow
+		}
+		reader := s.startReader(feed.Request{Name: settings.Name, Start: feed.StartAtPresent, CallAge: s.now - calledAt})
+		s.runFor(10 * time.Millisecond)
+		isSlow = false
+		s.Equal([]hlc.Timestamp{commitTs}, s.takeCommitTimestamps(reader))
+	})
+}
+
 func TestPresentHasACommitThatOvertakesItsProbe(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		settings := s.requireFeed("")
