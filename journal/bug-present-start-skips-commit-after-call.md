@@ -13,6 +13,9 @@ It was also missing if the loop began after 300 ms, and another consumer had rea
 With only the time until the probes, an overloaded host still skipped up to 2 of 10, also when the shard reported its clock at the probe's arrival. Each clock records its last step of at least 10 ms, whatever has caused it, and the margin follows from that.
 TypeScript reads the age of the call only once its connection is established.
 
-**Cost.** One comparison whenever a clock observes a timestamp. A consumer gets up to 2 s of earlier transactions if a clock has jumped between its call and its probes. After a deferred start, it can get a commit that was decided less than one reply's transit before the call.
+Another model found that rolling restarts during the wait move the clocks by more than that margin. After a jump, it now grows by four times the wait, up to 5 minutes (`TestPresentHasACommitFromBeforeSeveralTakeovers`).
+That is an estimate: no shard knows the sum of the jumps.
+
+**Cost.** One comparison whenever a clock observes a timestamp. A consumer gets the earlier transactions within the margin if a clock has jumped between its call and its probes. After a deferred start, it can get a commit that was decided less than one reply's transit before the call.
 
 **Tests.** `TestPresentHasACommitBetweenTheCallAndTheFirstProbe`, `TestPresentDoesNotMoveWithASlowOwnershipCheck`, and "also if the loop begins after a commit" in TypeScript.

@@ -12,6 +12,8 @@ const (
 	lateProbeFactor = 5
 	// minJumpMargin covers the jump of a takeover (O1) or a snapshot (S1). A longer wait gets a larger margin, since it may have had several.
 	minJumpMargin = 2 * time.Second
+	// restartMarginFactor, in units of the wait, covers the successive takeovers of rolling restarts, up to maxRestartMargin.
+	restartMarginFactor, maxRestartMargin = 4, 5 * time.Minute
 	// minDeferredAge is the time from the call to the probes within which a commit may have completed. The probe's transit then counts too.
 	minDeferredAge = 500 * time.Microsecond
 )
@@ -29,9 +31,14 @@ func estimateCallClocks(probes []probeResult, callAge, promptTime time.Duration)
 			hasJumped = hasJumped || jumpAgeMs <= uint64(callAge.Milliseconds())
 		}
 	}
+	margin := minJumpMargin + firstDelay/4
+	//mutation:F12.restarts false
+	if mayHaveJumped {
+		margin += min(restartMarginFactor*firstDelay, maxRestartMargin)
+	}
 	//mutation:F12.jump false
 	if hasJumped || firstDelay > promptTime && (mayHaveJumped || firstDelay > lateProbeFactor*promptTime) {
-		lowestTs = subtractDuration(lowestTs, minJumpMargin+firstDelay/4)
+		lowestTs = subtractDuration(lowestTs, margin)
 	}
 	clocks := slices.Repeat([]hlc.Timestamp{lowestTs}, len(probes))
 	for shard, probe := range probes {

@@ -40,6 +40,7 @@ var feedOrderMutations = []mutation{
 	{name: "F12.jumpBeforeProbe", detector: "TestPresentHasACommitBetweenTheCallAndTheFirstProbe"},
 	{name: "F12.lateProbe", detector: "TestPresentSkipsNothingThatBeganWhileShardsWereSilent"},
 	{name: "F12.lowestClock", detector: "feeds"},
+	{name: "F12.restarts", detector: "TestPresentHasACommitFromBeforeSeveralTakeovers"},
 	{name: "F13.runningConsumer", detector: "TestRunningConsumerDetectsARollback"},
 	{name: "F13.update", detector: "feeds"},
 	{name: "F13.witness", detector: "TestCursorOfAnAbandonedHistoryExpires"},

@@ -379,6 +379,18 @@ func TestPresentDoesNotMoveWithASlowOwnershipCheck(t *testing.T) {
 	})
 }
 
+func TestPresentHasACommitFromBeforeSeveralTakeovers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		settings, calledAt := s.requireFeed(""), s.now
+		commitTs := s.requireCommit(s.addClient(), putCounter(s.keys[0], 1))
+		for index := range 6 {
+			s.restartAgent(index % 3)
+			s.runFor(300 * time.Millisecond)
+		}
+		s.Equal([]hlc.Timestamp{commitTs}, s.takeCommitTimestamps(s.startReader(feed.Request{Name: settings.Name, Start: feed.StartAtPresent, CallAge: s.now - calledAt})))
+	})
+}
+
 func TestPresentHasACommitThatOvertakesItsProbe(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		settings := s.requireFeed("")
