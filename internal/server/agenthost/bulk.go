@@ -27,14 +27,14 @@ const (
 	storePollInterval = 5 * time.Millisecond
 )
 
-// bulkQueue admits the large Prepares of all shards of a Host, a few at a time. Every node takes the oldest
+// bulkQueue admits the large Prepares of a Host for one store server, a few at a time. Every node takes the oldest
 // transaction first, so the Prepares of one transaction run together, and finish before its versions time out.
 // While the node also has small requests, an answered Prepare stays active for a pause, in which the log is theirs.
 // Its methods are safe for concurrent use.
 type bulkQueue struct {
 	host *Host
 	task *eventloop.Task
-	// quota counts the waiting requests.
+	// quota counts the waiting requests of all queues of the Host.
 	quota *memory.Quota
 	// startedCount is the length of started.
 	startedCount atomic.Int32
@@ -47,6 +47,7 @@ type bulkQueue struct {
 	// waiting is ordered by transaction ID. started has the active requests, and the unanswered ones whose lease has ended.
 	waiting, started []*bulkRequest
 	activeBytes      int
+	waitingBytes     int64
 	latency          bulkLatency
 	sharedUntil      time.Time
 	reservations     []reservation
@@ -58,6 +59,21 @@ type bulkQueue struct {
 	oldestSince, oldestUntil time.Time
 	// recentBytes counts the Prepares that have succeeded, and recentRefusals the refusals.
 	recentBytes, recentRefusals decayingSum
+}
+
+func newBulkQueue(h *Host) *bulkQueue {
+	q := &bulkQueue{host: h, quota: h.config.MemoryPool.GetQuota(memory.WaitingPrepares)}
+	q.task, q.latency.isOutsideStore = h.config.Loop.NewTask(eventloop.Apply, q.admitRequests), h.config.StoreServerCount > 0
+	return q
+}
+
+func (h *Host) getBulkQueue(shard uint32) *bulkQueue {
+	return h.bulkQueues[shard%uint32(len(h.bulkQueues))]
+}
+
+func (q *bulkQueue) addWaitingBytes(sizeBytes int) {
+	q.waitingBytes += int64(sizeBytes)
+	q.quota.AddBytes(int64(sizeBytes))
 }
 
 type bulkRequest struct {
@@ -100,7 +116,7 @@ func (q *bulkQueue) addRequest(from agent.Address, prepare *message.Message, siz
 	}
 	q.isInUse.Store(true)
 	q.waiting = slices.Insert(q.waiting, index, added)
-	q.quota.AddBytes(int64(sizeBytes))
+	q.addWaitingBytes(sizeBytes)
 	q.task.Schedule()
 	return nil, false
 }
@@ -132,10 +148,12 @@ func (q *bulkQueue) admitRequests() {
 func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now, limitBytes := time.Now(), q.latency.scaleBytes(maxActiveBulkBytes)
+	now, limitBytes := time.Now(), maxActiveBulkBytes
 	if q.isShared(now) {
 		limitBytes /= 2
 	}
+	limitBytes = q.latency.scaleBytes(limitBytes)
+	q.expireReservations(now)
 	q.started = slices.DeleteFunc(q.started, func(r *bulkRequest) bool {
 		if r.isActive && !r.leaseEndsAt.After(now) {
 			r.isActive, q.activeBytes = false, q.activeBytes-r.sizeBytes
@@ -153,7 +171,7 @@ func (q *bulkQueue) takeAdmissible() (admitted []bulkRequest) {
 		r.isActive, r.startedAt, r.leaseEndsAt = true, now, now.Add(q.latency.getLease())
 		q.waiting, q.started, admitted = slices.Delete(q.waiting, 0, 1), append(q.started, r), append(admitted, *r)
 		r.message, q.activeBytes = nil, q.activeBytes+r.sizeBytes
-		q.quota.AddBytes(-int64(r.sizeBytes))
+		q.addWaitingBytes(-r.sizeBytes)
 	}
 	q.startedCount.Store(int32(len(q.started)))
 	q.isInUse.Store(len(q.waiting)+len(q.reservations) > 0)

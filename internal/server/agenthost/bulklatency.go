@@ -7,12 +7,19 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// minSlowLatency is half of the orphan timeout. Above it, the attempts of large commits need longer timeouts.
-const minSlowLatency = 500 * time.Millisecond
+const (
+	// minSlowLatency is half of the orphan timeout. Above it, the attempts of large commits need longer timeouts.
+	minSlowLatency = 500 * time.Millisecond
+	// maxOutsideLatency is the execution time that an outside store may need at any load, for example at a distance.
+	maxOutsideLatency = 3 * time.Second
+	// minScaledBytes is the size of the largest value. Smaller Prepares may have as many bytes in progress as one with such a value.
+	minScaledBytes = 1 << 20
+)
 
 // bulkLatency measures the large Prepares of a bulkQueue, whose mutex guards it. Each value rises to a higher sample at
 // once, since a slow store gives few samples.
 type bulkLatency struct {
+	isOutsideStore bool
 	// execution is the time from the start of a Prepare to its result. total includes its time in the queue.
 	execution, total time.Duration
 	// reportedMs is message.StatusReply.BulkLatencyMs. It needs no mutex.
@@ -44,11 +51,15 @@ func (l *bulkLatency) observeResult(r *bulkRequest, reply *message.Message, now 
 // getLease returns how long an unanswered request counts as active. With a slow store it exceeds the time of an execution, so
 // that results pace the queue. Otherwise the expired leases would start more Prepares than the store completes.
 func (l *bulkLatency) getLease() time.Duration {
+	toleratedLatency := maxQueueDuration
+	if l.isOutsideStore {
+		toleratedLatency = maxOutsideLatency
+	}
 	//mutation:C14.lease drop 2 of 2
-	return max(bulkLease, 2*(l.execution-maxQueueDuration))
+	return max(bulkLease, 2*(l.execution-toleratedLatency))
 }
 
 // scaleBytes reduces a limit for a slow store, which would otherwise need longer for that amount than a call may take.
 func (l *bulkLatency) scaleBytes(limitBytes int) int {
-	return int(int64(limitBytes) * int64(bulkLease) / int64(l.getLease()))
+	return max(minScaledBytes, int(int64(limitBytes)*int64(bulkLease)/int64(l.getLease())))
 }

@@ -28,13 +28,24 @@ func newSlowFixture(t *testing.T) *hostFixture {
 func TestSlowStoreGetsOneLargePrepareAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSlowFixture(t)
-		const sizeBytes = maxActiveBulkBytes / 4
+		const sizeBytes = minScaledBytes
 		require.Empty(t, f.Deliver(clientAddress, []*message.Message{newPrepare(2, sizeBytes), newPrepare(3, sizeBytes)}))
 		time.Sleep(slowLatency - time.Millisecond)
 		require.InDelta(t, sizeBytes, f.bulk.quota.GetUsedBytes(), 1000, "the second Prepare must still be waiting")
 		require.Equal(t, message.Failure_OVERLOADED, f.deliverOne(newReservation(4, 1)))
 		require.EqualValues(t, 2, (<-f.replies).RequestId)
 		require.EqualValues(t, 3, (<-f.replies).RequestId)
+	})
+}
+
+func TestSlowStoreGetsSeveralPreparesBelowTheLargestValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFixture(t)
+		for timeMs := range int64(10) {
+			require.Zero(t, f.deliverOne(newPrepare(2+timeMs, minScaledBytes/10)))
+		}
+		synctest.Wait()
+		require.Zero(t, f.bulk.quota.GetUsedBytes())
 	})
 }
 

@@ -50,7 +50,7 @@ type Config struct {
 
 	// NodeID identifies the Host in its throttle reports. With 0, it sends none.
 	NodeID uint32
-	// StoreServerCount is the number of servers of an outside store. The shards of each have their own throttle.
+	// StoreServerCount is the number of servers of an outside store. The shards of each have their own throttle and bulkQueue.
 	StoreServerCount int
 	// VersionGate permits the forwarding of throttle reports.
 	VersionGate *version.Gate

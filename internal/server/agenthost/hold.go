@@ -56,7 +56,7 @@ func (h *Host) releaseQueue(shard int, queue *holdQueue) {
 			h.routeReply(held.from, h.newNotOwnerRefusal(held.message))
 		} else {
 			if notOwner := h.newNotOwnerRefusal(held.message); notOwner != nil {
-				h.bulk.endRequest(held.from, notOwner) // It would otherwise count as its own retransmission.
+				h.getBulkQueue(notOwner.Shard).endRequest(held.from, notOwner) // It would otherwise count as its own retransmission.
 			}
 			h.routeReply(held.from, h.postRequest(held.from, held.message))
 		}

@@ -29,13 +29,14 @@ type Host struct {
 	holds         []atomic.Pointer[holdQueue]  // By shard; nil unless its requests are held.
 	resolvedState *record.ResolvedStateTable
 	requesters    requesterTable
-	bulk          bulkQueue
+	bulkQueues    []*bulkQueue // By shard modulo their number.
 	budget        budget
 	clients       clientCounter
 	throttles     []*serverThrottle // By shard modulo their number.
 	reportTable   *throttle.Table
 	loadBudget    *agent.LoadBudget
 	ticketLink    *sequencer.Link
+	reservedBytes atomic.Int64 // The sum over bulkQueues.
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.
 }
@@ -47,12 +48,12 @@ func New(config Config) *Host {
 	h.holds = make([]atomic.Pointer[holdQueue], config.ShardCount)
 	pool := config.MemoryPool
 	h.budget.quotas = [...]*memory.Quota{pool.GetQuota(memory.SmallRequests), pool.GetQuota(memory.LargeRequests)}
-	h.loadBudget, h.bulk.quota = agent.NewLoadBudget(pool.GetQuota(memory.Loads)), pool.GetQuota(memory.WaitingPrepares)
+	h.loadBudget = agent.NewLoadBudget(pool.GetQuota(memory.Loads))
 	h.ticketLink = sequencer.NewLink(sequencer.NewConfig(config.ShardCount), rand.Uint64())
-	h.bulk.host, h.bulk.task = h, config.Loop.NewTask(eventloop.Apply, h.bulk.admitRequests)
 	h.reportTable = throttle.NewTable(config.NodeID, max(config.StoreServerCount, 1))
 	for range max(config.StoreServerCount, 1) {
 		h.throttles = append(h.throttles, newServerThrottle(h))
+		h.bulkQueues = append(h.bulkQueues, newBulkQueue(h))
 	}
 	return h
 }
@@ -137,22 +138,22 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 	if h.config.IsShardCutOff(shard) || h.holdMessage(from, request) {
 		return nil
 	}
-	sizeBytes := request.SizeVT()
+	sizeBytes, queue := request.SizeVT(), h.getBulkQueue(request.Shard)
 	switch isPrepare := request.GetPrepare() != nil; {
 	case h.supervisors[shard].Load() == nil:
 	case request.GetPrepare().GetIsValidation() && sizeBytes > agent.MaxSmallItemBytes: // It finishes admitted work, and usually writes nothing (V4).
-	case isPrepare && (sizeBytes > agent.MaxSmallItemBytes || sizeBytes >= message.MinReservedBytes/2 && h.bulk.hasReservation(request)):
-		if refusal, isOverdue := h.bulk.addRequest(from, request, sizeBytes); !isOverdue {
+	case isPrepare && (sizeBytes > agent.MaxSmallItemBytes || sizeBytes >= message.MinReservedBytes/2 && queue.hasReservation(request)):
+		if refusal, isOverdue := queue.addRequest(from, request, sizeBytes); !isOverdue {
 			return refusal
 		}
 	case isPrepare || request.GetRead() != nil:
-		h.bulk.observeSmallRequest()
+		queue.observeSmallRequest()
 	case request.GetStatus().GetReservation() != nil:
-		if refusal := h.bulk.reserveCapacity(request); refusal != nil {
+		if refusal := queue.reserveCapacity(request); refusal != nil {
 			return refusal
 		}
 	case request.GetResolve() != nil && request.GetResolve().CommitTs == 0:
-		if h.bulk.handleRetraction(request); request.GetResolve().ReleasesCapacity {
+		if queue.handleRetraction(request); request.GetResolve().ReleasesCapacity {
 			return nil
 		}
 	}
@@ -192,7 +193,7 @@ func (h *Host) routeReply(to agent.Address, reply *message.Message) {
 	case to&localAddressBit != 0:
 		h.postReply(int(to&^localAddressBit), reply)
 	default:
-		h.bulk.observeReply(to, reply)
+		h.getBulkQueue(reply.Shard).observeReply(to, reply)
 		h.config.Outbox.SendReply(to, reply)
 	}
 }

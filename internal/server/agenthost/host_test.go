@@ -108,29 +108,34 @@ type hostFixture struct {
 	*Host
 	kv.Store
 	t                 *testing.T
+	bulk              *bulkQueue // That of shard 0.
 	createdAgents     chan *fakeAgent
 	requests, replies chan *message.Message
 	completions       chan func([]kv.Result, error)
 	isShard0CutOff    atomic.Bool
 }
 
-func newHostFixture(t *testing.T) *hostFixture {
+func newHostFixture(t *testing.T) *hostFixture { return newFixtureWithServers(t, 0) }
+
+func newFixtureWithServers(t *testing.T, storeServerCount int) *hostFixture {
 	f := &hostFixture{
 		t: t, createdAgents: make(chan *fakeAgent, 16), completions: make(chan func([]kv.Result, error), 16),
 		requests: make(chan *message.Message, 64), replies: make(chan *message.Message, 64),
 	}
 	f.Host = New(Config{
 		Store: f, ShardCount: 4, IDRetention: time.Minute, Loop: eventloop.New(tuning.Values{}), MemoryPool: newTestPool(),
-		Outbox:        f,
-		NodeID:        1,
-		GetLeaderHint: func(int) uint32 { return leaderHint },
-		IsShardCutOff: func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
+		Outbox:           f,
+		NodeID:           1,
+		StoreServerCount: storeServerCount,
+		GetLeaderHint:    func(int) uint32 { return leaderHint },
+		IsShardCutOff:    func(shard int) bool { return shard == 0 && f.isShard0CutOff.Load() },
 		NewAgent: func(_ agent.Config, environment agent.Environment) StateMachine {
 			created := &fakeAgent{Environment: environment, supervisor: environment.(*supervisor), replies: make(chan *message.Message, 16)}
 			f.createdAgents <- created
 			return created
 		},
 	})
+	f.bulk = f.getBulkQueue(0)
 	t.Cleanup(f.config.Loop.Close)
 	return f
 }

@@ -13,7 +13,7 @@ import (
 func TestClientInTheSameProcessLearnsThatItMustReserveCapacity(t *testing.T) {
 	cluster := NewInProcess(Config{Store: memory.NewStore(1), ShardCount: 1, IDRetention: time.Minute})
 	defer cluster.Close()
-	cluster.bulk.latency.reportedMs.Store(1000)
+	cluster.getBulkQueue(0).latency.reportedMs.Store(1000)
 	receiver, prepare := make(replyChannel, 1), newPrepare(1, maxActiveBulkBytes)
 	prepare.GetPrepare().CanReserve = true
 	require.True(t, cluster.Connect(receiver).Send(prepare, false))

@@ -65,9 +65,24 @@ func (q *bulkQueue) reserveCapacity(request *message.Message) *message.Message {
 	}
 	sizeBytes := min(max(int64(requested.SizeBytes), message.MinReservedBytes), q.quota.GetLimit()/2)
 	leaseEndsAt := now.Add(reservationLease + time.Duration(q.latency.reportedMs.Load())*time.Millisecond)
-	q.reservations, q.reservedBytes = append(q.reservations, reservation{id, request.Shard, sizeBytes, leaseEndsAt}), q.reservedBytes+sizeBytes
+	q.reservations = append(q.reservations, reservation{id, request.Shard, sizeBytes, leaseEndsAt})
+	q.addReservedBytes(sizeBytes)
+	q.task.ScheduleWithin(leaseEndsAt.Sub(now))
 	q.isInUse.Store(true)
 	return nil
+}
+
+func (q *bulkQueue) addReservedBytes(sizeBytes int64) {
+	q.reservedBytes += sizeBytes
+	q.host.reservedBytes.Add(sizeBytes)
+}
+
+// expireReservations returns the memory of the expired reservations to all queues, also if this one receives no further request.
+func (q *bulkQueue) expireReservations(now time.Time) {
+	q.takeReservation(record.ID{}, math.MaxUint32, now) // No reservation has that shard.
+	if len(q.reservations) > 0 {
+		q.task.ScheduleWithin(q.reservations[0].leaseEndsAt.Sub(now))
+	}
 }
 
 // takePriority reports whether id, for which there is no capacity, may exceed it. That is so for one transaction at a time, once it has
@@ -115,7 +130,7 @@ func (q *bulkQueue) canGrant(id record.ID, factor float64, now time.Time) bool {
 	}
 	minBytes := float64(q.latency.scaleBytes(minGrantedBytes))
 	//mutation:C14.queueDuration true 2 of 2
-	return q.hasCapacity(false) && float64(q.quota.GetUsedBytes()+q.reservedBytes) < factor*max(q.recentBytes.getValue(now), minBytes)
+	return q.hasCapacity(false) && float64(q.waitingBytes+q.reservedBytes) < factor*max(q.recentBytes.getValue(now), minBytes)
 }
 
 // newCapacityRefusal slows down the waiting writers when there are many, since their requests would take the time of the node.
@@ -123,7 +138,7 @@ func (q *bulkQueue) canGrant(id record.ID, factor float64, now time.Time) bool {
 func (q *bulkQueue) newCapacityRefusal(request *message.Message, id record.ID, now time.Time) *message.Message {
 	failure := &message.Failure{
 		Reason: message.Failure_OVERLOADED, LacksCapacity: true, BulkLatencyMs: q.latency.reportedMs.Load(),
-		Detail: fmt.Sprintf("%d bytes of large writes are waiting on the node", q.quota.GetUsedBytes()+q.reservedBytes),
+		Detail: fmt.Sprintf("%d bytes of large writes are waiting on the node", q.waitingBytes+q.reservedBytes),
 	}
 	if q.recentRefusals.addValue(1, now); id != q.oldestID {
 		failure.RetryDelayMs = uint32(q.recentRefusals.getValue(now) * retryDelayMsPerRefusal)
@@ -133,10 +148,11 @@ func (q *bulkQueue) newCapacityRefusal(request *message.Message, id record.ID, n
 	return refusal
 }
 
-// hasCapacity keeps half of the capacity for the transactions that have priority.
+// hasCapacity keeps half of the memory for the transactions that have priority, and for the queues below an equal share of the other half.
 func (q *bulkQueue) hasCapacity(hasPriority bool) bool {
-	usedBytes, limitBytes := q.quota.GetUsedBytes()+q.reservedBytes, q.quota.GetLimit()
-	return usedBytes < limitBytes/2 || hasPriority && usedBytes < limitBytes
+	usedBytes, limitBytes := q.quota.GetUsedBytes()+q.host.reservedBytes.Load(), q.quota.GetLimit()
+	isBelowShare := q.waitingBytes+q.reservedBytes < limitBytes/2/int64(len(q.host.bulkQueues))
+	return usedBytes < limitBytes/2 || (hasPriority || isBelowShare) && usedBytes < limitBytes
 }
 
 // hasTransaction reports whether a Prepare of id is reserved or waiting.
@@ -150,7 +166,7 @@ func (q *bulkQueue) takeReservation(id record.ID, shard uint32, now time.Time) (
 	q.reservations = slices.DeleteFunc(q.reservations, func(r reservation) bool {
 		isTaken := r.id == id && r.shard == shard
 		if isFound = isFound || isTaken; isTaken || !r.leaseEndsAt.After(now) {
-			q.reservedBytes -= r.sizeBytes
+			q.addReservedBytes(-r.sizeBytes)
 			return true
 		}
 		return false
@@ -185,7 +201,7 @@ func (q *bulkQueue) handleRetraction(request *message.Message) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *bulkRequest) (isRetracted bool) {
 		//mutation:C14.drop false
 		if r.getAttempt() == attempt {
-			q.quota.AddBytes(-int64(r.sizeBytes))
+			q.addWaitingBytes(-r.sizeBytes)
 			return true
 		}
 		return false
