@@ -91,11 +91,6 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
-	if c.DiscardWrites {
-		if err := c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error { return client.BootstrapForRestore(ctx) }); err != nil {
-			return fmt.Errorf("start the erased shards: %w", err)
-		}
-	}
 	c.traffic.IsRestore = true
 	cluster, config, err := c.connectAsAdmin()
 	if err != nil {
@@ -105,6 +100,9 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 	options, err := c.getOptions(env, config, max(config.ShardCount*(shards.Last-shards.First+1)/source.ShardCount, 1))
 	if err != nil {
 		return err
+	}
+	if c.DiscardWrites {
+		options.PrepareTarget = c.startErasedShards
 	}
 	defer memlimit.AllocateBallast(loadBallastBytes)()
 	client, err := c.connectAsClient(config, &router.Factory{})
@@ -124,6 +122,13 @@ func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
 		backup.RestoreResult
 		pointResult
 	}{result, describePoint(source)}, text)
+}
+
+func (c *restoreCommand) startErasedShards(ctx context.Context) error {
+	if err := c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error { return client.BootstrapForRestore(ctx) }); err != nil {
+		return fmt.Errorf("start the erased shards: %w", err)
+	}
+	return nil
 }
 
 type verifyBackupCommand struct {

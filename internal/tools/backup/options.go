@@ -52,6 +52,8 @@ type Options struct {
 	Timeout time.Duration
 	// CredentialName is the credential of the client of an import, or empty for the client certificate.
 	CredentialName string
+	// PrepareTarget, if set, runs once a restore has checked its source, and before its first request to the cluster.
+	PrepareTarget func(context.Context) error
 	// Logger receives the progress.
 	Logger *slog.Logger
 }

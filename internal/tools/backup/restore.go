@@ -56,6 +56,11 @@ func (c *Cluster) Restore(
 	if err := visitShards(ctx, selected, options.Concurrency, source.base.checkShardEnds); err != nil {
 		return result, err
 	}
+	if options.PrepareTarget != nil {
+		if err := options.PrepareTarget(ctx); err != nil {
+			return result, err
+		}
+	}
 	digest := source.getFirstChecksum(0)
 	l := newLoader(client, "restore", digest[:], ConflictFail, options)
 	defer func() { result.Result = l.meter.finishRun() }()
