@@ -55,7 +55,8 @@ func (g *GuardedStore) markHalt(ctx context.Context, shard int) (hasLaterAccepta
 		if getAcceptanceNumber(current.HistoryID) > number {
 			return true
 		}
-		wasHalted := current.IsHalted
+		// The mark of an earlier acceptance says nothing about the terms that another copy has had since.
+		wasHalted := current.IsHalted && getAcceptanceNumber(current.HistoryID) == number
 		//mutation:history.halt false
 		if !wasHalted && g.recordHalt(ctx, number, &current) != nil {
 			return false
@@ -74,8 +75,11 @@ func GetHaltKey(firstTerm uint64) string {
 
 // recordHalt stores the first write count that a client may have received with a lost write, before marks raise the count of current.
 // That is the previous one, since the holder states a count only once it has the result of that renewal.
+// It also stores the last term, since the counts of a later one are from another copy, and so not comparable.
 func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, current *leaseRecord) error {
-	halt := continuity.Leader{Term: getFirstHistoryID(acceptanceNumber + 1), StartIndex: max(current.WriteCount, 1) - 1}
+	halt := continuity.Leader{
+		Term: getFirstHistoryID(acceptanceNumber + 1), StartIndex: max(current.WriteCount, 1) - 1, PreviousTerm: current.HistoryID + current.Term,
+	}
 	ctx, cancel := renewTimeout(ctx)
 	defer cancel()
 	_, err := executeOperation(ctx, g.store, int(current.Shard), kv.Operation{Kind: kv.CompareAndSwap, Key: GetHaltKey(halt.Term), Value: continuity.EncodeValue(halt)})

@@ -301,3 +301,38 @@ func TestHaltRecordsTheWriteCountBeforeItsMarks(t *testing.T) {
 		require.True(t, halt.Contradicts(duringRenewal))
 	})
 }
+
+func TestHaltContradictsThePositionsOfAShorterCopy(t *testing.T) {
+	for _, isOriginalMarked := range []bool{false, true} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			getPosition := func() continuity.Position {
+				held := nodes[0].getGuard().GetHeldTerm(0)
+				return continuity.Position{Term: held.HistoryID + held.Term, CommitIndex: held.WriteCount}
+			}
+			older, intact := copyStore(t, nodes[0]), getPosition()
+			time.Sleep(5 * time.Minute)
+			original := copyStore(t, nodes[0])
+			setStore(nodes, older)
+			requireHalt(t, nodes...)
+			if isOriginalMarked {
+				setStore(nodes, original)
+				time.Sleep(time.Second)
+				setStore(nodes, older)
+			}
+			acceptLoss(t, nodes)
+			requireHolders(t, nodes, 15*time.Second+pollInterval/4, 1)
+			discarded := getPosition()
+			setStore(nodes, original)
+			requireHalt(t, nodes...)
+			time.Sleep(10 * time.Second)
+
+			result, err := executeOperation(t.Context(), original, 0, kv.Operation{Kind: kv.Get, Key: GetHaltKey(getFirstHistoryID(getAcceptanceNumber(discarded.Term) + 1))})
+			require.NoError(t, err)
+			halt, err := continuity.DecodeValue[continuity.Leader](result.Value)
+			require.NoError(t, err)
+			require.Less(t, discarded.CommitIndex, halt.StartIndex)
+			require.True(t, halt.Contradicts(discarded))
+			require.False(t, halt.Contradicts(intact))
+		})
+	}
+}
