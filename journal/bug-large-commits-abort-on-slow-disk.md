@@ -32,6 +32,6 @@ Long timeouts for every large commit would delay the settlement of orphans on fa
 
 **Cost.** On a slow node each large commit needs the round trip of a reservation, and a client's first one uploads its values twice. Its orphan is aborted after 1 s plus three times the latency.
 Its guards raise the ceiling by up to 8 s, like those of a slow store, and a takeover then advances the clocks that far.
-A store with a latency of over 0.5 s but a high bandwidth gets fewer large Prepares at once than before; that was not measured. A call whose timeout is below twice the latency can still time out.
+A bundled store with a latency of over 0.5 s but a high bandwidth gets fewer large Prepares at once than before; see [outside stores](bug-slow-store-server-stops-large-commits-of-others.md). A call whose timeout is below twice the latency can still time out.
 
 **Tests.** `bulklatency_test.go` of the agent host, `TestAttemptWithASlowNodeGetsLongerTimeouts`, `TestGuardOfAnAttemptWithASlowNodeLastsLonger` and `TestCommitStopsWaitingWhileASlowAttemptStillFits`, with the mutations C14.lease, C14.guard, C14.timeouts and C14.overdueCopy.
