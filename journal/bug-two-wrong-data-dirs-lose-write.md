@@ -25,3 +25,7 @@ After a reboot there are no records, and the case is [that of an old image](bug-
 
 **Tests.** `TestTwoWrongDataDirectoriesDoNotHideALostWrite`, `TestSyncRecordOfAnotherPathDoesNotProveADiskCurrent` and `TestSyncRecordsOfAMistypedPathAreDataEvidence`, with the mutations `record.otherPath*` and `record.installation`.
 `TestSyncRecordsOfAnotherDataDirectoryAreDataEvidence` keeps its assertion, and now uses another installation.
+
+**A regression.** A node that returned to its original directory after `accept-loss` found the record of the new history, and marked the directory as old. An offline export of that complete copy then exited with 3
+(`TestGivenUpDirectoriesExportEverySavedTransactionWhole`). A record of another path is now ignored for a replica that has entries of an earlier history, as in 0.5.0. It still proves an empty directory old (`TestEmptyLogIsOfNoEarlierHistory`).
+Letting the export ignore such marks instead would have hidden an earlier proof that the mark had replaced.

@@ -119,6 +119,11 @@ type SyncRecord struct {
 	IsIncomplete bool
 }
 
+// IsOfLaterHistory reports whether log has entries, and belongs to a history before that of record.
+func (record SyncRecord) IsOfLaterHistory(log Log) bool {
+	return log.Last.Index > 0 && isOfLaterHistory(record.Last, log.Term)
+}
+
 // RevokeProof returns a record that can prove a disk old, but neither proves it current nor overrides the detection of copies.
 func (record SyncRecord) RevokeProof() SyncRecord {
 	//mutation:origin.image false
