@@ -20,6 +20,9 @@ Commits that succeeded in 20 s, of about 200 for each server. Each figure is one
 
 Ignoring the latency of outside stores altogether gave 49 on the saturated server. A window that follows the growth of the latency was not built: agents that share a server each see the load of the others as its base.
 
+The tester also computed that an idle node stayed slow for its next 10 to 25 large Prepares. A result now weighs more the older the previous one is, and replaces it after 30 s
+(`TestFirstResultAfterAnIdlePeriodReplacesTheLatency`). Time alone resets nothing, since the first attempt on a store that is still slow would then time out.
+
 **Why it is safe.** Only admission changes.
 
 **Cost.** A large commit on a slow server still needs a reservation, which doubled its latency here. An agent can have 2 MiB of large Prepares in progress for each server.

@@ -14,6 +14,8 @@ const (
 	maxOutsideLatency = 3 * time.Second
 	// minScaledBytes is the size of the largest value. Smaller Prepares may have as many bytes in progress as one with such a value.
 	minScaledBytes = 1 << 20
+	// maxSampleAge is the time without a result after which the next one replaces the measured latency.
+	maxSampleAge = 30 * time.Second
 )
 
 // bulkLatency measures the large Prepares of a bulkQueue, whose mutex guards it. Each value rises to a higher sample at
@@ -22,12 +24,13 @@ type bulkLatency struct {
 	isOutsideStore bool
 	// execution is the time from the start of a Prepare to its result. total includes its time in the queue.
 	execution, total time.Duration
+	sampledAt        time.Time
 	// reportedMs is message.StatusReply.BulkLatencyMs. It needs no mutex.
 	reportedMs atomic.Uint32
 }
 
-func updatePeak(peak *time.Duration, sample time.Duration) {
-	*peak = max(sample, *peak-(*peak-sample)/8)
+func updatePeak(peak *time.Duration, sample time.Duration, weight float64) {
+	*peak = max(sample, *peak-time.Duration(float64(*peak-sample)*weight))
 }
 
 // observeResult ignores the waits for locks and other shards. A timeout does not lengthen the lease, because one
@@ -38,10 +41,11 @@ func (l *bulkLatency) observeResult(r *bulkRequest, reply *message.Message, now 
 	if reply.HasWaited || failure != nil && !isOwnTimeout {
 		return
 	}
-	if failure == nil {
-		updatePeak(&l.execution, now.Sub(r.startedAt))
+	weight := min(max(float64(now.Sub(l.sampledAt))/float64(maxSampleAge), 1.0/8), 1)
+	if l.sampledAt = now; failure == nil {
+		updatePeak(&l.execution, now.Sub(r.startedAt), weight)
 	}
-	if updatePeak(&l.total, now.Sub(r.arrivedAt)); l.total > minSlowLatency {
+	if updatePeak(&l.total, now.Sub(r.arrivedAt), weight); l.total > minSlowLatency {
 		l.reportedMs.Store(uint32(l.total.Milliseconds()))
 	} else {
 		l.reportedMs.Store(0)

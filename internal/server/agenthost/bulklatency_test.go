@@ -113,3 +113,16 @@ func TestValidationNeitherWaitsInTheQueueNorCountsAsItsResult(t *testing.T) {
 		require.EqualValues(t, slowLatency.Milliseconds(), f.bulk.latency.reportedMs.Load())
 	})
 }
+
+func TestFirstResultAfterAnIdlePeriodReplacesTheLatency(t *testing.T) {
+	now := time.Now()
+	var latency bulkLatency
+	latency.observeResult(&bulkRequest{arrivedAt: now.Add(-slowLatency), startedAt: now.Add(-slowLatency)}, &message.Message{}, now)
+	for _, idleDuration := range []time.Duration{time.Second, time.Minute} {
+		require.NotZero(t, latency.reportedMs.Load())
+		now = now.Add(idleDuration)
+		latency.observeResult(&bulkRequest{arrivedAt: now, startedAt: now}, &message.Message{}, now)
+	}
+	require.Equal(t, bulkLease, latency.getLease())
+	require.Zero(t, latency.reportedMs.Load())
+}
