@@ -5,6 +5,23 @@ figures belong to the commit and machine that it names. [docs/](../docs) describ
 A commit that is marked "not kept" is not in this repository's history. A rejected design is now committed and then reverted, so that its hash stays valid.
 Entries keep the names of their time: settledTs is now resolvedTs, its exceptions are the unresolved list, and a clock's lead is its lookahead.
 
+## Release 0.5.1
+
+Each bug of this release has an entry `bug-NAME.md`. A review describes the commit that it names; the bugs that it found have their own entries.
+
+| Entry | Subject |
+|---|---|
+| [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
+| [costs-of-0.5.1.md](costs-of-0.5.1.md) | What the fixes cost the main job |
+| [review-of-backup-and-operator-fixes.md](review-of-backup-and-operator-fixes.md) | Review of the fixes of backups, PostgreSQL's standby wait and revocations |
+| [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |
+| [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |
+| [review-of-feed-order.md](review-of-feed-order.md) | Review of the feeds' atomic units |
+| [review-of-recovery-fixes.md](review-of-recovery-fixes.md) | Review of durable sync records, disk claims and the chunk log |
+| [review-of-tokens-and-retention.md](review-of-tokens-and-retention.md) | Review of tokens with unknown commits, full stores and the service time |
+| [review-of-watch-and-session-fixes.md](review-of-watch-and-session-fixes.md) | Review of the fixes of watches, sessions and closures |
+| [time-accounting.md](time-accounting.md) | The tool that shows where the time goes: its design, and the planted causes that it names |
+
 ## Release 0.5.0
 
 | Entry | Subject |

@@ -1,0 +1,16 @@
+# What the fixes of 0.5.1 cost the main job
+
+`jubilee bench --workload boards --storage-nodes 6 --keys 100000 --duration 5s --rate RATE`, on an otherwise idle VM with 32 cores (AMD EPYC). The commits ran alternately, three times each.
+Every run was checked, and none had a violation or a failed call. Runs of 5 s omit most background work. Latencies are in ms.
+
+| Rate | Figure | 398f0573 | 7d7b4fe8 |
+|---|---|---|---|
+| 4,500/s | Transactions per core-second | 1,032; 1,038; 957 | 1,005; 966; 958 |
+| | Commit p50/p99 | 7.6/22; 7.3/15; 8.5/17 | 7.6/15; 8.0/16; 8.2/17 |
+| 40,000/s | Transactions per core-second | 2,459; 2,527; 2,330 | 2,509; 2,466; 2,475 |
+| | Commit p50/p99 | 26/73; 25/56; 33/130 | 25/58; 30/77; 26/61 |
+
+Each median of the new commit is within the range of the old one. The fixes were not timed one by one.
+
+The main job has no feed, watch, large commit or `--assume-no-disk-rollback`. Those costs are in the entries of their bugs:
+[feeds](bug-feed-card-precedes-removal.md), [watches](bug-typescript-watch-goes-backward.md), [large commits](bug-large-commits-livelock.md) and [the second sync](bug-damaged-log-tail-loses-write.md).
