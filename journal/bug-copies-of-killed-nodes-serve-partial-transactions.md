@@ -1,6 +1,6 @@
 # Copies from different times served if their nodes had been killed
 
-State: fixed for copies that are more than about 2 s apart.
+State: fixed. Copies that are less than about 2 s apart [still serve](bug-rollback-serves-partial-transactions.md).
 
 Found by a model testing the fixes of the bundled store, on six processes in three zones.
 

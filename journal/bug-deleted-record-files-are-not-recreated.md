@@ -1,6 +1,6 @@
 # A node kept syncing record files that had been deleted or replaced
 
-State: fixed for a running node.
+State: fixed. Files that are replaced while the node is stopped stay undetected.
 
 Found by a model testing the fixes of the bundled store, on real processes with `--assume-no-disk-rollback`.
 

@@ -10,4 +10,5 @@ That recurs every 1 to 2 minutes. With `--max-connection-age=1h` none of it happ
 No fix has been tried yet. Idea: move the watches gradually, and omit unchanged results.
 
 **Test.** `TestReproduction/changes/typescript-watches-restart-together` is expected to fail.
-The figures above are of 0.5.0. One run of 0.5.1, beside two other scripts on four cores, had no unchanged results, but 58,678 interruptions and a block of 13 s.
+The figures above are of 0.5.0. Two runs of 0.5.1 on four cores of a busy host had no unchanged results, but 35,534 and 58,678 interruptions, blocks of 4.2 and 13 s, and up to 2,708 MiB.
+On busy cores, 0.5.0 had 21,211 and 29,041 interruptions, and blocks of 8.6 and 15.7 s.

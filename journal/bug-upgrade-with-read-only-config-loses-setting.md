@@ -1,6 +1,6 @@
 # `status` reported the rollback setting on nodes that could not apply it
 
-State: fixed in `status`. The upgrade still needs a writable record directory.
+State: fixed. `status` reports it, and the upgrade still needs a writable record directory.
 
 Found by a model testing the fixes of the bundled store, in a rolling upgrade from 0.5.0 with a read-only directory of `cluster.yaml`.
 
