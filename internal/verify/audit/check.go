@@ -56,6 +56,7 @@ func checkHistory(h *history, idRetention time.Duration) []violation {
 	for _, t := range h.transactions {
 		k.addCausalEdges(t)
 	}
+	k.checkSessionRefusals(h)
 	k.checkSets(h)
 	if cycle := k.graph.findCycle(); cycle != nil {
 		k.addViolation("cycle", "no serial order explains these calls and transactions (negative numbers are states of sets): %v", cycle)

@@ -53,6 +53,8 @@ type call struct {
 	Sets               []setRead  `json:",omitempty"`
 	Accounts           []account  `json:",omitempty"`
 	Board              *boardRead `json:",omitempty"`
+	// IsSessionRefused means that the cluster claims to have lost a part of the session's history. Result is then resultUnknown.
+	IsSessionRefused bool `json:",omitempty"`
 	// firstResult is Result at the end of the call, and never changes.
 	firstResult result
 }
@@ -62,6 +64,8 @@ type history struct {
 	mutex        sync.Mutex
 	calls        []*call
 	transactions []*transaction
+	// lossAcceptances has one element per accept-loss command.
+	lossAcceptances []lossAcceptance
 	// lacksFinalReads is set until every set has been read after the traffic. Without those reads, a
 	// transaction can have committed although no call shows it.
 	lacksFinalReads bool

@@ -246,7 +246,10 @@ func (i *injector) restartRetiredNodes() {
 func (i *injector) runCommand(arguments ...string) (output []byte) {
 	if i.err == nil {
 		i.logger.Print(arguments)
-		i.cluster.hasAcceptedLoss.CompareAndSwap(false, slices.Contains(arguments, "accept-loss"))
+		if slices.Contains(arguments, "accept-loss") {
+			i.cluster.hasAcceptedLoss.Store(true)
+			defer i.load.history.addLossAcceptance(i.load.history.getNextSequence())
+		}
 		i.err = waitUntil(i.faultContext, func(ctx context.Context) (err error) {
 			output, err = i.cluster.runCommand(ctx, arguments...)
 			return err

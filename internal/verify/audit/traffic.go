@@ -210,9 +210,14 @@ func (t *traffic) recordReply(start sequence, target endpoint, method string, bo
 	if output.result == resultRead && !slices.EqualFunc(body.Keys, output.Items, func(s keySelector, i item) bool { return s.Key == i.Key }) {
 		output = reply{result: resultInvalid, Message: "the items differ from the requested keys"}
 	}
+	isSessionRefused := output.result == resultInvalid && strings.Contains(output.Message, lostHistoryMessage)
+	if isSessionRefused { // An earlier submission of the transaction may still commit.
+		output.result = resultUnknown
+	}
 	return t.history.addCall(&call{
 		Start: start, Method: method, Endpoint: strings.TrimLeft(fmt.Sprintf("%T", target), "*"), Parents: parents,
 		ID: body.TransactionID, Result: output.result, IsRefused: output.isRefused, Message: output.Message, Version: output.Version,
+		IsSessionRefused: isSessionRefused,
 	}), output
 }
 
@@ -222,10 +227,12 @@ func (t *traffic) recordCommit(ctx context.Context, target endpoint, timeout tim
 	return recorded, output
 }
 
-// adoptToken continues the client's session from a successful call, and passes its arguments on.
+// adoptToken continues the client's session from a successful call, replaces a refused one, and passes its arguments on.
 func (c *client) adoptToken(recorded *call, output reply) (*call, reply) {
 	if output.result == resultRead || output.result == resultCommitted {
 		c.session = session{output.SessionToken, []sequence{recorded.Number}}
+	} else if recorded.IsSessionRefused {
+		c.session = session{}
 	}
 	return recorded, output
 }
