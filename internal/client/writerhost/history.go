@@ -60,8 +60,8 @@ func (c *Call) verifySession(ctx context.Context, session *writer.Session, listS
 			if err := c.verifyRequirements(ctx, client, session, listShards()); err != nil {
 				return err
 			}
-		} else if session.Evidence.GetLastShard() < 0 {
-			return nil // It has nothing that a history could lack.
+		} else if session.Evidence.GetLastShard() < 0 && !session.Evidence.HasHistoryLimit() {
+			return nil // It has nothing that a history could lack, and no limit to raise.
 		}
 		if client.GetHistoryID() == historyID {
 			//mutation:history.limit skip

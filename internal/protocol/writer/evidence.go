@@ -105,6 +105,9 @@ func (e *EvidenceSet) ClearLastPosition(expected continuity.Evidence) {
 // PermitHistories lets the shards whose history ID is at most historyID execute the session's requests. Before the first call, all do.
 func (e *EvidenceSet) PermitHistories(historyID uint64) { raiseTimestamp(&e.historyLimit, historyID+1) }
 
+// HasHistoryLimit reports whether PermitHistories has been called.
+func (e *EvidenceSet) HasHistoryLimit() bool { return e.historyLimit.Load() != 0 }
+
 // recordReply makes the position in reply the last one.
 func (e *EvidenceSet) recordReply(reply *message.Message) {
 	e.SetLastPosition(reply.Shard, continuity.Position{
