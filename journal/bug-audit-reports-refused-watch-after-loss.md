@@ -1,6 +1,6 @@
 # The audit reports the refusal of a watch after an accepted loss
 
-State: fixed, in the audit. No release has it.
+State: fixed. The mistake was in the audit, and no release has it.
 
 Found by the full test run. `TestAuditPassesWhenGivenUpDisksReturn` and `TestAuditPassesWhenAGivenUpHostReturns` reported `invalid-reply` for HTTP watches that ended with "the cluster has lost a part of the session's history".
 
