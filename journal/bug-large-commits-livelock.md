@@ -31,6 +31,9 @@ Older nodes ignore the fields and never report `lacks_capacity`, and older clien
 
 1,024 callers keep 74% of the rate of four, where the target is 80%. The first 5 s of a cluster are faster, at 24 per second on tmpfs and 17 on the disk, and at 51 with 8 GiB.
 
+At a5282550, after the review and with all clusters on tmpfs, 4 callers got 16.1, 16.1 and 15.9 commits/s; 24 got 15.2, 14.1 and 15.1; and 1,024 got 13.1, 12.9 and 14.3, which is 81% by the medians.
+256 callers on 8 GiB nodes got 56 to 58. In the alternating runs, 398f0573 got at most 0.2, and 1.4 with 8 GiB. On three busy cores that the callers shared with the nodes, 1,024 callers kept only 57% (one run).
+
 Five such clusters on one disk saturated it. Both commits then completed about one commit per second with 4 callers, and none with 24. That is [another bug](bug-large-commits-abort-on-slow-disk.md).
 
 **A regression.** The router of `jubileetest` reports every refusal of its host as a failure to send. A writer there never learned that it must reserve, so on a busy machine about one run in 100 of two coordinator tests

@@ -12,3 +12,4 @@ No fix has been tried yet. Idea: move the watches gradually, and omit unchanged 
 **Test.** `TestReproduction/changes/typescript-watches-restart-together` is expected to fail.
 The figures above are of 0.5.0. Two runs of 0.5.1 on four cores of a busy host had no unchanged results, but 35,534 and 58,678 interruptions, blocks of 4.2 and 13 s, and up to 2,708 MiB.
 On busy cores, 0.5.0 had 21,211 and 29,041 interruptions, and blocks of 8.6 and 15.7 s.
+In two alternating pairs on the same four busy cores, 0.5.0 had 38,354 and 28,355 interruptions and up to 2,628 MiB, and 0.5.1 had 48,934 and 6,871, and up to 2,397 MiB. That shows no difference.

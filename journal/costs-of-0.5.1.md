@@ -10,7 +10,16 @@ Every run was checked, and none had a violation or a failed call. Runs of 5 s om
 | 40,000/s | Transactions per core-second | 2,459; 2,527; 2,330 | 2,509; 2,466; 2,475 |
 | | Commit p50/p99 | 26/73; 25/56; 33/130 | 25/58; 30/77; 26/61 |
 
-Each median of the new commit is within the range of the old one. The fixes were not timed one by one.
+After the fixes of the reviews' finds, the same command with `--closed-loop 2048` ran on another such VM:
+
+| Load | Figure | 398f0573 | a5282550 |
+|---|---|---|---|
+| 40,000/s | Transactions per core-second | 2,268; 2,549; 2,665 | 2,192; 2,658; 2,868 |
+| | Commit p50/p99 | 25/87; 28/76; 31/367 | 28/69; 27/104; 26/68 |
+| 2,048 callers | Transactions per second | 54,605; 55,649; 49,619 | 56,855; 53,953; 64,602 |
+| | Transactions per core-second | 2,252; 2,383; 2,621 | 2,414; 2,577; 2,689 |
+
+No median of a new commit is worse than the worst run of the old one. The runs differ by up to 30%, so they would not show a cost of a few percent. The fixes were not timed one by one.
 
 The main job has no feed, watch, large commit or `--assume-no-disk-rollback`. Those costs are in the entries of their bugs:
 [feeds](bug-feed-card-precedes-removal.md), [watches](bug-typescript-watch-goes-backward.md), [large commits](bug-large-commits-livelock.md) and [the second sync](bug-damaged-log-tail-loses-write.md).
