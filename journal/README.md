@@ -13,6 +13,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 |---|---|
 | [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
 | [costs-of-0.5.1.md](costs-of-0.5.1.md) | What the fixes cost the main job |
+| [history-check-of-0.5.1.md](history-check-of-0.5.1.md) | History check after the last fixes |
 | [review-of-backup-and-operator-fixes.md](review-of-backup-and-operator-fixes.md) | Review of the fixes of backups, PostgreSQL's standby wait and revocations |
 | [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |
 | [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |

@@ -1,0 +1,42 @@
+# History check of 0.5.1 after its last fixes
+
+By a model that wrote none of the code, at commit 988d37e3 and again at a5282550, the last one. **No run lost an acknowledged commit or gave a wrong answer.**
+
+Unchanged nodes, coordinators and clients ran as separate processes on four cores of a busy machine. Each run lasted 30 to 110 s. Nodes were killed (one or all), terminated, paused,
+cut off and restarted. Some runs also killed or paused coordinators and consumers, or lost, repeated and delayed messages. The checkers are those of earlier testers, except the one for tokens.
+
+## Runs
+
+The store is the bundled one unless a row names another. Every row had 0 violations.
+
+| Load | Checked | 988d37e3 | a5282550 |
+|---|---|---|---|
+| Random reads, conditions, closures, repeated IDs, shared sessions and large items, through Go, gRPC, JSON and TypeScript | Replay on a model, with session order and real-time order | 4 runs: 85,299 calls, 24,285 commits | 4 runs: 29,577 calls, 7,616 commits |
+| Conditional commits and closures of 0.3 to 1.2 MB, beside small ones | Atomicity, no lost update, true outcomes | 1,088 commits, 1,376 answers | 2,669 commits, 3,259 answers |
+| A removal with a short timeout, then a post on another client, with the removal's token if its outcome is unknown | No Go read, watch or feed has such a post without its removal; none goes backward or misses a commit | 2 runs: 1,144 unknown removals, 53 `ErrPredecessorAborted`, 31,216 states | 2 runs: 1,022 unknown removals, 59 `ErrPredecessorAborted`, 22,446 states |
+| TypeScript watches | Session order, the latest state, a result or a warning within 10 s | 8,725 commits, 20,669 results; longest silence 9.0 s | 12,259 commits, 31,819 results; 8.7 s |
+| Feeds: following, resumed, polled, partitioned, from a snapshot and from the present. Go consumers had round trips of 80 or 160 ms; those of HTTP, TypeScript and the command line were near. | Each commit once; real-time order at the end of each unit | 2 runs: 69,000 commits, 1,448 units | 3 runs, one without faults: 66,000 commits, 700 units |
+| The same on etcd, with round trips of 60 ms | The same | 3 runs, one without faults: 13,378 commits, 286 units | Not run |
+| A continuous backup in two processes, beside backups and exports that are killed and resumed | Each point is a prefix of the commits in real-time order, with 30 ms of tolerance for its time | 18,093 commits; 42 snapshots, 27 of them points | 13,379 commits; 51 snapshots, 36 of them points |
+| The same on PostgreSQL | The same | 18,262 commits; 53 snapshots, 30 of them points | 3,702 commits; 28 snapshots, 21 of them points |
+
+A client built with coverage counters confirmed at 988d37e3 that a consumer with round trips of 70 ms delegates its barriers and gets their results (rule F14).
+
+## The checkers detect wrong answers
+
+- The model's checker reported all 20 kinds of planted anomaly on each commit. The planting step crashed once on a read without observations; that history passed, and the step worked once it skipped such reads.
+- The feeds' checker reported a commit that was moved to the next unit, omitted or repeated, in all 7 runs in which they were planted.
+- The tokens' checker reported all 458 planted losses of a removal. With the tokens left out, a real run of 70 s had posts without their removals in reads, watches and the feed, as it may. One of 25 s had none.
+
+## Observed, and within the documents
+
+- **A scan from the present can start seconds early.** Around failovers, distant consumers got commits that were acknowledged up to 6.6 s before the call. Without faults it was up to 78 ms, at a round trip of 160 ms.
+  That is the margin of rule F12, but "from just before it" in the table of `docs/change-feeds.md` understates it.
+- **Units can be far apart on a slow store.** On etcd with a shared disk, a following consumer waited 29 s and 68 s for the end of a unit, while agents were restarted and commits took up to 10 s. Without faults it waited at most 2.5 s.
+  That fits [the known limit](bug-slow-shard-prevents-feed-units.md), but the cause was not isolated. No commit was missing afterwards.
+- On the bundled store, a distant consumer that follows waited at most 6.5 s for a unit, and one that keeps restarting its scan 16 s. One snapshot got `ErrFeedDelayed` for continuous writes while faults were being injected, and continued.
+
+## Not covered
+
+Power loss and disk faults, `accept-loss`, a restore into a cluster (points were read with `export --from-backup`), mixed releases, a crash of PostgreSQL or etcd themselves, wrong clocks, and runs of more than two minutes.
+So no run targeted the one change of the product between the two commits, which concerns sessions after a change of history.
