@@ -95,12 +95,18 @@ func TestCommitIsNotRefusedWhileSlowUploadsHoldTheBudget(t *testing.T) {
 	// If the host stalls a trial for seconds, its uploads are reset before the commit.
 	const trialCount = 10
 	var err error
+	hasTimelyTrial := false
 	for range trialCount {
+		startTime := time.Now()
 		s, _ := fillBudgetFromManyConnections(t, time.Hour)
 		if err = commitWrites(s, s.client, newPuts("other", 1, 480<<10)...); err != nil {
 			require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), "%v", err)
 			break
 		}
+		hasTimelyTrial = hasTimelyTrial || time.Since(startTime) < stallTimeout
+	}
+	if err == nil && !hasTimelyTrial {
+		t.Skipf("each of %d trials took more than %s, so its uploads may have been reset", trialCount, stallTimeout)
 	}
 	knownbug.ExpectFailure(t, "slow-uploads-refuse-other-calls", func(t require.TestingT) { require.NoError(t, err) })
 }
