@@ -67,6 +67,7 @@ It now has [virtual time](test-tiers.md#tests-that-changed).
 
 **Release 0.5.1.** While the host took 43 to 54% of the VM's CPU time, a full run at a5282550 failed `TestLargestValueIsRebuilt` under the race detector: its first write of 32 MiB did not commit in four terms.
 Beside that run, the test then passed 6 of 6 times at that commit and at 398f0573, in 51 to 59 s at both. The cause of the failure was not traced, and the test is unchanged.
-`LargestRequests` of the conformance suite, and the case after it, timed out in the same run. The expected failure `TestCommitIsNotRefusedWhileSlowUploadsHoldTheBudget` passed, since its ten trials took 7.5 s each; it now skips if no trial is timely.
+`LargestRequests` of the conformance suite, and the case after it, timed out in the same run. The expected failure `TestCommitIsNotRefusedWhileSlowUploadsHoldTheBudget` passed, since its ten trials took 7.5 s each; it now skips if no trial is timely, and is in the integration tier.
+In a run of the quick tests, two tests of the coordinator had a request reset after 2 s without data: `TestStalledUploadsOfManyConnectionsReleaseTheBudget` and `TestOverloadIsRetryableAndExecutesNothing`.
 Two packages took over 30 minutes there, so `.ci/run` now lets a package run for 65 minutes with the detector, and for 50 without, before it counts as hung.
 `TestRollingUpgrade/etcd/faults=false` failed once with refused calls, at a load average of 100.

@@ -92,6 +92,7 @@ func TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers(t *testing.T) {
 
 func TestCommitIsNotRefusedWhileSlowUploadsHoldTheBudget(t *testing.T) {
 	t.Parallel()
+	testtier.SkipUnlessIntegration(t)
 	// If the host stalls a trial for seconds, its uploads are reset before the commit.
 	const trialCount = 10
 	var err error
