@@ -11,14 +11,16 @@ import (
 )
 
 const (
-	// silentRequestCount is the number of unanswered requests after which a Link has no sequencer, and asks another aggregator.
-	silentRequestCount = 32
-	// silentPeriodFactor lengthens the period of a Link that gets no answers.
+	// A Link is silent once minSilentRequestCount requests and silenceTimeout have passed since its latest answer arrived.
+	// It then has no sequencer, and asks another aggregator. Neither depends on the round trip, since requests overlap.
+	minSilentRequestCount = 4
+	silenceTimeout        = 320 * time.Millisecond
+	// silentPeriodFactor lengthens the period of a silent Link.
 	silentPeriodFactor = 8
-	// A server's queueing beyond maxNormalQueueing, times queueingPeriodFactor, is added to the period. Clients also slow down from there on.
+	// Without aggregators, the sequencer gets the requests of all nodes. While it reports more than maxNormalQueueing, a node
+	// that orders no commits multiplies DemandPerTicket by overloadDemandFactor. Period stays, so busy nodes keep their rate.
 	maxNormalQueueing    = 40 * time.Millisecond
-	queueingPeriodFactor = 8
-	maxPeriod            = time.Second
+	overloadDemandFactor = 4
 )
 
 // Link obtains tickets for the agents of one process, which must have one origin of elapsed time. It is safe for concurrent use.
@@ -40,8 +42,9 @@ type Link struct {
 	// issuedAtTs is the sequencer's clock in the latest answer, whose request was sent at answeredSentAt.
 	issuedAtTs     hlc.Timestamp
 	answeredSentAt time.Duration
-	// backoff is added to the period.
-	backoff time.Duration
+	// unansweredCount requests have been sent since the latest answer arrived, the first of them at unansweredSince.
+	unansweredCount int
+	unansweredSince time.Duration
 	// age is that of a ticket when the next replaces it. ticketDelay is as in linkState.
 	age, ticketDelay, firstRound durationEstimate
 }
@@ -55,6 +58,8 @@ type linkState struct {
 	// lead is that of the latest answer. ticketDelay is the mean time from an event until the clock passes its ticket.
 	lead, ticketDelay time.Duration
 	isDelayAcceptable bool
+	// isBackingOff selects overloadDemandFactor.
+	isBackingOff bool
 	// timelyAnswerCount counts the latest answers that arrived while hasRecentTicket held.
 	timelyAnswerCount int
 }
@@ -98,6 +103,10 @@ func (l *Link) addDemand(count int) bool {
 		return false
 	}
 	totalCount := l.demandCount.Add(int64(count))
+	//mutation:N1.backoff false
+	if l.state.Load().isBackingOff {
+		totalCount /= overloadDemandFactor
+	}
 	//mutation:N1.demand true
 	return totalCount >= int64(l.config.DemandPerTicket)
 }
@@ -113,15 +122,17 @@ func (l *Link) startRequest(now, minLead time.Duration) (request *message.Messag
 		return nil, false
 	}
 	number, period := l.requestCount.Add(1)-1, l.config.Period
-	state := l.state.Load()
-	isRetry = number > state.getLatestAnswer().number+silentRequestCount
+	if l.unansweredCount == 0 {
+		l.unansweredSince = now
+	}
+	isRetry = l.unansweredCount >= minSilentRequestCount && now-l.unansweredSince >= silenceTimeout
+	l.unansweredCount++
 	if isRetry {
 		l.targetIndex, period = l.targetIndex+1, period*silentPeriodFactor
 		//mutation:N1.silentLink skip
-		l.state.Store(&linkState{answers: state.answers})
+		l.state.Store(&linkState{answers: l.state.Load().answers})
 	}
-	//mutation:N1.backoff replace l.backoff => 0
-	l.nextRequestAt.Store(int64(now + min(period+l.backoff, maxPeriod)))
+	l.nextRequestAt.Store(int64(now + period))
 	l.demandCount.Store(0)
 	l.sentAt[number%maxHistoryLength] = now
 	body := &message.TicketRequest{LeadUs: uint32(max(minLead, l.age.getUpperBound()).Microseconds())}
@@ -155,10 +166,13 @@ func (l *Link) handleReply(m *message.Message, now time.Duration, clockTs hlc.Ti
 	margin := 2 * (roundTrip + l.config.Period)
 	l.age.addSample(hlc.SubtractTimestamps(clockTs, l.issuedAtTs), margin)
 	l.ticketDelay.addSample(interval/2+roundTrip+hlc.SubtractTimestamps(reply.Ticket, clockTs), margin)
-	l.backoff = queueingPeriodFactor * max(time.Duration(m.QueueingMs)*time.Millisecond-maxNormalQueueing, 0)
+	l.unansweredCount = 0
 	next.answers = appendBounded(next.answers, answer{number, max(reply.Ticket, next.getLatestAnswer().ticket)})
 	next.lead, next.ticketDelay = time.Duration(reply.LeadUs)*time.Microsecond, l.ticketDelay.mean
 	next.isDelayAcceptable = 100*next.ticketDelay <= time.Duration(l.config.MaxDelayPercent)*l.firstRound.mean
+	//mutation:N1.largeClusterBackoff true 1 of 3
+	//mutation:N1.orderingBackoff true 2 of 3
+	next.isBackingOff = len(l.config.AggregatorShards) == 0 && !next.isDelayAcceptable && time.Duration(m.QueueingMs)*time.Millisecond > maxNormalQueueing
 	l.issuedAtTs, l.answeredSentAt = reply.Ticket-min(hlc.ConvertDuration(next.lead), reply.Ticket), sentAt
 	l.state.Store(&next)
 }

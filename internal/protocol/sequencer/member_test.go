@@ -122,11 +122,44 @@ func TestRequestRateFollowsLowLoad(t *testing.T) {
 	}
 }
 
-func TestOverloadedServerGetsFewRequests(t *testing.T) {
-	n := newTestNode(NewConfig(10), nil)
-	n.queueingMs = 100
-	n.runFor(time.Second)
-	require.Less(t, len(n.targetShards), 10)
+func TestOverloadedSequencerGetsFewerRequestsOnlyFromIdleNodesThatOrderNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		shardCount, demandPerMs, expectedRequestCount int
+		firstRound                                    time.Duration
+	}{
+		"no ordered commits": {10, 2, 1000 / 64, time.Millisecond},
+		"ordered commits":    {10, 2, 1000 / 16, time.Second},
+		"busy node":          {10, 50, 100, time.Millisecond},
+		"aggregators":        {2000, 2, 1000 / 16, time.Millisecond},
+	} {
+		n := newTestNode(NewConfig(test.shardCount), nil)
+		n.queueingMs, n.demandPerMs, n.firstRound = 100, test.demandPerMs, test.firstRound
+		n.runFor(time.Second)
+		n.targetShards = nil
+		n.runFor(time.Second)
+		require.InDelta(t, test.expectedRequestCount, len(n.targetShards), 1, name)
+	}
+}
+
+func TestLongRoundTripIsNoSilence(t *testing.T) {
+	n := newTestNode(NewConfig(2000), nil)
+	n.latency = 300 * time.Millisecond
+	n.runFor(3 * time.Second)
+	for range 200 {
+		n.runFor(10 * time.Millisecond)
+		require.NotZero(t, n.GetSequencer())
+	}
+}
+
+func TestSilentAggregatorIsReplacedAtAnyLoad(t *testing.T) {
+	for _, demandPerMs := range []int{1, 50} {
+		n := newTestNode(NewConfig(2000), nil)
+		n.demandPerMs, n.queueingMs = demandPerMs, 165
+		n.runFor(3 * time.Second)
+		n.isCutOff = true
+		n.runFor(400 * time.Millisecond)
+		require.NotEqual(t, n.targetShards[0], n.targetShards[len(n.targetShards)-1], "demandPerMs %d", demandPerMs)
+	}
 }
 
 func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {

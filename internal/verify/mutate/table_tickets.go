@@ -2,7 +2,9 @@ package main
 
 var ticketMutations = []mutation{
 	{name: "N1.absentOrigin", detector: "tickets"},
-	{name: "N1.backoff", detector: "TestOverloadedServerGetsFewRequests", testPackage: sequencerPackage},
+	{name: "N1.backoff", detector: "TestOverloadedSequencerGetsFewerRequestsOnlyFromIdleNodesThatOrderNothing", testPackage: sequencerPackage},
+	{name: "N1.largeClusterBackoff", detector: "TestOverloadedSequencerGetsFewerRequestsOnlyFromIdleNodesThatOrderNothing", testPackage: sequencerPackage},
+	{name: "N1.orderingBackoff", detector: "TestOverloadedSequencerGetsFewerRequestsOnlyFromIdleNodesThatOrderNothing", testPackage: sequencerPackage},
 	{name: "N1.demand", detector: "TestRequestRateFollowsLowLoad", testPackage: sequencerPackage},
 	{name: "N1.gate", detector: "TestNoRequestPrecedesFinalization", testPackage: sequencerPackage},
 	{name: "N1.increasing", detector: "tickets"},
