@@ -117,6 +117,15 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+func TestTuningOnOneLineRejectsZero(t *testing.T) {
+	for _, fields := range []string{"admission_interval: 0s", "resolve_delay: 0ms", "slack_percent: 0"} {
+		_, err := ParseTuning(fields)
+		require.ErrorContains(t, err, "tuning."+strings.Replace(fields, ":", "", 1)+" is not positive")
+		_, err = Parse([]byte(sampleFile + "tuning: {" + fields + "}"))
+		require.NoError(t, err, "release 0.5.0 accepts this file")
+	}
+}
+
 func TestTuningHasTheSameRulesInTheFileAndOnOneLine(t *testing.T) {
 	const validFields = "max_cycle_interval: 1.5ms, relay_start_rate: 15000"
 	expected := tuning.Values{MaxCycleInterval: 1500 * time.Microsecond, RelayStartRate: 15_000}

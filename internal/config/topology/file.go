@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -51,10 +54,20 @@ func Parse(content []byte) (*Config, error) {
 }
 
 // ParseTuning decodes and validates the fields of the section "tuning", separated by commas, with the rules of Parse.
+// It also rejects 0. That selects the default, so an experiment that sets it would compare a value with itself.
 func ParseTuning(fields string) (tuning.Values, error) {
 	var values tuning.Values
-	err := decodeDocument([]byte("{"+fields+"}"), &values)
-	return values, cmp.Or(err, values.Validate())
+	var texts map[string]string
+	document := []byte("{" + fields + "}")
+	if err := cmp.Or(decodeDocument(document, &values), values.Validate(), yaml.Unmarshal(document, &texts)); err != nil {
+		return values, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(texts)) {
+		if duration, err := time.ParseDuration(texts[name]); err == nil && duration == 0 {
+			return values, fmt.Errorf("tuning.%s %s is not positive and would select the default", name, texts[name])
+		}
+	}
+	return values, nil
 }
 
 // durationRule replaces a match of durationErrorPattern, the decoder's message that names only a Go type.

@@ -79,6 +79,9 @@ func (a *Agent) newPrepareRequest(body *message.PrepareRequest) *request {
 }
 
 func (r *prepareRequest) makeProgress() {
+	if r.finishIfExpired() {
+		return
+	}
 	if r.phase == prepareWriting {
 		r.prefetchReply()
 	}

@@ -87,6 +87,9 @@ func (r *readRequest) releaseResources() {
 }
 
 func (r *readRequest) makeProgress() {
+	if r.finishIfExpired() {
+		return
+	}
 	if r.pins == nil {
 		r.pinKeys()
 	} else if r.reply != nil {

@@ -16,7 +16,8 @@ type requestKey struct {
 	isDelegated bool
 }
 
-func (k requestKey) getHash() uint64 { return hashPair(uint64(k.from), k.id) }
+// getHash omits from, which may differ between the copies of a request.
+func (k requestKey) getHash() uint64 { return hashPair(0, k.id) }
 
 // requestHandler is the part of a request that depends on its type.
 type requestHandler interface {
@@ -31,6 +32,7 @@ type request struct {
 	requestKey
 	agent     *Agent
 	handler   requestHandler
+	message   *message.Message
 	arrivedAt time.Duration
 	sizeBytes int
 	position  listPosition
@@ -48,6 +50,9 @@ type request struct {
 	// hasWaited reports that the request waited for a conflicting transaction, or for another shard.
 	hasWaited    bool
 	isBackground bool
+	// previousFrom is the address of an earlier copy, if hasPreviousFrom is set.
+	hasPreviousFrom bool
+	previousFrom    Address
 }
 
 // foregroundWindow is how long after a foreground request the replies to background requests report it.
@@ -72,7 +77,8 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_NOT_OWNER})
 		return
 	}
-	if pending := a.requests.findValue(key.getHash(), func(r *request) bool { return r.requestKey == key }); pending != nil {
+	if pending := a.findOriginal(key, m); pending != nil {
+		pending.addAddress(key.from)
 		a.sendFailure(key, pending.describeWait(message.Failure_IN_PROGRESS))
 		return
 	}
@@ -93,10 +99,10 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		return
 	}
 	r := a.createRequest(m)
-	r.requestKey, r.agent, r.runner = key, a, r.handler
+	r.requestKey, r.agent, r.runner, r.message = key, a, r.handler, m
 	r.arrivedAt, r.sizeBytes, r.blockingShard = a.now, sizeBytes, a.config.Shard
-	if m.TimeoutMs != 0 {
-		r.callDeadline = a.now + time.Duration(m.TimeoutMs)*time.Millisecond
+	if timeout := m.GetTimeout(); timeout != 0 {
+		r.callDeadline = a.now + timeout
 	}
 	if r.isBackground = m.TrafficClass != message.TrafficClass_FOREGROUND; isDataAccess && !r.isBackground {
 		a.foregroundEndsAt = a.now + foregroundWindow
@@ -108,7 +114,29 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	if isProbe := m.GetStatus() != nil && m.GetStatus().ReadTs == 0; m.GetWatch() == nil && m.GetFeed() == nil && !isProbe {
 		a.lastRequestAt = a.now
 	}
-	a.wakeTask(&r.task)
+	if isFirstRound(m) {
+		a.startNewWork(&r.task)
+	} else {
+		a.wakeTask(&r.task)
+	}
+}
+
+// isFirstRound reports whether m starts a call, which has done no work yet and for which no other call waits.
+func isFirstRound(m *message.Message) bool {
+	if read := m.GetRead(); read != nil {
+		return read.SnapshotTs == 0 && read.SyncMember == nil
+	}
+	prepare := m.GetPrepare()
+	return prepare != nil && !prepare.IsValidation && !prepare.IsClosure
+}
+
+// finishIfExpired ends r like RequestTimeout, if its caller has stopped waiting. It must precede each step of r.
+func (r *request) finishIfExpired() (isExpired bool) {
+	if isExpired = r.callDeadline != 0 && r.agent.now > r.callDeadline; isExpired {
+		r.agent.countPath(pathRequestTimeout)
+		r.finishWithFailure(r.describeWait(message.Failure_BLOCKED))
+	}
+	return isExpired
 }
 
 // checkCapacity refuses new work at MaxPendingRequests. Commit and Status requests complete
@@ -189,8 +217,11 @@ func (r *request) finishWithReply(reply *message.Message) {
 	a.requests.prefetchSlot(r.getHash())
 	reply.HasWaited, reply.HasForegroundLoad = r.hasWaited, r.isBackground && a.now < a.foregroundEndsAt
 	reply.ServiceTimeMs = uint32((a.now - r.arrivedAt).Milliseconds())
-	if r.callDeadline != 0 {
+	if r.callDeadline != 0 && reply.GetReadReply() != nil {
 		reply.TimeoutMs = uint32(max((r.callDeadline - a.now).Milliseconds(), 1))
+	}
+	if r.hasPreviousFrom {
+		a.sendReply(requestKey{from: r.previousFrom, id: r.id}, reply.CopyHeader())
 	}
 	a.sendReply(r.requestKey, reply)
 	r.isEnded = true

@@ -48,6 +48,8 @@ func (h *timerHeap) Pop() any {
 
 type scheduler struct {
 	runnableTasks []*task
+	// deferredTasks are the first steps of new calls that arrived during a backlog. They are runnable too.
+	deferredTasks []*task
 	timers        timerHeap
 }
 
@@ -56,6 +58,26 @@ func (c *executionContext) wakeTask(t *task) {
 		t.isRunnable, t.wokenAt = true, c.now
 		t.runner.prefetchState()
 		c.runnableTasks = append(c.runnableTasks, t)
+	}
+}
+
+// startNewWork wakes t, which has not run yet. In a backlog, the steps of the calls in progress pass it: each of their
+// later steps and rounds would otherwise wait for the whole backlog again, while their versions and locks delay others.
+func (c *executionContext) startNewWork(t *task) {
+	if len(c.deferredTasks) == 0 && 2*len(c.runnableTasks) < c.config.MaxTasksPerFlush {
+		c.wakeTask(t)
+	} else if !t.isRunnable {
+		t.isRunnable, t.wokenAt = true, c.now
+		c.deferredTasks = append(c.deferredTasks, t)
+	}
+}
+
+// admitDeferredTasks fills the steps of this Flush that the runnable tasks leave. New calls always get an eighth.
+func (c *executionContext) admitDeferredTasks() {
+	count := min(len(c.deferredTasks), max(c.config.MaxTasksPerFlush-len(c.runnableTasks), c.config.MaxTasksPerFlush/8, 1))
+	if count > 0 {
+		c.runnableTasks = append(c.runnableTasks, c.deferredTasks[:count]...)
+		c.deferredTasks = slices.Delete(c.deferredTasks, 0, count)
 	}
 }
 
@@ -76,15 +98,18 @@ func (c *executionContext) wakeTaskAt(t *task, dueAt time.Duration) {
 }
 
 // GetTaskWait returns how long the oldest runnable task has waited. It is 0 after a Flush that has run all.
-func (s *scheduler) GetTaskWait(now time.Duration) time.Duration {
-	if len(s.runnableTasks) == 0 {
-		return 0
+func (s *scheduler) GetTaskWait(now time.Duration) (wait time.Duration) {
+	for _, tasks := range [...][]*task{s.runnableTasks, s.deferredTasks} {
+		if len(tasks) > 0 {
+			wait = max(wait, now-tasks[0].wokenAt)
+		}
 	}
-	return now - s.runnableTasks[0].wokenAt
+	return wait
 }
 
 // runTasks runs until no task is runnable and no key has an unprocessed change, or for MaxTasksPerFlush tasks.
 func (a *Agent) runTasks() {
+	a.admitDeferredTasks()
 	for remainingCount := a.config.MaxTasksPerFlush; remainingCount > 0 && len(a.runnableTasks)+len(a.changedKeys) > 0; {
 		a.processChangedKeys()
 		runCount := 0

@@ -533,7 +533,7 @@ type Message struct {
 	ThrottleReports []uint64 `protobuf:"fixed64,150,rep,packed,name=throttle_reports,json=throttleReports,proto3" json:"throttle_reports,omitempty"`
 	// In a reply: how long the agent had the request. The rest of its latency was spent in transit.
 	ServiceTimeMs uint32 `protobuf:"varint,66,opt,name=service_time_ms,json=serviceTimeMs,proto3" json:"service_time_ms,omitempty"`
-	// In a Read and its reply: how much longer the caller waits, at most. 0 means no limit.
+	// In each copy of a Read, Prepare or Begin, and in the reply to a Read: how much longer the caller waits, at most. 0 means no limit.
 	TimeoutMs uint32 `protobuf:"varint,61,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// In an agent's reply from the bundled store: its continuity.Position. The offsets are from history_id.
 	HistoryId        uint64 `protobuf:"fixed64,70,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`

@@ -27,7 +27,7 @@ func (r *request) sendHedge() {
 			return
 		}
 		r.task.writer.countPath("Q9 hedged request sent")
-		r.task.sendMessage(&r.message, false)
+		r.transmitMessage(false)
 		r.hedgeCount++
 		r.scheduleHedge()
 	}

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func (h *harness) retransmitOvertakenRead(serviceTimeMs uint32) {
 	h.advanceTime(time.Millisecond)
 	h.replyRead(h.takeMessages("Read 0")[0], 5, 10)
 	h.advanceTime(h.writer.getTimeout(0))
-	require.Contains(h.t, h.takeMessages("Read 0"), overtaken)
+	require.True(h.t, slices.ContainsFunc(h.takeMessages("Read 0"), func(m *message.Message) bool { return isCopyOf(m, overtaken) }))
 	h.sendReply(overtaken, &message.Message{ServiceTimeMs: serviceTimeMs, Body: &message.Message_ReadReply{ReadReply: &message.ReadReply{
 		States: []*message.KeyState{{Exists: true, Version: 5}}, MinSnapshotTs: 5, ValidUntilTs: 10,
 	}}})

@@ -58,7 +58,7 @@ func TestOvertakenRequestIsRetransmitted(t *testing.T) {
 	h.startRead(0)
 	h.replyRead(h.expectMessages("Read 0")[0], 5, 10)
 	h.advanceTime(h.writer.config.MinTimeout / 2)
-	require.Same(t, lost, h.expectMessages("Read 0")[0])
+	require.True(t, isCopyOf(h.expectMessages("Read 0")[0], lost))
 }
 
 func TestTimeoutFollowsTheTrafficOfThePeer(t *testing.T) {

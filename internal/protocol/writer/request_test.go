@@ -103,7 +103,7 @@ func TestLostConnectionAndWrongOwnerRetransmitAtOnce(t *testing.T) {
 	round := h.expectMessages("Read 0", "Read 1")
 	h.replyFailure(round[0], &message.Failure{Reason: message.Failure_NOT_OWNER})
 	h.advanceTime(0)
-	require.Same(t, round[0], h.expectMessages("Read 0", "Probe 0")[0])
+	require.True(t, isCopyOf(h.expectMessages("Read 0", "Probe 0")[0], round[0]))
 	h.writer.HandleConnectionLoss([]int{1, 2})
 	h.advanceTime(0)
 	h.expectMessages("Read 1", "Probe 1")

@@ -138,7 +138,7 @@ func (q *bulkQueue) isShared(now time.Time) bool {
 // admitRequests is the task of the queue.
 func (q *bulkQueue) admitRequests() {
 	for _, r := range q.takeAdmissible() {
-		if refusal := q.host.postToAgent(r.from, r.message, r.sizeBytes); refusal != nil {
+		if refusal := q.host.postToAgent(event{from: r.from, message: r.message, arrivedAt: r.arrivedAt.Sub(q.host.startTime)}, r.sizeBytes); refusal != nil {
 			q.observeReply(r.from, refusal)
 			q.host.config.Outbox.SendReply(r.from, refusal)
 		}

@@ -30,6 +30,11 @@ func (h *Host) ReleaseRequests(shard int) { h.releaseQueue(shard, h.holds[shard]
 
 // holdMessage queues m, which is a request from address or its NOT_OWNER reply, and reports whether it did.
 func (h *Host) holdMessage(address agent.Address, m *message.Message) bool {
+	return h.holdEvent(event{from: address, message: m, arrivedAt: time.Since(h.startTime)})
+}
+
+func (h *Host) holdEvent(held event) bool {
+	m := held.message
 	queue := h.holds[m.Shard].Load()
 	if queue == nil {
 		return false
@@ -39,7 +44,7 @@ func (h *Host) holdMessage(address agent.Address, m *message.Message) bool {
 	if queue.isReleased || queue.sizeBytes >= int(h.budget.quotas[0].GetMaxBytes())/h.config.ExpectedAgentCount {
 		return false
 	}
-	queue.events, queue.sizeBytes = append(queue.events, event{from: address, message: m}), queue.sizeBytes+m.SizeVT()+agent.ItemOverheadBytes
+	queue.events, queue.sizeBytes = append(queue.events, held), queue.sizeBytes+m.SizeVT()+agent.ItemOverheadBytes
 	return true
 }
 
@@ -58,7 +63,7 @@ func (h *Host) releaseQueue(shard int, queue *holdQueue) {
 			if notOwner := h.newNotOwnerRefusal(held.message); notOwner != nil {
 				h.getBulkQueue(notOwner.Shard).endRequest(held.from, notOwner) // It would otherwise count as its own retransmission.
 			}
-			h.routeReply(held.from, h.postRequest(held.from, held.message))
+			h.routeReply(held.from, h.postEvent(held))
 		}
 	}
 }

@@ -112,12 +112,13 @@ func (h *Host) GetResolvedStateTable() *record.ResolvedStateTable { return h.res
 // Deliver queues messages from the address from, which must be below 1<<63, and does not block.
 // It retains the messages, but not the slice. It returns the replies to the requests that it refused.
 func (h *Host) Deliver(from agent.Address, messages []*message.Message) (refusals []*message.Message) {
+	now := time.Since(h.startTime)
 	for _, m := range messages {
 		if message.IsReply(m) {
 			if shard, ok := h.requesters.findRequester(m.RequestId); ok {
 				h.postReply(shard, m)
 			}
-		} else if refusal := h.postRequest(from, m); refusal != nil {
+		} else if refusal := h.postEvent(event{from: from, message: m, arrivedAt: now}); refusal != nil {
 			refusals = append(refusals, refusal)
 		}
 	}
@@ -126,7 +127,16 @@ func (h *Host) Deliver(from agent.Address, messages []*message.Message) (refusal
 
 // postRequest queues request, or returns the reply that refuses it, if it has one.
 func (h *Host) postRequest(from agent.Address, request *message.Message) *message.Message {
-	shard := int(request.Shard)
+	posted := event{from: from, message: request}
+	if request.GetTimeout() != 0 {
+		posted.arrivedAt = time.Since(h.startTime)
+	}
+	return h.postEvent(posted)
+}
+
+// postEvent is postRequest for a request that may have waited already.
+func (h *Host) postEvent(posted event) *message.Message {
+	from, request, shard := posted.from, posted.message, int(posted.message.Shard)
 	if shard >= len(h.supervisors) {
 		detail := fmt.Sprintf("shard %d is not below the shard count %d", shard, len(h.supervisors))
 		return newRefusal(request, &message.Failure{Reason: message.Failure_INVALID, Detail: detail})
@@ -135,7 +145,7 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 		h.reportTable.AddReport(throttle.Report(report), time.Since(h.startTime))
 		return nil
 	}
-	if h.config.IsShardCutOff(shard) || h.holdMessage(from, request) {
+	if h.config.IsShardCutOff(shard) || h.holdEvent(posted) {
 		return nil
 	}
 	sizeBytes, queue := request.SizeVT(), h.getBulkQueue(request.Shard)
@@ -157,10 +167,11 @@ func (h *Host) postRequest(from agent.Address, request *message.Message) *messag
 			return nil
 		}
 	}
-	return h.postToAgent(from, request, sizeBytes)
+	return h.postToAgent(posted, sizeBytes)
 }
 
-func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeBytes int) *message.Message {
+func (h *Host) postToAgent(posted event, sizeBytes int) *message.Message {
+	request := posted.message
 	target := h.supervisors[request.Shard].Load()
 	if target == nil {
 		return h.newNotOwnerRefusal(request)
@@ -173,7 +184,7 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 		}
 		return refusal
 	}
-	if !target.postMessage(from, request, sizeBytes) {
+	if !target.postMessage(posted, sizeBytes) {
 		lacksCapacity := request.GetPrepare() != nil || request.GetStatus().GetReservation() != nil
 		return newRefusal(request, &message.Failure{Reason: message.Failure_OVERLOADED, LacksCapacity: lacksCapacity, Detail: "the requests of the node exceed its budget"})
 	}
@@ -183,7 +194,7 @@ func (h *Host) postToAgent(from agent.Address, request *message.Message, sizeByt
 // postReply queues reply for the agent of shard, or drops it.
 func (h *Host) postReply(shard int, reply *message.Message) {
 	if target := h.supervisors[shard].Load(); target != nil && !h.config.IsShardCutOff(shard) {
-		target.postMessage(0, reply, reply.SizeVT())
+		target.postMessage(event{message: reply}, reply.SizeVT())
 	}
 }
 
@@ -248,6 +259,9 @@ func (s *supervisor) getStatus() AgentStatus {
 	status := AgentStatus{Shard: s.shard, ReplacementCount: s.replacementCount, LastError: s.lastError}
 	if s.agent != nil {
 		status.IsReady, status.Statistics = s.agent.IsReady(), s.agent.GetStatistics()
+		if count := s.inbox.expiredCount; count > 0 && status.Statistics.PathCounts != nil {
+			status.Statistics.PathCounts[expiredRequestPath] = count
+		}
 	}
 	return status
 }

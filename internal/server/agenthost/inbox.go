@@ -21,6 +21,8 @@ type event struct {
 	call    func()
 	from    agent.Address
 	message *message.Message
+	// arrivedAt is the elapsed time at which a request reached the Host.
+	arrivedAt time.Duration
 }
 
 // inbox holds the events of one supervisor until its task runs.
@@ -31,6 +33,8 @@ type inbox struct {
 	queued, taken agent.Backlog
 	// isScheduled means that the task will check events again.
 	isScheduled bool
+	// expiredCount counts the requests that takeRequest has refused. Only the task uses it.
+	expiredCount uint64
 }
 
 // postEvent requires the mutex of the inbox.
@@ -49,17 +53,17 @@ func (s *supervisor) postCall(call func()) {
 	s.postEvent(event{call: call})
 }
 
-// postMessage queues m if the budget allows it.
-func (s *supervisor) postMessage(from agent.Address, m *message.Message, size int) bool {
+// postMessage queues posted if the budget allows it.
+func (s *supervisor) postMessage(posted event, size int) bool {
 	if size > longEventBytes {
 		s.task.MarkLong()
 	}
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
-	if !s.tryCharge(m, size) {
+	if !s.tryCharge(posted.message, size) {
 		return false
 	}
-	s.postEvent(event{from: from, message: m})
+	s.postEvent(posted)
 	return true
 }
 
@@ -86,7 +90,7 @@ func (s *supervisor) handleEvents() {
 			if event.call != nil {
 				event.call()
 			} else {
-				s.receiveMessage(event.from, event.message)
+				s.takeRequest(&event)
 			}
 		}
 		clear(s.events)

@@ -10,6 +10,7 @@ var accessMutations = []mutation{
 	{name: "A2.zeroID", detector: "TestServiceCertificateNeedsACredentialID", testPackage: "./internal/config/credentials"},
 	{name: "A2.direct", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A2.relayOrigin", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
+	{name: "A2.copy", detector: "TestOtherRequestWithTheSameIDGetsItsOwnReply", testPackage: agentPackage},
 	{name: "A2.forward", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A2.relayed", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A2.apiToken", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
