@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -10,11 +11,14 @@ import (
 	"jubilee.example/jubilee/internal/config/credentials"
 )
 
-// The delay between two dials doubles between these bounds, with a jitter of 50%.
+// The delay between two dials doubles between these bounds, with a jitter of 50%. A client has the second pair after a
+// handshake has timed out, since the node may have a queue of them.
 const (
-	minRedialDelay = 10 * time.Millisecond
-	maxRedialDelay = 500 * time.Millisecond
+	minRedialDelay, maxRedialDelay               = 10 * time.Millisecond, 500 * time.Millisecond
+	minTimeoutRedialDelay, maxTimeoutRedialDelay = 500 * time.Millisecond, 2 * time.Second
 )
+
+var errConnectionReplaced = errors.New("another connection to the node has answered first")
 
 // link is the route to one storage node on one lane.
 type link struct {
@@ -24,6 +28,8 @@ type link struct {
 
 	// current is nil, being dialled, or established. It changes under mutex.
 	current atomic.Pointer[Connection]
+	// stalled is nil, or the former current whose peer is silent. It competes with a new dial. It changes under mutex.
+	stalled atomic.Pointer[Connection]
 	// failure is the reason why the last connection ended; nil once another is established, or the reason is outdated.
 	failure atomic.Pointer[error]
 
@@ -94,6 +100,27 @@ func (l *link) offerConnection(connection *Connection) {
 	if current := l.current.Load(); current == nil || current.session.Load() == nil {
 		l.current.Store(connection)
 	}
+	if stalled := l.stalled.Swap(nil); stalled != nil {
+		stalled.cancel(errConnectionReplaced)
+	}
+	l.clearFailure()
+}
+
+// resumeConnection makes connection the route again if it is the stalled one, and abandons the dial of its replacement.
+func (l *link) resumeConnection(connection *Connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.stalled.CompareAndSwap(connection, nil) || connection.ctx.Err() != nil {
+		return
+	}
+	if replacement := l.current.Swap(connection); replacement != nil {
+		replacement.cancel(errConnectionReplaced)
+	}
+	l.clearFailure()
+}
+
+// clearFailure requires the mutex.
+func (l *link) clearFailure() {
 	l.redialDelay = 0
 	if l.failure.Store(nil); l.isFailureLogged {
 		l.isFailureLogged = false
@@ -101,17 +128,31 @@ func (l *link) offerConnection(connection *Connection) {
 	}
 }
 
+// handleStall is handleFailure for a connection that stays open.
+func (l *link) handleStall(connection *Connection, err error) { l.removeRoute(connection, err, true) }
+
 func (l *link) handleFailure(connection *Connection) {
+	l.removeRoute(connection, context.Cause(connection.ctx), false)
+}
+
+// removeRoute records err as the failure of l, if connection is its route.
+func (l *link) removeRoute(connection *Connection, err error, isStalled bool) {
 	t := l.transport
 	l.mutex.Lock()
 	if t.ctx.Err() != nil || !l.current.CompareAndSwap(connection, nil) {
 		l.mutex.Unlock()
 		return
 	}
-	err := context.Cause(connection.ctx)
+	if isStalled {
+		l.stalled.Store(connection)
+	}
 	isFirstFailure, wasLogged := l.failure.Swap(&err) == nil, l.isFailureLogged
 	l.isFailureLogged = true
-	l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
+	minDelay, maxDelay := minRedialDelay, maxRedialDelay
+	if errors.Is(err, errHandshakeTimeout) && t.config.Credentials.Identity.Role != credentials.RoleStorage {
+		minDelay, maxDelay = minTimeoutRedialDelay, maxTimeoutRedialDelay
+	}
+	l.redialDelay = min(max(2*l.redialDelay, minDelay), maxDelay)
 	l.redialAt = time.Now().Add(l.redialDelay/2 + rand.N(l.redialDelay))
 	l.mutex.Unlock()
 

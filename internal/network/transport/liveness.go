@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"jubilee.example/jubilee/internal/config/credentials"
 )
 
 // Liveness is measured in ticks of DeadPeerTimeout / deadPeerTicks, not in elapsed time, so that a
@@ -11,6 +13,10 @@ import (
 const (
 	deadPeerTicks  = 12
 	keepaliveTicks = 2
+	// pollTicks separates the checks for input that the event loop has not read.
+	pollTicks = 3
+	// maxStalledTicks is the silence after which a connection closes although the peer's host acknowledges.
+	maxStalledTicks = 10 * deadPeerTicks
 	// tcpKeepaliveInterval lets the kernel discover that the peer of an idle connection is gone. It is
 	// below the idle timeouts of firewalls and overlay networks, which can delay the next packet.
 	tcpKeepaliveInterval = 20 * time.Second
@@ -31,26 +37,78 @@ func (c *tickCounter) countTick() int32 {
 	return 0
 }
 
-// checkLiveness runs once per tick. A side that has received bytes, and has sent none since, sends
-// a keepalive. So a side that has sent a message and receives nothing has lost its peer, and an idle
-// connection carries nothing.
-func (c *Connection) checkLiveness() {
-	if c.unacknowledgedTicks.countTick() == keepaliveTicks {
-		c.enqueueFrame(channelKeepalive, Bytes(nil), 0)
+// inputProgress is the input of a connection at the last poll of its socket. It belongs to checkLiveness.
+type inputProgress struct {
+	tickCount                uint64
+	readBytes, receivedBytes uint64
+}
+
+// checkLiveness runs once per tick. A side that has received bytes, and has sent none since, sends a keepalive.
+// So a side that has sent a message and receives nothing has lost its peer, and an idle connection carries nothing.
+// Neither side depends on its event loop for that, which can be seconds behind. isServing is false if that loop may be stuck.
+func (c *Connection) checkLiveness(isServing bool) {
+	session := c.session.Load()
+	if session == nil {
+		return
 	}
-	if c.unansweredTicks.countTick() > deadPeerTicks {
-		c.cancel(fmt.Errorf("peer sent nothing within DeadPeerTimeout %s", c.transport.config.DeadPeerTimeout))
+	c.input.tickCount++
+	isPollDue := isServing && (c.input.tickCount+c.id)%pollTicks == 0
+	if c.unacknowledgedTicks.countTick() == keepaliveTicks || isPollDue && c.hasUnreadInput(session.socket) {
+		c.enqueueFrame(channelKeepalive, Bytes(nil), 0)
+		c.flushQueue()
+	}
+	if silentTicks := c.unansweredTicks.countTick(); silentTicks > deadPeerTicks {
+		c.handleSilence(session.socket, silentTicks)
+	}
+}
+
+// hasUnreadInput reports whether input waits in s, which has not been read since the last call.
+func (c *Connection) hasUnreadInput(s *socket) bool {
+	previousBytes := c.input.readBytes
+	c.input.readBytes = s.readBytes.Load()
+	return c.input.readBytes == previousBytes && s.getState().receivedBytes > previousBytes
+}
+
+// handleSilence runs on each tick after the peer has exceeded DeadPeerTimeout. If its host still acknowledges, the peer may be
+// paused. It then counts as failed, but the connection stays open as a stalled one, so that its return needs no handshakes.
+func (c *Connection) handleSilence(s *socket, silentTicks int32) {
+	state := s.getState()
+	if state.receivedBytes > max(s.readBytes.Load(), c.input.receivedBytes) { // This process is the slow one.
+		c.input.receivedBytes = state.receivedBytes
+		c.recordInput()
+		return
+	}
+	err := fmt.Errorf("peer sent nothing within DeadPeerTimeout %s", c.transport.config.DeadPeerTimeout)
+	// The caller of Dial learns of a failure only by the end of the connection.
+	isFromDial := c.link == nil && c.peer.Role == credentials.RoleStorage
+	if !state.isAcknowledging || isFromDial || silentTicks > maxStalledTicks {
+		c.cancel(err)
+	} else if c.link != nil {
+		c.link.handleStall(c, err)
+	}
+}
+
+// recordInput ends the silence of the peer.
+func (c *Connection) recordInput() {
+	c.unansweredTicks.stopCount()
+	if c.link != nil && c.link.stalled.Load() == c {
+		c.link.resumeConnection(c)
 	}
 }
 
 func (t *Transport) monitorLiveness() {
 	ticker := time.NewTicker(t.config.DeadPeerTimeout / deadPeerTicks)
 	defer ticker.Stop()
+	frameCount, ticksWithoutFrame := uint64(0), deadPeerTicks
 	for {
 		select {
 		case <-ticker.C:
+			ticksWithoutFrame++
+			if latestCount := t.receivedFrameCount.Load(); latestCount != frameCount {
+				frameCount, ticksWithoutFrame = latestCount, 0
+			}
 			for _, connection := range t.connections.Range {
-				connection.(*Connection).checkLiveness()
+				connection.(*Connection).checkLiveness(ticksWithoutFrame < deadPeerTicks)
 				connection.(*Connection).announceVersionState()
 			}
 		case <-t.ctx.Done():

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -32,6 +33,9 @@ type socket struct {
 	raw syscall.RawConn
 	// closeMutex orders Close with replaceConnection.
 	closeMutex sync.Mutex
+	readBytes  atomic.Uint64
+	// permit is nil after the TLS handshake.
+	permit *handshakePermit
 
 	mutex        sync.Mutex
 	isBuffering  bool
@@ -61,6 +65,22 @@ func (s *socket) Close() error {
 	s.closeMutex.Lock()
 	defer s.closeMutex.Unlock()
 	return s.Conn.Close()
+}
+
+// Read separates the steps of a handshake.
+func (s *socket) Read(buffer []byte) (int, error) {
+	endsStep := s.permit != nil && s.permit.isStarted
+	if endsStep {
+		s.permit.endStep()
+	}
+	byteCount, err := s.Conn.Read(buffer)
+	if byteCount > 0 {
+		s.readBytes.Add(uint64(byteCount))
+	}
+	if endsStep && err == nil {
+		err = s.permit.startStep()
+	}
+	return byteCount, err
 }
 
 func (s *socket) Write(ciphertext []byte) (int, error) {
@@ -97,16 +117,7 @@ func (s *socket) tryFlush() bool {
 	return true
 }
 
-// flushOutput writes everything. It fails if the peer accepts no byte within timeout.
-func (s *socket) flushOutput(timeout time.Duration) error {
-	for !s.tryFlush() {
-		if err := s.writeWithTimeout(timeout); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
+// writeWithTimeout fails if the peer accepts no byte within timeout.
 func (s *socket) writeWithTimeout(timeout time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

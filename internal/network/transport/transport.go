@@ -75,6 +75,9 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// Logger defaults to discarding all records.
 	Logger *slog.Logger
+
+	// handshakes is processHandshakes except in tests.
+	handshakes *handshakeQueue
 }
 
 // Transport owns the connections of one process. Its methods are safe for concurrent use.
@@ -126,6 +129,7 @@ func New(config Config) *Transport {
 	}
 	config.DeadPeerTimeout = cmp.Or(config.DeadPeerTimeout, 3*time.Second)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
+	config.handshakes = cmp.Or(config.handshakes, processHandshakes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.VersionGate = cmp.Or(config.VersionGate, &version.Gate{})
 	if config.Placement == nil {

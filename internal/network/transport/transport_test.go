@@ -265,9 +265,9 @@ func TestNodeRefusesCertificateOfAnotherCluster(t *testing.T) {
 	tlsConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &otherCluster.LoadCredentials(t, credentials.RoleAdmin, 0).NewClientConfig(1).Certificates[0], nil
 	}
-	socket, err := net.Dial("tcp", cluster.StorageNodes[0].Address)
+	connection, err := net.Dial("tcp", cluster.StorageNodes[0].Address)
 	require.NoError(t, err)
-	_, err = client.openSession(t.Context(), socket, func(socket net.Conn) *tls.Conn { return tls.Client(socket, tlsConfig) },
+	_, err = client.openSession(t.Context(), connection, func(s *socket) *tls.Conn { return tls.Client(s, tlsConfig) },
 		func(_ context.Context, s *tlsSession) error {
 			return client.sendHello(s, "", laneProtocol, purposeClient)
 		})
@@ -346,12 +346,12 @@ func TestKeepaliveAnswersUnansweredMessageOnce(t *testing.T) {
 	accepted, dialled := node.expectPayload(t, "notification").connection, client.getDestination(1).links[laneProtocol].current.Load()
 	require.NotZero(t, dialled.unansweredTicks.value.Load())
 	for range keepaliveTicks {
-		accepted.checkLiveness()
+		accepted.checkLiveness(true)
 	}
 	transporttest.WaitUntil(t, "the keepalive arrives", func() bool { return dialled.unansweredTicks.value.Load() == 0 })
 	for range 2 * deadPeerTicks {
-		accepted.checkLiveness()
-		dialled.checkLiveness()
+		accepted.checkLiveness(true)
+		dialled.checkLiveness(true)
 	}
 	require.NoError(t, accepted.GetContext().Err())
 	require.NoError(t, dialled.GetContext().Err())

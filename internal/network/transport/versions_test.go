@@ -105,7 +105,7 @@ func TestAnnouncementOnAnIdleConnectionExpectsNoAnswer(t *testing.T) {
 	connection.announceVersionState()
 	transporttest.WaitUntil(t, "the client has the announcement", func() bool { return client.queuedVersions.GetState() == version.Finalized })
 	for range 2 * deadPeerTicks {
-		connection.checkLiveness()
+		connection.checkLiveness(true)
 	}
 	require.NoError(t, context.Cause(connection.GetContext()))
 }

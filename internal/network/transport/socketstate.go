@@ -1,0 +1,18 @@
+package transport
+
+// socketState is what the kernel knows about a TCP connection.
+type socketState struct {
+	// receivedBytes includes the input that this process has not read.
+	receivedBytes uint64
+	// isAcknowledging means that no retransmission is outstanding, so the peer's host, or a proxy, is reachable.
+	isAcknowledging bool
+	isClosedByPeer  bool
+}
+
+// getState returns the zero value if the socket is closed, and on other systems than Linux.
+func (s *socket) getState() (state socketState) {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	_ = s.raw.Control(func(descriptor uintptr) { state = readSocketState(descriptor) })
+	return state
+}
