@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -8,11 +9,15 @@ import (
 
 // Durations are in samples of 250 ms. journal/leader-balancing.md explains the values.
 const (
-	// A node is slow if each of its last delayWindowSamples delays exceeds slowDelayRatio times the delay of a
-	// peer, plus slowDelayMargin. A garbage collection or a flush is shorter.
+	// A node is slow if each of its last delayWindowSamples delays exceeds slowDelayRatio times the median delay of its
+	// peers, plus slowDelayMargin. A garbage collection or a flush is shorter. The ratio grows by one for each saturationDelay of
+	// that median: near saturation, a small difference in the work makes a large one in the delay, and the peers have no capacity to give.
 	delayWindowSamples = 4
 	slowDelayRatio     = 2
 	slowDelayMargin    = 3 * time.Millisecond
+	saturationDelay    = 10 * time.Millisecond
+	// A node that has been slow within the last avoidedSamples does not accept leaders.
+	avoidedSamples = 8
 	// A node that is not slow hands a shard only to a peer whose predicted delay is at most maxRecipientDelayRatio
 	// times its own, plus slowDelayMargin.
 	maxRecipientDelayRatio = 1.25
@@ -23,6 +28,8 @@ const (
 	maxBackoffSamples    = 1280
 	backoffFactor        = 4
 	maxRecurrenceSamples = 240
+	// A slow point also ends once the mean rate of the node and its peers is below outdatedRateShare of what it was then.
+	outdatedRateShare = 0.6
 
 	// stepIntervalSamples lets a recipient measure its new shards and report their effect before the next step.
 	stepIntervalSamples = 4
@@ -91,7 +98,8 @@ type nodeLoad struct {
 	slowPoint loadPoint
 	// isEligible is false while the node closes, catches up or has unstable links, and after its disk has stalled.
 	isEligible bool
-	// acceptsLeaders is isEligible, unless the node has a slowPoint or a much higher rate than its peers.
+	// acceptsLeaders is isEligible, unless the node is slow at present or has a much higher rate than its peers. Relays and quorums
+	// avoid a node without it. It does not last as long as slowPoint, because a node that has shed its leaders has capacity for those.
 	acceptsLeaders bool
 	// hasJustReturned means that the holder of this report has recently seen the node ineligible.
 	hasJustReturned bool
@@ -125,6 +133,11 @@ type loadPolicy struct {
 	hasReturnedPeer bool
 	// moveSample is the sample of the last handover, and expirySample that at which slowPoint ends or ended.
 	moveSample, expirySample, backoffSamples uint64
+	// slowSample is the last one at which the node was slow, and slowGroupRate the mean rate of it and its peers then.
+	slowSample    uint64
+	slowGroupRate float64
+	// hasShedLeaders means that a handover has followed the start of slowPoint.
+	hasShedLeaders bool
 	// imbalance is a cumulative sum, so a large excess over the peers counts within a second, and a burst or noise never.
 	imbalance float64
 	// isHot keeps the shard with maxShardRate, whose handover would interrupt the most calls, and moves the others without delay.
@@ -147,13 +160,46 @@ func (p *loadPolicy) addSample(sample loadSample, peers []*nodeLoad) {
 		delaySum += delay
 	}
 	p.loadPoint = loadPoint{sample.requestRate, delaySum / delayWindowSamples}
-	if slices.ContainsFunc(peers, p.isSlowerThan) {
-		p.recordSlowPoint()
-	} else if p.sampleCount >= p.expirySample {
-		p.slowPoint = loadPoint{}
-	}
+	p.updateSlowPoint(peers)
 	p.updateImbalance(sample, peers)
-	p.acceptsLeaders = p.isEligible && p.slowPoint.delay == 0 && !p.isHot
+	p.acceptsLeaders = p.isEligible && !p.isRecentlySlow() && !p.isHot
+}
+
+func (p *loadPolicy) isRecentlySlow() bool {
+	return p.slowSample != 0 && p.sampleCount < p.slowSample+avoidedSamples
+}
+
+// findMedianPeer returns nil, or the peer with the upper median of the known delays. A peer that leads nothing is fast
+// for that reason, so it counts only if no other does.
+func findMedianPeer(peers []*nodeLoad) *nodeLoad {
+	measured := slices.DeleteFunc(slices.Clone(peers), func(peer *nodeLoad) bool { return peer.delay == 0 })
+	if leaders := slices.DeleteFunc(slices.Clone(measured), func(peer *nodeLoad) bool { return peer.requestRate == 0 }); len(leaders) > 0 {
+		measured = leaders
+	}
+	if len(measured) == 0 {
+		return nil
+	}
+	slices.SortFunc(measured, func(a, b *nodeLoad) int { return cmp.Compare(a.delay, b.delay) })
+	return measured[len(measured)/2]
+}
+
+func (p *loadPolicy) updateSlowPoint(peers []*nodeLoad) {
+	groupRate := p.requestRate
+	for _, peer := range peers {
+		groupRate += peer.requestRate
+	}
+	groupRate /= float64(len(peers) + 1)
+	switch median := findMedianPeer(peers); {
+	case median != nil && p.isSlowerThan(median):
+		p.recordSlowPoint()
+		p.slowSample, p.slowGroupRate = p.sampleCount, groupRate
+	case p.slowPoint.delay == 0 || p.isRecentlySlow():
+	case !p.hasShedLeaders || groupRate < outdatedRateShare*p.slowGroupRate:
+		// The node serves the same shards in time again, or the load has fallen. Neither is a reason for a longer backoff.
+		p.slowPoint, p.expirySample, p.hasShedLeaders = loadPoint{}, 0, false
+	case p.sampleCount >= p.expirySample:
+		p.slowPoint, p.hasShedLeaders = loadPoint{}, false
+	}
 }
 
 func (p *loadPolicy) updateImbalance(sample loadSample, peers []*nodeLoad) {
@@ -191,7 +237,8 @@ func (p *loadPolicy) recordSlowPoint() {
 
 // isSlowerThan is false for idle nodes, because a bulk load has few requests and long delays.
 func (p *loadPolicy) isSlowerThan(peer *nodeLoad) bool {
-	return peer.delay > 0 && slices.Min(p.delays[:]) > slowDelayRatio*peer.delay+slowDelayMargin && !p.isIdleWith(peer)
+	ratio := slowDelayRatio + float64(peer.delay)/float64(saturationDelay)
+	return peer.delay > 0 && slices.Min(p.delays[:]) > time.Duration(ratio*float64(peer.delay))+slowDelayMargin && !p.isIdleWith(peer)
 }
 
 func (p *loadPolicy) isIdleWith(peer *nodeLoad) bool {
@@ -231,7 +278,7 @@ func (p *loadPolicy) isWithinStep(move leaderMove) bool {
 }
 
 func (p *loadPolicy) reducesPeakDelay(move leaderMove) bool {
-	return (p.isWithinStep(move) || move.getRecipientRate() <= p.minRate) && p.isSlowerThan(move.recipient) &&
+	return p.slowSample == p.sampleCount && (p.isWithinStep(move) || move.getRecipientRate() <= p.minRate) && p.isSlowerThan(move.recipient) &&
 		min(p.delay, p.delays[delayWindowSamples-1]) > slowDelayRatio*p.predictDelay(move)+slowDelayMargin
 }
 
@@ -305,4 +352,5 @@ func (p *loadPolicy) recordMove(move leaderMove) {
 	p.moveSample, p.requestRate = p.sampleCount, max(p.requestRate-move.shardRate, 0)
 	move.recipient.addedRate += move.shardRate
 	p.movedRate += move.shardRate
+	p.hasShedLeaders = p.slowPoint.delay != 0
 }

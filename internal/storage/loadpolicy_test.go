@@ -299,6 +299,21 @@ func TestBacklogOfAFailoverMovesNoLeader(t *testing.T) {
 		m.runSeconds(10)
 		m.nodes[0].isEligible = false
 		for index, shard := range m.shards[:modelShardsPerNode] {
+			m.moveLeader(shard, 1+index%2)
+		}
+		m.scaleRates(3, isDisplaced)
+		backlogMoveCount := m.runSeconds(3)
+		m.scaleRates(1.0/3, isDisplaced)
+		require.Zero(t, backlogMoveCount+m.runSeconds(10), "seed %d", seed)
+	}
+}
+
+func TestUnevenFailoverIsBalancedOnlyAfterItsBacklog(t *testing.T) {
+	for seed := range uint64(50) {
+		m, isDisplaced := newLoadModel(seed, 3, 0.2), func(shard *modelShard) bool { return shard.replicas[0] == 0 }
+		m.runSeconds(10)
+		m.nodes[0].isEligible = false
+		for index, shard := range m.shards[:modelShardsPerNode] {
 			m.moveLeader(shard, 1+index/4)
 		}
 		m.scaleRates(3, isDisplaced)
@@ -344,4 +359,70 @@ func TestHotShardReturnsToItsPreferredReplicaOnlyAtALowerRate(t *testing.T) {
 	m.shards[0].rate = modelShardRate
 	m.runSeconds(60)
 	require.Equal(t, 0, m.shards[0].leader)
+}
+
+func TestUnequalQueuesOfAGeneralOverloadMoveNoLeader(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newLoadModel(seed, 6, 0.9)
+		for range 20 {
+			for _, node := range m.nodes {
+				node.stallDelay = 0.03 + 0.22*m.random.Float64()
+			}
+			require.Zero(t, m.runSeconds(3), "seed %d", seed)
+			require.False(t, slices.ContainsFunc(m.nodes, func(node *modelNode) bool { return !node.acceptsLeaders }), "seed %d", seed)
+		}
+	}
+}
+
+// addSamples gives policy sampleCount samples with a rate of 5,000/s.
+func addSamples(policy *loadPolicy, sampleCount int, delay time.Duration, peers ...*nodeLoad) {
+	for range sampleCount {
+		policy.addSample(loadSample{loadPoint: loadPoint{5000, delay}}, peers)
+	}
+}
+
+func TestNodeIsSlowOnlyBesideTheMedianOfThePeersThatLead(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	empty, fast, equal := &nodeLoad{loadPoint: loadPoint{0, time.Millisecond}}, &nodeLoad{loadPoint: loadPoint{5000, time.Millisecond}}, &nodeLoad{loadPoint: loadPoint{5000, delay}}
+	for index, test := range []struct {
+		peers  []*nodeLoad
+		isSlow bool
+	}{
+		{[]*nodeLoad{empty, equal}, false},
+		{[]*nodeLoad{empty, empty, equal}, false},
+		{[]*nodeLoad{fast, equal, equal, equal}, false},
+		{[]*nodeLoad{fast, fast, fast, equal}, true},
+		{[]*nodeLoad{empty, empty}, true},
+	} {
+		policy := loadPolicy{minRate: 4000}
+		addSamples(&policy, delayWindowSamples, delay, test.peers...)
+		require.Equal(t, test.isSlow, policy.slowPoint.delay != 0, "case %d", index)
+		require.Equal(t, test.isSlow, policy.takeMove([]leaderMove{{shardRate: 1000, recipient: new(*test.peers[0])}}) == 0, "case %d", index)
+	}
+}
+
+func TestSlownessThatEndsWithoutAMoveIsForgotten(t *testing.T) {
+	policy, peer := loadPolicy{minRate: 4000, nodeLoad: nodeLoad{isEligible: true}}, &nodeLoad{loadPoint: loadPoint{5000, time.Millisecond}}
+	for range 5 {
+		addSamples(&policy, delayWindowSamples, time.Second, peer)
+		require.False(t, policy.acceptsLeaders)
+		addSamples(&policy, avoidedSamples, time.Millisecond, peer)
+		require.Equal(t, nodeLoad{loadPoint: peer.loadPoint, isEligible: true, acceptsLeaders: true}, policy.nodeLoad)
+	}
+}
+
+func TestNodeThatHasShedLeadersRelaysAndGetsThemBackWhenTheLoadFalls(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newLoadModel(seed, 3, 0.6)
+		m.nodes[0].speed = 0.45
+		for m.nodes[0].backoffSamples < maxBackoffSamples || m.nodes[0].isRecentlySlow() {
+			m.runSample()
+			require.Less(t, m.nodes[0].sampleCount, uint64(10*maxBackoffSamples), "seed %d", seed)
+		}
+		require.Less(t, m.countLeaders(0), modelShardsPerNode, "seed %d", seed)
+		require.True(t, m.nodes[0].acceptsLeaders, "seed %d", seed)
+		m.scaleRates(0.4, func(*modelShard) bool { return true })
+		m.runSeconds(20)
+		require.Equal(t, modelShardsPerNode, m.countLeaders(0), "seed %d", seed)
+	}
 }
