@@ -19,6 +19,9 @@ const (
 	// maxRelayTimeout. The mean covers waitSmoothing waits.
 	minRelayTimeout, maxRelayTimeout = 40 * time.Millisecond, 250 * time.Millisecond
 	relayWaitCount, waitSmoothing    = 4, 16
+	// If a replaced relay answers after all, it was only slow, and the timeout doubles up to maxBackoffCount times. One doubling
+	// is undone per backoffInterval.
+	maxBackoffCount, backoffInterval = 3, 10 * time.Second
 	// An origin dials standbyDialBurst new standbys of one cell in succession, and then one per standbyDialInterval.
 	standbyDialBurst, standbyDialInterval = 3, 4 * time.Second
 	// directDialInterval separates an origin's first direct dials to the members of one cell.
@@ -81,6 +84,9 @@ type cell struct {
 	relay *member
 	// standby is nil, or the next relay. It is dialled in advance.
 	standby *member
+	// replacedRelay is nil, or the relay that was replaced at replacedAt for its silence, and has sent nothing since.
+	replacedRelay *member
+	replacedAt    time.Duration
 	// hasSilentStandby lasts from the failure of a relay, which becomes the standby, until it or its successor answers.
 	hasSilentStandby bool
 	// waitingSince is the time of the first request since the last envelope from relay, or zero. requestedAt is that
@@ -92,6 +98,9 @@ type cell struct {
 	meanWait                       time.Duration
 	reviewAt, drawAt, directDialAt time.Duration
 	standbyDials                   rateLimit
+	// backoffCount is the number of doublings of the timeout, which has last changed at backoffAt.
+	backoffCount int
+	backoffAt    time.Duration
 }
 
 // member is an origin's record of one storage node.
@@ -173,12 +182,15 @@ func isSilent(waitingSince, now, timeout time.Duration) bool {
 }
 
 func (c *cell) getRelayTimeout() time.Duration {
-	return min(minRelayTimeout+relayWaitCount*c.meanWait, maxRelayTimeout)
+	return min(minRelayTimeout+relayWaitCount*c.meanWait, maxRelayTimeout) << c.backoffCount
 }
 
 // checkRelaySilence counts at most half of the timeout between two requests. After a stall of this process, the
 // replies are still in its sockets.
 func (c *cell) checkRelaySilence(now time.Duration) bool {
+	if c.backoffCount > 0 && now >= c.backoffAt+backoffInterval {
+		c.backoffCount, c.backoffAt = c.backoffCount-1, now
+	}
 	timeout := c.getRelayTimeout()
 	if c.waitingSince != 0 {
 		c.waitingSince += max(now-c.requestedAt-timeout/2, 0)
@@ -204,6 +216,7 @@ func (c *cell) updateRelay(now time.Duration, network links) (failedRelay topolo
 		if hasFailed {
 			failedRelay, c.meanWait, c.hasSilentStandby = c.standby.id, maxRelayTimeout/relayWaitCount, true
 			c.standby.load, c.standby.loadExpiresAt = worstLoad, now+loadLifetime
+			c.replacedRelay, c.replacedAt = c.standby, now
 		}
 	} else if c.standby == nil || isReviewDue && (hasFailed || now >= c.drawAt || c.relay.load.getBatchDelay() == 0) {
 		c.drawAt = addJitteredInterval(now, crowdedDrawInterval)
@@ -279,6 +292,11 @@ func (m *member) observeEnvelope(now time.Duration, relay topology.NodeID, recei
 	c := m.cell
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.replacedRelay != nil && c.replacedRelay.id == relay {
+		if c.replacedRelay = nil; now-c.replacedAt < maxRelayTimeout<<maxBackoffCount {
+			c.backoffCount, c.backoffAt = min(c.backoffCount+1, maxBackoffCount), now
+		}
+	}
 	sender := c.relay
 	if sender.id != relay {
 		sender = c.standby

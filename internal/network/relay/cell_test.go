@@ -148,6 +148,29 @@ func TestRelayThatAnswersPingsIsKeptWhileItsDestinationsAreSilent(t *testing.T) 
 	require.EqualValues(t, 10, c.relay.load, "the answer to a ping has no load")
 }
 
+// Each member serves its requests and pings once per cycle, as in a general overload.
+func TestRelaysThatAreAllSlowAreSeldomReplaced(t *testing.T) {
+	const cycle, requestInterval = 600 * time.Millisecond, 10 * time.Millisecond
+	c := newTestCell(10)
+	c.exchangeMessages(2*meanReviewInterval, 10)
+	replacementCount, waitingRelays := 0, []topology.NodeID{}
+	for range time.Minute / requestInterval {
+		chosen := c.sendRequest(requestInterval)
+		if waitingRelays = append(waitingRelays, chosen.relay); chosen.failedRelay != 0 {
+			replacementCount++
+		}
+		if len(waitingRelays) == int(cycle/requestInterval) {
+			for _, relay := range waitingRelays {
+				c.members[1].observeEnvelope(c.now, relay, &envelope{hop: hopReply, relayLoad: 60, destinationLoad: 60, encoded: []byte{0}})
+			}
+			waitingRelays = nil
+		}
+	}
+	require.LessOrEqual(t, replacementCount, 10)
+	c.exchangeMessages((maxBackoffCount+1)*backoffInterval, 10)
+	require.Less(t, c.getRelayTimeout(), 2*minRelayTimeout)
+}
+
 func TestSilentCellCausesFewDials(t *testing.T) {
 	c := newTestCell(40)
 	for range 1000 {

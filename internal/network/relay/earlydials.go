@@ -27,9 +27,10 @@ type earlyDialer struct {
 }
 
 // StartEarlyDials connects a client of a cluster with cells to its relays and standbys in the background, and to all
-// other nodes for as long as needsAllNodes returns true. That must not block.
+// other nodes for as long as needsAllNodes returns true. That must not block. Afterwards, the connections to those close when they are idle.
 func (s *Sender) StartEarlyDials(needsAllNodes func() bool) {
 	network := s.config.Transport
+	network.StartClosingIdleConnections(func(node topology.NodeID) bool { return s.grid.Load().needsConnection(node) || needsAllNodes() })
 	(&earlyDialer{network: network, getGrid: s.grid.Load, needsAllNodes: needsAllNodes, isClosed: network.IsClosed, sweepIndex: rand.N(1 << 20)}).dialNext()
 }
 
@@ -54,6 +55,12 @@ func (d *earlyDialer) dialNext() {
 	}
 	d.stepCount++
 	time.AfterFunc(interval, d.dialNext)
+}
+
+// needsConnection reports whether a client keeps an idle connection to node.
+func (g *grid) needsConnection(node topology.NodeID) bool {
+	m := g.members[node]
+	return m != nil && (g.isOnlyForCrowds || node == m.cell.getRelay() || node == m.cell.getStandby())
 }
 
 // ensureStandby returns the ID of the standby, which it draws if there is none. In a cell of one node that is the relay.

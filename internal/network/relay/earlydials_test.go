@@ -80,3 +80,17 @@ func TestNewCellsKeepTheConnectionsOfTheOldOnes(t *testing.T) {
 		require.True(t, network.IsConnected(c.getRelay()) && network.IsConnected(c.getStandby()))
 	}
 }
+
+func TestClientNeedsIdleConnectionsOnlyToItsRelaysAndStandbys(t *testing.T) {
+	g := newClientGrid(400, &recordingLinks{})
+	var expected, actual []topology.NodeID
+	for _, c := range g.cells {
+		expected = append(expected, c.getRelay(), c.ensureStandby())
+	}
+	for _, node := range g.nodes {
+		if g.needsConnection(node.ID) {
+			actual = append(actual, node.ID)
+		}
+	}
+	require.ElementsMatch(t, expected, actual)
+}
