@@ -39,8 +39,6 @@ const (
 	// per stripe all are used, because the first would reach its limit of parked requests early.
 	callsPerStripe, minConcentratedCapacity = 32, 1024
 	prefetchReplyCount                      = 16
-	// maxLargeCommitBytes bounds the large commits in progress. Further ones would hold versions while their Prepares wait.
-	maxLargeCommitBytes = 32 << 20
 )
 
 // ErrClosed is the cause in the error of a call during or after Close.
@@ -91,7 +89,7 @@ type Host struct {
 	// longOutageEnd is the time.Duration at which the latest outage of at least longOutage ended.
 	longOutageEnd    atomic.Int64
 	shedder          shedder
-	largeCommits     *bulk.Limiter
+	largeCommits     *bulk.Budget
 	tracer           trace.Tracer // nil without a TracerProvider.
 	stopWatcher      context.CancelFunc
 	watcher          sync.WaitGroup
@@ -119,7 +117,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		options.MaxInFlight = defaultMaxInFlight
 	}
 	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
-	h.largeCommits = bulk.NewLimiter(maxLargeCommitBytes)
+	h.largeCommits = newLargeCommitBudget()
 	h.watchReadPermits = make(chan struct{}, maxWatchReads)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)

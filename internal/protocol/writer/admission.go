@@ -1,5 +1,7 @@
 package writer
 
+import "slices"
+
 // admittedOperation is an operation that starts new work on the shards, and that a host may therefore
 // delay or refuse.
 type admittedOperation interface {
@@ -56,4 +58,12 @@ func GetWriteBytes(operation Operation) (byteCount int) {
 		}
 	}
 	return byteCount
+}
+
+// ListPreparedShards returns the shards to which operation sends a Prepare.
+func ListPreparedShards(operation Operation) []int {
+	if commit, isCommit := operation.(*Commit); isCommit {
+		return slices.Clone(commit.plan.shards)
+	}
+	return nil
 }

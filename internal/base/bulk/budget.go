@@ -1,0 +1,134 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Budget bounds the bytes of the large calls in progress, like a Limiter, but a slow resource does not delay the calls that avoid it.
+//
+// Calls wait in arrival order for the first pool. Those of a slow resource stay longest, so they soon hold all of it. If all
+// holders of a full pool use a resource that a call avoids, the call may use the next pool. It is safe for concurrent use.
+type Budget struct {
+	mutex   sync.Mutex
+	pools   []pool
+	waiting []*Grant
+}
+
+type pool struct {
+	capacityBytes, usedBytes int64
+	holderCount              int
+	// userCounts is the number of holders that use each resource.
+	userCounts map[int]int
+	// hasWaitingCall is temporary state of admitCalls.
+	hasWaitingCall bool
+}
+
+// Grant is the part of a Budget that one call holds.
+type Grant struct {
+	budget    *Budget
+	byteCount int64
+	resources []int // Sorted and unique.
+	// pool is nil while the call waits. admitted is closed when it is set.
+	pool     *pool
+	admitted chan struct{}
+}
+
+// NewBudget returns a Budget with a pool for each of capacityBytes. A call above the capacity of a pool uses it alone.
+func NewBudget(capacityBytes ...int64) *Budget {
+	b := &Budget{}
+	for _, capacity := range capacityBytes {
+		b.pools = append(b.pools, pool{capacityBytes: capacity, userCounts: map[int]int{}})
+	}
+	return b
+}
+
+// Acquire returns nil when ctx ends, or after GetQueueTimeout(timeout). It takes ownership of resources, which may have duplicates.
+func (b *Budget) Acquire(ctx context.Context, byteCount int64, resources []int, timeout time.Duration) *Grant {
+	slices.Sort(resources)
+	grant := &Grant{budget: b, byteCount: byteCount, resources: slices.Compact(resources), admitted: make(chan struct{})}
+	b.mutex.Lock()
+	b.waiting = append(b.waiting, grant)
+	b.admitCalls()
+	b.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, GetQueueTimeout(timeout))
+	defer cancel()
+	select {
+	case <-grant.admitted:
+		if ctx.Err() == nil {
+			return grant
+		}
+	case <-ctx.Done():
+	}
+	grant.Release()
+	return nil
+}
+
+// Release has no effect if g is nil or released.
+func (g *Grant) Release() {
+	if g == nil {
+		return
+	}
+	b := g.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if g.pool != nil {
+		g.pool.countHolder(g, -1)
+		g.pool = nil
+	} else if index := slices.Index(b.waiting, g); index >= 0 {
+		b.waiting = slices.Delete(b.waiting, index, index+1)
+	}
+	b.admitCalls()
+}
+
+func (b *Budget) admitCalls() {
+	avoidable := make([][]int, len(b.pools))
+	for index := range b.pools {
+		b.pools[index].hasWaitingCall = false
+	}
+	b.waiting = slices.DeleteFunc(b.waiting, func(g *Grant) (isAdmitted bool) {
+		for index := range b.pools {
+			p := &b.pools[index]
+			if !p.hasWaitingCall {
+				if p.holderCount == 0 || p.usedBytes+g.byteCount <= p.capacityBytes {
+					g.pool = p
+					p.countHolder(g, 1)
+					close(g.admitted)
+					return true
+				}
+				p.hasWaitingCall, avoidable[index] = true, p.listCommonResources()
+			}
+			if !slices.ContainsFunc(avoidable[index], g.avoidsResource) {
+				break
+			}
+		}
+		return false
+	})
+}
+
+func (g *Grant) avoidsResource(resource int) bool {
+	_, isFound := slices.BinarySearch(g.resources, resource)
+	return !isFound
+}
+
+// countHolder adds g if change is 1, and removes it if change is -1.
+func (p *pool) countHolder(g *Grant, change int) {
+	p.holderCount, p.usedBytes = p.holderCount+change, p.usedBytes+int64(change)*g.byteCount
+	for _, resource := range g.resources {
+		if p.userCounts[resource] += change; p.userCounts[resource] == 0 {
+			delete(p.userCounts, resource)
+		}
+	}
+}
+
+// listCommonResources returns those that all holders use.
+func (p *pool) listCommonResources() (resources []int) {
+	for resource, userCount := range p.userCounts {
+		if userCount == p.holderCount {
+			resources = append(resources, resource)
+		}
+	}
+	return resources
+}

@@ -1,0 +1,75 @@
+package bulk
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startCall returns the location of the call's Grant, which is nil while it waits.
+func startCall(ctx context.Context, b *Budget, byteCount int64, resources ...int) *atomic.Pointer[Grant] {
+	var grant atomic.Pointer[Grant]
+	go func() { grant.Store(b.Acquire(ctx, byteCount, resources, time.Hour)) }()
+	synctest.Wait()
+	return &grant
+}
+
+func TestCallsWithoutACommonResourceWaitInArrivalOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, ctx := NewBudget(10, 10), t.Context()
+		first := startCall(ctx, b, 3, 1)
+		startCall(ctx, b, 3, 2)
+		startCall(ctx, b, 3, 3)
+		large, small := startCall(ctx, b, 4, 4), startCall(ctx, b, 1, 5)
+		require.Nil(t, large.Load())
+		require.Nil(t, small.Load())
+		first.Load().Release()
+		synctest.Wait()
+		require.NotNil(t, large.Load())
+		require.Nil(t, small.Load())
+	})
+}
+
+func TestCallPassesOnlyThoseOfAResourceThatItAvoids(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 1
+		b, ctx := NewBudget(10, 2, 2), t.Context()
+		wide := startCall(ctx, b, 10, slow, 2, 3, 2)
+		secondWide, narrow, secondNarrow := startCall(ctx, b, 1, slow, 2, 3), startCall(ctx, b, 2, slow), startCall(ctx, b, 1, slow)
+		require.Nil(t, secondWide.Load())
+		require.NotNil(t, narrow.Load(), "resources 2 and 3 could be the slow ones")
+		require.Nil(t, secondNarrow.Load())
+		healthy, excess := startCall(ctx, b, 2, 2, 3), startCall(ctx, b, 1, 2)
+		require.NotNil(t, healthy.Load())
+		require.Nil(t, excess.Load(), "all pools are full")
+		healthy.Load().Release()
+		healthy.Load().Release()
+		synctest.Wait()
+		require.NotNil(t, excess.Load())
+		require.Nil(t, secondWide.Load())
+		wide.Load().Release()
+		synctest.Wait()
+		require.NotNil(t, secondWide.Load())
+	})
+}
+
+func TestCallThatStopsWaitingAdmitsTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(10)
+		startCall(t.Context(), b, 5, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		canceled, next := startCall(ctx, b, 10, 1), startCall(t.Context(), b, 5, 1)
+		require.Nil(t, next.Load())
+		cancel()
+		synctest.Wait()
+		require.Nil(t, canceled.Load())
+		require.NotNil(t, next.Load())
+		startTime := time.Now()
+		require.Nil(t, b.Acquire(t.Context(), 1, nil, 4*time.Second))
+		require.Equal(t, 3*time.Second, time.Since(startTime))
+	})
+}
