@@ -58,7 +58,7 @@ func newClientHost(c *cluster, m *machine, index int) *clientHost {
 
 func (h *clientHost) addWriter() writer.Config {
 	c := h.cluster
-	config := writer.NewConfig(c.Shards, uint64(len(h.writers))<<writerIndexShift+1, writer.NewIDClock(startTimeMs, 0))
+	config := writer.NewConfig(c.Shards, uint64(len(h.writers))<<writerIndexShift+1+h.random.Uint64N(1<<(writerIndexShift-1)), writer.NewIDClock(startTimeMs, 0))
 	config.MinTimeout = c.MinTimeout
 	peers := make([]writer.Peer, c.Shards/shardsPerNode+1)
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) { return &peers[shard/shardsPerNode], 0 }

@@ -36,14 +36,17 @@ func newCluster(settings options, hotKeys map[string]bool) *cluster {
 	c.startTime = c.loadTime + c.WarmUp
 	c.endTime = c.startTime + c.Duration
 	var link *sequencer.Link
+	ticketConfig := sequencer.NewConfig(c.Shards)
+	ticketConfig.DemandPerTicket = c.DemandPerTicket
 	for shard := range c.Shards {
 		if shard%shardsPerNode == 0 {
 			node := c.addMachine()
 			node.isSlow, node.messageCost = node.random.Float64() < c.SlowNodeFraction, c.MessageCost
-			link = sequencer.NewLink(sequencer.NewConfig(c.Shards), node.random.Uint64())
+			link = sequencer.NewLink(ticketConfig, node.random.Uint64())
 		}
 		c.shards = append(c.shards, newShardHost(c, c.machines[shard/shardsPerNode], link, shard))
 	}
+	c.addQueueing()
 	for key := range hotKeys {
 		host := c.shards[record.GetKeyShard(key, c.Shards)]
 		if host.isSlow = host.isSlow || c.HotNodesAreSlow; isListKey(key) {
@@ -55,6 +58,22 @@ func newCluster(settings options, hotKeys map[string]bool) *cluster {
 		c.clients = append(c.clients, newClientHost(c, c.addMachine(), index))
 	}
 	return c
+}
+
+// addQueueing applies the options for queueing and stalls to the nodes.
+func (c *cluster) addQueueing() {
+	const logDeviation = 0.85 // The 95th percentile is four times the median.
+	random := rand.New(rand.NewPCG(c.Seed, math.MaxUint64-1))
+	for _, node := range c.machines {
+		node.queueing = time.Duration(float64(c.Queueing) * math.Exp(logDeviation*random.NormFloat64()))
+		if node.queueingAt = c.loadTime + c.SlowdownAt; c.Stall > 0 {
+			node.scheduleStalls(c.Stall, c.StallInterval)
+		}
+	}
+	c.shards[sequencer.RootShard].queueing += c.SequencerQueueing
+	if aggregators := sequencer.NewConfig(c.Shards).AggregatorShards; len(aggregators) > 0 {
+		c.shards[aggregators[0]].queueing += c.AggregatorQueueing
+	}
 }
 
 func (c *cluster) addMachine() *machine {

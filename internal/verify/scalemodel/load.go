@@ -33,7 +33,7 @@ type load struct {
 
 func newLoad(settings options) (*load, error) {
 	generator, err := workload.NewGenerator(workload.Config{
-		Name: settings.Workload, Seed: settings.Seed, KeyCount: settings.Keys, ValueBytes: settings.ValueBytes,
+		Name: settings.Workload, Seed: settings.Seed, KeyCount: settings.Keys, ValueBytes: settings.ValueBytes, HotKeyFactor: settings.HotKeyFactor,
 	})
 	if err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type machine struct {
 	isSlow   bool
 	// messageCost is the processor time per message, and busyUntil the end of the work that has been queued.
 	messageCost, busyUntil time.Duration
+	// queueing is the mean wait of each input from queueingAt on. The latest input ends its wait at queuedUntil.
+	queueing, queueingAt, queuedUntil time.Duration
 	measurements
 
 	inboxMutex sync.Mutex
@@ -72,11 +74,26 @@ func (m *machine) scheduleAfter(delay time.Duration, callback func()) {
 // queueWork runs callback once the processor has finished the earlier work, and charges cost.
 func (m *machine) queueWork(cost time.Duration, callback func()) {
 	startTime := max(m.busyUntil, m.now)
-	if m.busyUntil = startTime + cost; startTime == m.now {
+	if m.busyUntil = startTime + cost; m.queueing > 0 && m.now >= m.queueingAt {
+		m.queuedUntil = max(m.queuedUntil, startTime+m.queueing/2+time.Duration(m.random.Int64N(int64(m.queueing/2))))
+		startTime = m.queuedUntil
+	}
+	if startTime == m.now {
 		callback()
 	} else {
 		m.scheduleOn(m, startTime, callback)
 	}
+}
+
+// getQueueing returns about the time for which queueWork would defer a callback.
+func (m *machine) getQueueing() time.Duration { return max(m.busyUntil, m.queuedUntil, m.now) - m.now }
+
+// scheduleStalls stops the processing of input at random times.
+func (m *machine) scheduleStalls(meanDuration, meanInterval time.Duration) {
+	m.scheduleAfter(time.Duration(m.random.ExpFloat64()*float64(meanInterval)), func() {
+		m.busyUntil = max(m.busyUntil, m.now) + time.Duration(m.random.ExpFloat64()*float64(meanDuration))
+		m.scheduleStalls(meanDuration, meanInterval)
+	})
 }
 
 func (m *machine) addEvent(added event) {

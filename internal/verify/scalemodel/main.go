@@ -15,12 +15,13 @@ import (
 )
 
 type options struct {
-	Workload   string  `group:"Load" default:"boards" help:"Workload of jubilee bench."`
-	Rate       float64 `group:"Load" default:"300000" help:"Transactions per second."`
-	Keys       int     `group:"Load" default:"20000000" help:"Number of cards."`
-	ValueBytes int     `group:"Load" default:"${min_value_bytes}" help:"Size of a value. 0 selects the workload's distribution."`
-	Seed       uint64  `group:"Load" default:"1" help:"Seed of the traffic and the latencies."`
-	Sample     float64 `group:"Load" default:"1" help:"Fraction of the transactions without a hot key that run. Shards and clients shrink with the load."`
+	Workload     string  `group:"Load" default:"boards" help:"Workload of jubilee bench."`
+	Rate         float64 `group:"Load" default:"300000" help:"Transactions per second."`
+	Keys         int     `group:"Load" default:"20000000" help:"Number of cards."`
+	ValueBytes   int     `group:"Load" default:"${min_value_bytes}" help:"Size of a value. 0 selects the workload's distribution."`
+	Seed         uint64  `group:"Load" default:"1" help:"Seed of the traffic and the latencies."`
+	HotKeyFactor float64 `group:"Load" default:"1" help:"Factor on the share of the hottest keys, as in jubilee bench."`
+	Sample       float64 `group:"Load" default:"1" help:"Fraction of the transactions without a hot key that run. Shards and clients shrink with the load."`
 
 	WarmUp   time.Duration `group:"Simulated time" default:"1200ms" help:"Load before the measurement."`
 	Duration time.Duration `group:"Simulated time" default:"400ms" help:"Length of the measurement."`
@@ -35,6 +36,12 @@ type options struct {
 	SlowNodeFraction    float64       `group:"Cluster" default:"1" help:"Fraction of the nodes that are slow."`
 	HotNodesAreSlow     bool          `group:"Cluster" help:"Add the nodes of the hot keys to the slow ones."`
 	MessageCost         time.Duration `group:"Cluster" help:"Processor time of a node for each message that it sends or receives."`
+	Queueing            time.Duration `group:"Cluster" help:"Median wait of a node's input from --slowdown-at on. One node in 20 has four times as much."`
+	SequencerQueueing   time.Duration `group:"Cluster" help:"The same, for the node of shard 0 alone."`
+	AggregatorQueueing  time.Duration `group:"Cluster" help:"The same, for the node of the first aggregator alone."`
+	Stall               time.Duration `group:"Cluster" help:"Mean duration of a node's stalls, which are exponentially distributed."`
+	StallInterval       time.Duration `group:"Cluster" default:"1s" help:"Mean time between two stalls of a node."`
+	DemandPerTicket     int           `group:"Cluster" default:"32" help:"Least number of requests of a node per ticket. Lower it with the load of a node."`
 	MinTimeout          time.Duration `group:"Cluster" default:"500ms" help:"Least retransmission timeout of a client."`
 	SlowdownAt          time.Duration `group:"Cluster" help:"Time since the start of the load from which those nodes are slow."`
 	Outage              time.Duration `group:"Cluster" help:"How long the sequencer receives no request."`

@@ -63,6 +63,7 @@ func (h *shardHost) GetResolvedState(int) *record.ResolvedState { return nil }
 
 func (h *shardHost) SendReply(to agent.Address, reply *message.Message) {
 	h.clockLead = hlc.SubtractTimestamps(reply.Clock, hlc.ConvertDuration(h.now))
+	reply.QueueingMs = uint32(h.getQueueing().Milliseconds())
 	if index := int(to); index < h.cluster.Shards {
 		h.sendMessage(&h.cluster.shards[index].process, reply)
 	} else {
