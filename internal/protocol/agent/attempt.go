@@ -35,8 +35,10 @@ type attemptState struct {
 	// acceptedPrepareCount counts prepares, and the Prepares whose task has not run yet.
 	acceptedPrepareCount int
 	// reviewNumber is the serial number of the entry in reviewQueue.
-	reviewNumber         int
-	isEnded, isRetracted bool
+	reviewNumber int
+	isEnded      bool
+	// hasOtherAbortCause means that no missed order (N7) has ended the attempt.
+	hasOtherAbortCause bool
 	// isSingleShard reports that the attempt is known to write only this shard, which is also its status shard.
 	isSingleShard bool
 	// requiredSequencer, unless it is 0, is in every reply of this agent for the versions (N7).
@@ -117,7 +119,7 @@ func (a *Agent) handleResolve(resolve *message.Resolve) {
 	//mutation:N7.retraction false
 	if resolve.GetIsRetraction() {
 		if retracted := a.findAttempt(attempt); retracted != nil {
-			retracted.isRetracted = true
+			retracted.hasOtherAbortCause = true
 		}
 	}
 	//mutation:C8.latePrepare false
@@ -149,7 +151,7 @@ func (a *Agent) learnOutcome(target record.Attempt, commitTs hlc.Timestamp, boun
 	if commitTs != 0 && attempt.hasReplied {
 		a.locks.observeCommitLatency(attempt)
 	}
-	if attempt.requiredSequencer != 0 && (commitTs != 0 || !attempt.isRetracted && !attempt.isAbortRequested) {
+	if attempt.requiredSequencer != 0 && (commitTs != 0 || !attempt.hasOtherAbortCause && !attempt.isAbortRequested) {
 		a.orderPolicy.recordOutcome(attempt.statusShard, commitTs != 0, a.now)
 	}
 	for _, v := range attempt.versions {

@@ -23,6 +23,8 @@ type commitOrder struct {
 	// ticketBounds belongs to this agent's commit CAS with boundedCommitTs.
 	ticketBounds    *message.TicketBounds
 	boundedCommitTs hlc.Timestamp
+	// unorderedAttempt is the latest attempt that this agent has aborted for a missed order.
+	unorderedAttempt record.Attempt
 }
 
 // getTicketBounds requires a COMMITTED record. It returns nil if another CAS than that of ticketBounds has written it.
@@ -48,7 +50,7 @@ func (r *commitRequest) waitForTickets(status *statusState) bool {
 		}
 	}
 	//mutation:N6.retry true 1 of 3
-	isUseful := r.attempt.Number == 1 && r.body.HasOriginBeforeBegin && a.tickets.IsOrdering()
+	isUseful := r.attempt.Number == 1 && r.body.HasOriginBeforeBegin && a.tickets.OrdersAllCommits()
 	if !isUseful && r.body.RequiredSequencer == 0 {
 		return true
 	}

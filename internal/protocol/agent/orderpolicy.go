@@ -7,7 +7,9 @@ const (
 	orderAbortCost = 16
 	// A debt may be that of a few aborts, and of one in attemptsPerToleratedAbort of the undecided attempts.
 	toleratedAborts, toleratedAbortsPerShard, attemptsPerToleratedAbort = 4, 1, 4
-	orderPause                                                          = 10 * time.Second
+	// A pause doubles if it starts within maxOrderPause of the end of the previous one. So a gap in the tickets is soon
+	// forgotten, and a status shard whose tickets stay late is seldom tried.
+	minOrderPause, maxOrderPause = 500 * time.Millisecond, 8 * time.Second
 )
 
 // orderPolicy pauses the requirements of N7 while they abort too many attempts, of one status shard or of all.
@@ -20,8 +22,8 @@ type orderPolicy struct {
 }
 
 type orderAccount struct {
-	debt        int
-	pausedUntil time.Duration
+	debt               int
+	pausedUntil, pause time.Duration
 	// requiredCount counts the undecided attempts with a requirement.
 	requiredCount int
 }
@@ -30,7 +32,12 @@ func (c *orderAccount) recordOutcome(isCommitted bool, toleratedCount int, now t
 	if isCommitted {
 		c.debt = max(c.debt-1, 0)
 	} else if c.debt += orderAbortCost; c.debt > orderAbortCost*(toleratedCount+c.requiredCount/attemptsPerToleratedAbort) {
-		c.debt, c.pausedUntil = 0, now+orderPause
+		//mutation:N7.pauseMemory false
+		if now > c.pausedUntil+maxOrderPause {
+			c.pause = 0
+		}
+		c.pause = min(max(2*c.pause, minOrderPause), maxOrderPause)
+		c.debt, c.pausedUntil = 0, now+c.pause
 	}
 }
 
@@ -55,7 +62,7 @@ func (p *orderPolicy) countRequirement(statusShard, delta int) {
 	p.storeAccount(statusShard, account)
 }
 
-// recordOutcome takes the outcome of such an attempt.
+// recordOutcome takes the commit of such an attempt, or its abort for a missed order.
 func (p *orderPolicy) recordOutcome(statusShard int, isCommitted bool, now time.Duration) {
 	if p.isPaused(statusShard, now) {
 		return

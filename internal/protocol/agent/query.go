@@ -287,6 +287,8 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 		case message.Outcome_COMMITTED:
 			a.learnOutcome(attempt.Attempt, outcome.CommitTs, outcome.TicketBounds)
 		case message.Outcome_ABORTED:
+			//mutation:N7.queriedAbortCause skip
+			attempt.hasOtherAbortCause = outcome.HasOtherAbortCause
 			a.learnOutcome(attempt.Attempt, 0, nil)
 		case message.Outcome_EXPIRED:
 			a.learnExpiry(attempt)

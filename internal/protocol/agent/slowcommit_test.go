@@ -76,6 +76,22 @@ func TestFrequentAbortsPauseTheRequiredOrder(t *testing.T) {
 	}
 }
 
+func TestPauseOfTheRequiredOrderGrowsOnlyWhileAbortsRecur(t *testing.T) {
+	var account orderAccount
+	now := time.Minute
+	measurePause := func() time.Duration {
+		startTime := now
+		account.recordOutcome(false, 0, now)
+		now = account.pausedUntil
+		return now - startTime
+	}
+	for _, expectedMs := range []int64{500, 1000, 2000, 4000, 8000, 8000} {
+		require.Equal(t, expectedMs, measurePause().Milliseconds())
+	}
+	now += maxOrderPause + time.Second
+	require.Equal(t, minOrderPause, measurePause())
+}
+
 func TestAbortsPauseTheRequiredOrderForTheirStatusShard(t *testing.T) {
 	h := newOrderingHarness(t)
 	t1.sendPrepare(setField("a")).run(h)

@@ -161,7 +161,7 @@ func (s *statusState) getOutcome(attempt record.Attempt) *message.Outcome {
 		}
 	case order > 0 || order == 0 && state == record.Status_ABORTED:
 		outcome.State, outcome.RecordAttemptNumber = message.Outcome_ABORTED, s.record.AttemptNumber
-		outcome.IsSuperseded = state == record.Status_PENDING
+		outcome.IsSuperseded, outcome.HasOtherAbortCause = state == record.Status_PENDING, s.unorderedAttempt != attempt
 	//mutation:C1.horizonFirst replace s.horizonMs => s.horizonMs+20
 	case order < 0 && s.id.GetTimeMs() < s.horizonMs:
 		outcome.State = message.Outcome_EXPIRED

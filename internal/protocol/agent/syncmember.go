@@ -1,14 +1,16 @@
 package agent
 
 import (
+	"math/bits"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// pauseIntervalFactor, times the duration of a pause that is long or delays a conditional write, is the time until the next pauses of its key.
-const pauseIntervalFactor = 10
+// These factors, times the duration of a pause that delays a write, are the least period of the pauses of its key.
+// Conditional writes run one at a time, so pauses limit their rate. The others wait concurrently, and only accumulate.
+const conditionalPauseFactor, unconditionalPauseFactor = 8, 3
 
 // syncMember takes a Read through the steps of a synchronized round (V5).
 type syncMember struct {
@@ -31,8 +33,21 @@ type syncMember struct {
 func (a *Agent) newSyncMember(read *readRequest) *syncMember {
 	m := &syncMember{read: read, rootReply: &message.SyncReply{}}
 	read.hasWaited = true
-	a.scheduleAfter(a.getSyncTimeout(), m.cancelRound)
+	a.scheduleAfter(a.getSyncTimeout(), m.handleTimeout)
 	return m
+}
+
+// handleTimeout lets a pause that began late last for three quarters of the timeout. A canceled round has delayed the writes in vain.
+func (m *syncMember) handleTimeout() {
+	if m.pauseTs != 0 {
+		a := m.read.agent
+		//mutation:V5.latePause false
+		if remaining := m.pausedAt + a.getSyncTimeout()*3/4 - a.now; remaining > 0 {
+			a.scheduleAfter(remaining, m.cancelRound)
+			return
+		}
+	}
+	m.cancelRound()
 }
 
 // getSyncTimeout leaves a request half of its time for the ordinary Read that follows a cancellation.
@@ -181,11 +196,15 @@ func (m *syncMember) waitForPauseInterval() bool {
 	return m.deferredUntil <= a.now
 }
 
-// startPauseInterval defers the next pauses of k, unless they are deferred already. A deferred round keeps half of its timeout.
-func (a *Agent) startPauseInterval(k *keyState) {
-	if k.nextPauseAt <= a.now {
-		k.nextPauseAt = a.now + min(pauseIntervalFactor*k.lastPauseDuration, a.getSyncTimeout()/2)
+// startPauseInterval defers the next pauses of k, unless they are deferred already. A deferred round keeps a third of its timeout.
+// The interval ends at a multiple of a power of two on the clock. The rounds that waited for different keys then also run concurrently.
+func (a *Agent) startPauseInterval(k *keyState, factor time.Duration) {
+	if k.nextPauseAt > a.now || k.lastPauseDuration == 0 {
+		return
 	}
+	period := hlc.Timestamp(1) << bits.Len64(hlc.ConvertDuration(min(factor*k.lastPauseDuration, a.getSyncTimeout()/3)))
+	//mutation:V5.alignedInterval replace a.clock.Read()|(period-1) => a.clock.Read()+period
+	k.nextPauseAt = a.now + a.clock.GetTimeUntil(a.clock.Read()|(period-1))
 }
 
 func (m *syncMember) pauseWrites() {
@@ -214,10 +233,11 @@ func (r *prepareRequest) waitForWritePauses() bool {
 		//mutation:V5.laterPauses true 3 of 3
 		if members := key.key.pausingMembers; key.version != nil && len(members) > 0 && members[0].pauseTs <= r.executedTs {
 			r.agent.countPath(pathWritePaused)
-			// Unconditional writes wait concurrently, so pauses do not limit their rate. But their versions accumulate in a long one.
-			if r.body.HasConditions || key.key.lastPauseDuration > r.agent.config.RetryInterval {
-				r.agent.startPauseInterval(key.key)
+			factor := time.Duration(unconditionalPauseFactor)
+			if r.body.HasConditions {
+				factor = conditionalPauseFactor
 			}
+			r.agent.startPauseInterval(key.key, factor)
 			r.hasWaited, members[0].pausedPrepares = true, append(members[0].pausedPrepares, &r.task)
 			return false
 		}

@@ -34,19 +34,55 @@ func TestSyncReportBacksOffWhileRoundTripsAreSlow(t *testing.T) {
 	}
 }
 
-func TestLongPauseOfUnconditionalWritesDefersTheNextRound(t *testing.T) {
-	for pause, isDeferred := range map[time.Duration]bool{time.Millisecond: false, 200 * time.Millisecond: true} {
-		h := newHarness(nil)
-		for index := range 2 { // The second pause finds the duration of the first.
-			h.startSyncMember(uint64(index + 1))
-			h.startSyncStep(message.SyncStep_SYNC_PAUSE)
-			writer := transaction(index + 2)
-			writer.sendPrepare(setField("a")).run(h)
-			h.advanceTime(pause)
-			h.startSyncStep(message.SyncStep_SYNC_CANCEL)
-			writer.sendCommit().run(h)
-		}
-		h.startSyncMember(3)
-		require.Equal(t, isDeferred, len(h.heldQueries) == 0, "pause %s", pause)
+// runPause runs a round that pauses testKey for duration, and delays the write of writer.
+func (h *harness) runPause(writer transaction, duration time.Duration) {
+	h.startSyncMember(uint64(writer))
+	for len(h.heldQueries) == 0 {
+		h.advanceTime(time.Millisecond)
 	}
+	h.startSyncStep(message.SyncStep_SYNC_PAUSE)
+	writer.sendPrepare(setField("a")).run(h)
+	h.advanceTime(duration)
+	h.startSyncStep(message.SyncStep_SYNC_CANCEL)
+	writer.sendCommit().run(h)
+}
+
+func TestPausesOfUnconditionalWritesTakeAtMostAThirdOfTheTime(t *testing.T) {
+	const pauseCount = 20
+	for _, pause := range []time.Duration{10 * time.Millisecond, 60 * time.Millisecond, 150 * time.Millisecond} {
+		h := newHarness(nil)
+		for index := range 3 { // The second pause finds the duration of the first.
+			h.runPause(t2+transaction(index), pause)
+		}
+		startTime := h.agent.now
+		for index := range pauseCount {
+			h.runPause(t5+transaction(index), pause)
+		}
+		require.InDelta(t, 0.25, float64(pauseCount*pause)/float64(h.agent.now-startTime), 0.085, "pause %s", pause)
+	}
+}
+
+func TestPauseIntervalsOfDifferentKeysEndTogether(t *testing.T) {
+	h := newHarness(nil)
+	h.agent.clock.Observe(h.agent.clock.Read() | (1<<40 - 1))
+	keys := []*keyState{{lastPauseDuration: 100 * time.Millisecond}, {lastPauseDuration: 150 * time.Millisecond}}
+	for _, k := range keys {
+		h.advanceTime(100 * time.Millisecond)
+		h.agent.startPauseInterval(k, unconditionalPauseFactor)
+	}
+	require.Greater(t, keys[0].nextPauseAt, h.agent.now)
+	require.InDelta(t, keys[0].nextPauseAt, keys[1].nextPauseAt, float64(time.Millisecond))
+}
+
+func TestPauseThatBeginsLateStillHasTimeToFinish(t *testing.T) {
+	h := newHarness(nil)
+	timeout := h.agent.getSyncTimeout()
+	h.startSyncMember(1)
+	h.advanceTime(timeout * 9 / 10)
+	h.startSyncStep(message.SyncStep_SYNC_PAUSE)
+	k := h.agent.findKey(testKey)
+	h.advanceTime(timeout * 7 / 10)
+	require.Len(t, k.pausingMembers, 1)
+	h.advanceTime(timeout / 10)
+	require.Empty(t, k.pausingMembers)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -122,6 +123,38 @@ func TestCommitWithoutRequiredOrderAborts(t *testing.T) {
 		outcome := h.commitAttempt(&message.CommitRequest{RequiredSequencer: required})
 		require.Equal(t, expected, outcome.State)
 		require.Equal(t, expected == message.Outcome_COMMITTED, outcome.CommitTs > earlierTicket)
+	}
+}
+
+func TestOutcomeTellsAMissedOrderFromAnExpiredGuard(t *testing.T) {
+	for hasOtherCause, request := range map[bool]*message.CommitRequest{
+		false: {RequiredSequencer: testSequencer + 1},
+		true:  {RequiredSequencer: testSequencer, MaxCommitTs: 1},
+	} {
+		h := newOrderingHarness(t)
+		h.sendBegin()
+		outcome := h.commitAttempt(request)
+		require.Equal(t, message.Outcome_ABORTED, outcome.State)
+		require.Equal(t, hasOtherCause, outcome.HasOtherAbortCause)
+	}
+}
+
+func TestQueriedAbortsPauseTheRequiredOrderOnlyIfTheyMissedIt(t *testing.T) {
+	for _, hasOtherCause := range []bool{false, true} {
+		h := newOrderingHarness(t)
+		t1.sendPrepare(setField("a")).run(h)
+		t2.sendPrepare(setField("b"), acceptSequencer).run(h)
+		t3.sendPrepare(setField("c"), acceptSequencer).run(h)
+		h.holdsQueries = true
+		t5.sendMessage(t5.newPlainRead(0)).run(h)
+		for _, query := range h.heldQueries {
+			outcome := &message.Outcome{State: message.Outcome_ABORTED, HasOtherAbortCause: hasOtherCause}
+			reply := &message.StatusReply{Outcomes: slices.Repeat([]*message.Outcome{outcome}, len(query.GetStatus().Queries))}
+			h.agent.Receive(0, &message.Message{RequestId: query.RequestId, Body: &message.Message_StatusReply{StatusReply: reply}})
+		}
+		h.runUntilIdle()
+		require.Zero(t, h.agent.orderPolicy.total.requiredCount)
+		require.Equal(t, !hasOtherCause, h.agent.orderPolicy.isPaused(int(h.heldQueries[0].Shard), h.agent.now))
 	}
 }
 

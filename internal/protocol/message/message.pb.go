@@ -3062,8 +3062,10 @@ type Outcome struct {
 	TicketBounds *TicketBounds `protobuf:"bytes,12,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
 	// With UNDECIDED: the attempt commits only above this timestamp. It may have been acknowledged at any time after the query was sent (R2).
 	CommitsAboveTs uint64 `protobuf:"fixed64,13,opt,name=commits_above_ts,json=commitsAboveTs,proto3" json:"commits_above_ts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With ABORTED: this agent has not aborted the attempt for a missed order (N7). It affects only progress.
+	HasOtherAbortCause bool `protobuf:"varint,14,opt,name=has_other_abort_cause,json=hasOtherAbortCause,proto3" json:"has_other_abort_cause,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -3159,6 +3161,13 @@ func (x *Outcome) GetCommitsAboveTs() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetHasOtherAbortCause() bool {
+	if x != nil {
+		return x.HasOtherAbortCause
+	}
+	return false
+}
+
 // StatusReply has one outcome per query, in order.
 type StatusReply struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3227,7 +3236,7 @@ type Resolve struct {
 	TicketBounds *TicketBounds `protobuf:"bytes,8,opt,name=ticket_bounds,json=ticketBounds,proto3" json:"ticket_bounds,omitempty"`
 	// A PrepareReply had that field set, so this message should not wait to share a packet.
 	IsWatched bool `protobuf:"varint,30,opt,name=is_watched,json=isWatched,proto3" json:"is_watched,omitempty"`
-	// The writer has sent no Commit for the attempt, so no requirement of N7 has aborted it.
+	// No requirement of N7 has aborted the attempt: the writer has sent no Commit, or got has_other_abort_cause.
 	IsRetraction bool `protobuf:"varint,9,opt,name=is_retraction,json=isRetraction,proto3" json:"is_retraction,omitempty"`
 	// The attempt has no Prepare, and the transaction needs no reserved capacity (C14).
 	ReleasesCapacity bool `protobuf:"varint,40,opt,name=releases_capacity,json=releasesCapacity,proto3" json:"releases_capacity,omitempty"`
@@ -5018,7 +5027,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x13CapacityReservation\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\rR\tsizeBytes\"\xd4\x03\n" +
+	"size_bytes\x18\x02 \x01(\rR\tsizeBytes\"\x87\x04\n" +
 	"\aOutcome\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.jubilee.message.v1.Outcome.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
@@ -5028,7 +5037,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\x06 \x01(\x03R\rclusterTimeMs\x12(\n" +
 	"\x10may_be_recreated\x18\a \x01(\bR\x0emayBeRecreated\x12E\n" +
 	"\rticket_bounds\x18\f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12(\n" +
-	"\x10commits_above_ts\x18\r \x01(\x06R\x0ecommitsAboveTs\"?\n" +
+	"\x10commits_above_ts\x18\r \x01(\x06R\x0ecommitsAboveTs\x121\n" +
+	"\x15has_other_abort_cause\x18\x0e \x01(\bR\x12hasOtherAbortCause\"?\n" +
 	"\x05State\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

@@ -2783,6 +2783,16 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOtherAbortCause {
+		i--
+		if m.HasOtherAbortCause {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CommitsAboveTs != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommitsAboveTs))
@@ -5691,6 +5701,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.CommitsAboveTs != 0 {
 		n += 9
+	}
+	if m.HasOtherAbortCause {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11991,6 +12004,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommitsAboveTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherAbortCause", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOtherAbortCause = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,10 @@ const (
 	// that orders no commits multiplies DemandPerTicket by overloadDemandFactor. Period stays, so busy nodes keep their rate.
 	maxNormalQueueing    = 40 * time.Millisecond
 	overloadDemandFactor = 4
+	// timelyAnswerWeight is about the number of answers in timelyPercent.
+	timelyAnswerWeight = 20
+	// maxContendedWait bounds the mean wait of a Commit under MaxContendedDelayPercent. It is half of the wait for a required order.
+	maxContendedWait = 250 * time.Millisecond
 )
 
 // Link obtains tickets for the agents of one process, which must have one origin of elapsed time. It is safe for concurrent use.
@@ -35,10 +39,10 @@ type Link struct {
 	demandCount atomic.Int64
 	state       atomic.Pointer[linkState]
 
-	mutex       sync.Mutex
-	targetIndex uint64
-	// sentAt holds the times of the latest requests, by number.
-	sentAt [maxHistoryLength]time.Duration
+	mutex   sync.Mutex
+	targets targetSelector
+	// sentRequests holds the latest requests, by number.
+	sentRequests [maxHistoryLength]sentRequest
 	// issuedAtTs is the sequencer's clock in the latest answer, whose request was sent at answeredSentAt.
 	issuedAtTs     hlc.Timestamp
 	answeredSentAt time.Duration
@@ -49,6 +53,12 @@ type Link struct {
 	age, ticketDelay, firstRound durationEstimate
 }
 
+type sentRequest struct {
+	sentAt  time.Duration
+	shard   uint32
+	isProbe bool
+}
+
 // linkState is immutable.
 type linkState struct {
 	// sequencer is 0 while the Link gets no answers.
@@ -57,11 +67,12 @@ type linkState struct {
 	answers []answer
 	// lead is that of the latest answer. ticketDelay is the mean time from an event until the clock passes its ticket.
 	lead, ticketDelay time.Duration
-	isDelayAcceptable bool
+	// isDelayShort and isDelayAcceptable compare ticketDelay with MaxDelayPercent and MaxContendedDelayPercent.
+	isDelayShort, isDelayAcceptable bool
 	// isBackingOff selects overloadDemandFactor.
 	isBackingOff bool
-	// timelyAnswerCount counts the latest answers that arrived while hasRecentTicket held.
-	timelyAnswerCount int
+	// timelyPercent is the moving share of the answers whose ticket was above the clock on arrival. A silence resets it.
+	timelyPercent int
 }
 
 // answer is a ticket that was issued after the request with number was sent.
@@ -72,7 +83,7 @@ type answer struct {
 
 // NewLink returns a Link without tickets. firstRequestID is random.
 func NewLink(config Config, firstRequestID uint64) *Link {
-	l := &Link{config: config, firstRequestID: firstRequestID, targetIndex: firstRequestID >> 32}
+	l := &Link{config: config, firstRequestID: firstRequestID, targets: newTargetSelector(config.AggregatorShards, firstRequestID)}
 	l.requestCount.Store(1)
 	l.state.Store(&linkState{})
 	return l
@@ -111,8 +122,9 @@ func (l *Link) addDemand(count int) bool {
 	return totalCount >= int64(l.config.DemandPerTicket)
 }
 
-// startRequest returns the next request, or nil if that is not due. It asks for a lead of at least minLead.
-func (l *Link) startRequest(now, minLead time.Duration) (request *message.Message, isRetry bool) {
+// startRequest returns the next request, or nil if that is not due. It asks for requestedLead, or for the lead that
+// this process needs if that is nil.
+func (l *Link) startRequest(now time.Duration, requestedLead *leadQuantile) (request *message.Message, isRetry bool) {
 	if now < l.getNextRequestTime() {
 		return nil, false
 	}
@@ -122,25 +134,30 @@ func (l *Link) startRequest(now, minLead time.Duration) (request *message.Messag
 		return nil, false
 	}
 	number, period := l.requestCount.Add(1)-1, l.config.Period
-	if l.unansweredCount == 0 {
-		l.unansweredSince = now
-	}
 	isRetry = l.unansweredCount >= minSilentRequestCount && now-l.unansweredSince >= silenceTimeout
-	l.unansweredCount++
 	if isRetry {
-		l.targetIndex, period = l.targetIndex+1, period*silentPeriodFactor
+		l.targets.skipSilentTarget()
+		period *= silentPeriodFactor
 		//mutation:N1.silentLink skip
 		l.state.Store(&linkState{answers: l.state.Load().answers})
 	}
-	l.nextRequestAt.Store(int64(now + period))
-	l.demandCount.Store(0)
-	l.sentAt[number%maxHistoryLength] = now
-	body := &message.TicketRequest{LeadUs: uint32(max(minLead, l.age.getUpperBound()).Microseconds())}
-	request = &message.Message{Shard: RootShard, RequestId: l.firstRequestID + number, Body: &message.Message_Ticket{Ticket: body}}
-	if shards := l.config.AggregatorShards; len(shards) > 0 {
-		request.Shard = uint32(shards[l.targetIndex%uint64(len(shards))])
+	isProbe := !isRetry && l.targets.isProbeDue(number)
+	if !isProbe {
+		if l.unansweredCount++; l.unansweredCount == 1 {
+			l.unansweredSince = now
+		}
+		l.nextRequestAt.Store(int64(now + period))
+		l.demandCount.Store(0)
 	}
-	return request, isRetry
+	shard := l.targets.getShard(isProbe)
+	l.sentRequests[number%maxHistoryLength] = sentRequest{now, shard, isProbe}
+	body := &message.TicketRequest{}
+	if requestedLead != nil {
+		body.LeadUs = uint32(requestedLead.lead.Microseconds())
+	} else if !isProbe { // An aggregator that only gets probes asks for no lead.
+		body.LeadUs = uint32(l.age.getUpperBound().Microseconds())
+	}
+	return &message.Message{Shard: shard, RequestId: l.firstRequestID + number, Body: &message.Message_Ticket{Ticket: body}}, isRetry
 }
 
 // handleReply ignores a reply to another Link, and one that a later answer has overtaken.
@@ -148,32 +165,43 @@ func (l *Link) handleReply(m *message.Message, now time.Duration, clockTs hlc.Ti
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	next, reply, number := *l.state.Load(), m.GetTicketReply(), m.RequestId-l.firstRequestID
-	//mutation:N1.otherLink false 1 of 2
-	if number >= l.requestCount.Load() || number <= next.getLatestAnswer().number {
+	//mutation:N1.otherLink false
+	if number >= l.requestCount.Load() {
+		return
+	}
+	sent := l.sentRequests[number%maxHistoryLength]
+	// The ticket of a probe is not used: it would overtake the others, and hide a silence.
+	if l.targets.recordRoundTrip(sent.shard, now-sent.sentAt); sent.isProbe || number <= next.getLatestAnswer().number {
 		return
 	}
 	if reply.Sequencer != next.sequencer {
 		//mutation:N1.keepAnswers replace nil => next.answers
 		next.sequencer, next.answers = reply.Sequencer, nil
 	}
-	next.timelyAnswerCount++
-	//mutation:N7.lateTicket false
-	if !next.hasRecentTicket(clockTs) {
-		next.timelyAnswerCount = 0
+	next.timelyPercent -= next.timelyPercent / timelyAnswerWeight
+	//mutation:N7.lateTicket true
+	if reply.Ticket > clockTs {
+		next.timelyPercent += 100 / timelyAnswerWeight
 	}
-	sentAt := l.sentAt[number%maxHistoryLength]
-	roundTrip, interval := now-sentAt, sentAt-l.answeredSentAt
+	roundTrip, interval := now-sent.sentAt, sent.sentAt-l.answeredSentAt
 	margin := 2 * (roundTrip + l.config.Period)
-	l.age.addSample(hlc.SubtractTimestamps(clockTs, l.issuedAtTs), margin)
+	// The few answers that a stall delays must not raise the lead, which would come too late for them.
+	//mutation:N2.stall drop 2 of 2
+	age := min(hlc.SubtractTimestamps(clockTs, l.issuedAtTs), l.age.getUpperBound()+2*l.config.Period)
+	l.age.addSample(age, margin)
 	l.ticketDelay.addSample(interval/2+roundTrip+hlc.SubtractTimestamps(reply.Ticket, clockTs), margin)
+	//mutation:N1.period after l.nextRequestAt.Store(max(l.nextRequestAt.Load(), int64(now+min(8*(time.Duration(m.QueueingMs)*time.Millisecond-maxNormalQueueing), time.Second))))
 	l.unansweredCount = 0
 	next.answers = appendBounded(next.answers, answer{number, max(reply.Ticket, next.getLatestAnswer().ticket)})
 	next.lead, next.ticketDelay = time.Duration(reply.LeadUs)*time.Microsecond, l.ticketDelay.mean
-	next.isDelayAcceptable = 100*next.ticketDelay <= time.Duration(l.config.MaxDelayPercent)*l.firstRound.mean
+	next.isDelayShort = 100*next.ticketDelay <= time.Duration(l.config.MaxDelayPercent)*l.firstRound.mean
+	maxContendedDelay := min(time.Duration(l.config.MaxContendedDelayPercent)*l.firstRound.mean/100, l.firstRound.mean+maxContendedWait)
+	//mutation:N7.contendedDelay false 2 of 2
+	next.isDelayAcceptable = next.isDelayShort || next.ticketDelay <= maxContendedDelay
 	//mutation:N1.largeClusterBackoff true 1 of 3
 	//mutation:N1.orderingBackoff true 2 of 3
 	next.isBackingOff = len(l.config.AggregatorShards) == 0 && !next.isDelayAcceptable && time.Duration(m.QueueingMs)*time.Millisecond > maxNormalQueueing
-	l.issuedAtTs, l.answeredSentAt = reply.Ticket-min(hlc.ConvertDuration(next.lead), reply.Ticket), sentAt
+	l.issuedAtTs, l.answeredSentAt = reply.Ticket-min(hlc.ConvertDuration(next.lead), reply.Ticket), sent.sentAt
 	l.state.Store(&next)
 }
 

@@ -85,17 +85,17 @@ func (m *Member) FinishFlush(watermarkTs hlc.Timestamp, now time.Duration) time.
 	m.demandCount = 0
 	//mutation:N1.gate true 2 of 2
 	if hasDemand && m.config.VersionGate.PermitsFeature(Feature) {
-		m.sendRequestIfDue(m.config.Link, now, 0)
+		m.sendRequestIfDue(m.config.Link, now, nil)
 	}
 	if m.server.hasUnsentRequest() {
-		m.sendRequestIfDue(m.server.upstream, now, m.server.requestedLead.lead)
+		m.sendRequestIfDue(m.server.upstream, now, &m.server.requestedLead)
 		return m.server.upstream.getNextRequestTime()
 	}
 	return never
 }
 
-func (m *Member) sendRequestIfDue(link *Link, now, minLead time.Duration) {
-	if request, isRetry := link.startRequest(now, minLead); request != nil {
+func (m *Member) sendRequestIfDue(link *Link, now time.Duration, requestedLead *leadQuantile) {
+	if request, isRetry := link.startRequest(now, requestedLead); request != nil {
 		request.Clock = m.config.Clock.Read()
 		m.config.SendRequest(request, isRetry)
 	}

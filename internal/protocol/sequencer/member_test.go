@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,9 @@ type testNode struct {
 	isCutOff     bool
 	queueingMs   uint32
 	demandPerMs  int
+	// replyDelays is added to the latency of the replies of a shard. None arrives before stalledUntil.
+	replyDelays  map[uint32]time.Duration
+	stalledUntil time.Duration
 	events       map[time.Duration][]func()
 	targetShards []uint32
 }
@@ -41,8 +45,8 @@ func wrapReply(request *message.Message, reply *message.TicketReply, queueingMs 
 	return &message.Message{RequestId: request.RequestId, QueueingMs: queueingMs, Body: &message.Message_TicketReply{TicketReply: reply}}
 }
 
-func (n *testNode) deliverLater(callback func()) {
-	n.events[n.now+n.latency] = append(n.events[n.now+n.latency], callback)
+func (n *testNode) deliverAt(arrivalTime time.Duration, callback func()) {
+	n.events[arrivalTime] = append(n.events[arrivalTime], callback)
 }
 
 func (n *testNode) sendRequest(request *message.Message, _ bool) {
@@ -50,9 +54,10 @@ func (n *testNode) sendRequest(request *message.Message, _ bool) {
 	if n.isCutOff {
 		return
 	}
-	n.deliverLater(func() {
+	n.deliverAt(n.now+n.latency, func() {
 		n.root.HandleRequest(request.GetTicket(), func(reply *message.TicketReply) {
-			n.deliverLater(func() { n.HandleReply(wrapReply(request, reply, n.queueingMs), n.now) })
+			arrivalTime := max(n.now+n.latency+n.replyDelays[request.Shard], n.stalledUntil)
+			n.deliverAt(arrivalTime, func() { n.HandleReply(wrapReply(request, reply, n.queueingMs), n.now) })
 		})
 	})
 }
@@ -178,17 +183,83 @@ func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {
 	require.True(t, n.IsOrdering())
 }
 
-func TestLateTicketSuspendsRequiredOrder(t *testing.T) {
+func TestRequiredOrderResumesRightAfterAGap(t *testing.T) {
 	n := newTestNode(NewConfig(10), nil)
 	n.runFor(3 * time.Second)
 	n.isCutOff = true
-	n.runFor(60 * time.Millisecond)
-	n.isCutOff = false
 	n.runFor(200 * time.Millisecond)
-	require.True(t, n.IsOrdering())
 	require.False(t, n.CanRequireOrder())
-	n.runFor(time.Second)
+	n.isCutOff = false
+	n.runFor(30 * time.Millisecond)
 	require.True(t, n.CanRequireOrder())
+}
+
+func TestTicketsBelowTheClockSuspendRequiredOrder(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.runFor(3 * time.Second)
+	const lead = 20 * time.Millisecond
+	n.isCutOff = true
+	for ticketAge, isExpected := range map[time.Duration]bool{0: true, lead + time.Millisecond: false} {
+		for range timelyAnswerWeight {
+			n.runFor(NewConfig(10).Period)
+			reply := newReply(1, n.clock.Read()+hlc.ConvertDuration(lead)-hlc.ConvertDuration(ticketAge), lead)
+			n.HandleReply(wrapReply(&message.Message{RequestId: uint64(len(n.targetShards))}, reply, 0), n.now)
+		}
+		n.runFor(time.Millisecond)
+		require.True(t, n.IsOrdering())
+		require.Equal(t, isExpected, n.CanRequireOrder(), "ticketAge %s", ticketAge)
+	}
+}
+
+func TestStallHardlyRaisesLead(t *testing.T) {
+	n := newTestNode(NewConfig(10), nil)
+	n.runFor(3 * time.Second)
+	normalLead := n.state.lead
+	n.stalledUntil = n.now + 60*time.Millisecond
+	for range 100 {
+		n.runFor(10 * time.Millisecond)
+		require.Less(t, n.state.lead, 2*normalLead)
+	}
+}
+
+func TestOnlyContendedCommitsOfALargeClusterWaitLongForTickets(t *testing.T) {
+	for _, test := range []struct {
+		shardCount              int
+		latency, firstRound     time.Duration
+		ordersAll, requireOrder bool
+	}{
+		{2000, 20 * time.Millisecond, 100 * time.Millisecond, true, true},
+		{2000, 100 * time.Millisecond, 100 * time.Millisecond, false, true},
+		{2000, 100 * time.Millisecond, 30 * time.Millisecond, false, false},
+		{2000, 300 * time.Millisecond, 200 * time.Millisecond, false, false},
+		{10, 100 * time.Millisecond, 100 * time.Millisecond, false, false},
+	} {
+		n := newTestNode(NewConfig(test.shardCount), nil)
+		n.latency, n.firstRound = test.latency, test.firstRound
+		n.runFor(5 * time.Second)
+		require.Equal(t, []bool{test.ordersAll, test.requireOrder}, []bool{n.OrdersAllCommits(), n.CanRequireOrder()}, "%+v", test)
+	}
+}
+
+func TestSlowAggregatorIsAvoidedUntilItRecovers(t *testing.T) {
+	n := newTestNode(NewConfig(2000), nil)
+	n.runFor(time.Second)
+	primary := n.targetShards[0]
+	require.Len(t, slices.Compact(n.targetShards), 1, "short round trips need no probes")
+	measurePrimaryShare := func(replyDelay time.Duration) float64 {
+		n.replyDelays = map[uint32]time.Duration{primary: replyDelay}
+		n.runFor(time.Second)
+		n.targetShards = nil
+		n.runFor(time.Second)
+		totalCount := len(n.targetShards)
+		return float64(len(slices.DeleteFunc(n.targetShards, func(shard uint32) bool { return shard != primary }))) / float64(totalCount)
+	}
+	require.Less(t, measurePrimaryShare(100*time.Millisecond), 0.1)
+	require.True(t, n.CanRequireOrder())
+	require.Less(t, n.state.lead, 40*time.Millisecond)
+	require.Equal(t, 1.0, measurePrimaryShare(0))
+	n.latency = 100 * time.Millisecond
+	require.Greater(t, measurePrimaryShare(20*time.Millisecond), 0.9)
 }
 
 func TestFastCommitsAreNotOrdered(t *testing.T) {

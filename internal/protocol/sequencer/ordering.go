@@ -14,10 +14,14 @@ func (m *Member) IsOrdering() bool {
 	return m.state.isDelayAcceptable && m.state.hasRecentTicket(m.config.Clock.Read())
 }
 
-// CanRequireOrder reports whether tickets have also been regular for a while. A late one would abort the attempt (N7).
+// OrdersAllCommits reports whether a Commit without a requirement should also wait for its tickets.
+func (m *Member) OrdersAllCommits() bool { return m.state.isDelayShort && m.IsOrdering() }
+
+// CanRequireOrder reports whether most recent tickets have arrived above the clock. A Commit with a requirement (N7) waits
+// for such a ticket, so single late ones abort nothing.
 func (m *Member) CanRequireOrder() bool {
-	const minTimelyAnswerCount = 50
-	return m.state.timelyAnswerCount >= minTimelyAnswerCount && m.IsOrdering()
+	const minTimelyPercent = 50
+	return m.state.timelyPercent >= minTimelyPercent && m.IsOrdering()
 }
 
 // HasAcceptableDelay reports whether tickets arrive, however late, and whether commits would wait little for them.

@@ -81,6 +81,8 @@ type Config struct {
 	// MaxDelayPercent bounds the time from a Begin until the clock passes its ticket, in percent of the mean duration of round 1.
 	// Beyond it, commits are not ordered (N6).
 	MaxDelayPercent int
+	// MaxContendedDelayPercent, if it is higher, is that bound for the attempts that find undecided versions (N7).
+	MaxContendedDelayPercent int
 }
 
 // NewConfig returns the default configuration. journal/tickets.md has the measurements.
@@ -88,7 +90,7 @@ func NewConfig(shardCount int) Config {
 	const shardsPerNode, minLargeClusterShards = 5, 200
 	config := Config{Period: 10 * time.Millisecond, DemandPerTicket: 32, MaxDelayPercent: 100}
 	if shardCount >= minLargeClusterShards {
-		config.MaxDelayPercent = 150
+		config.MaxDelayPercent, config.MaxContendedDelayPercent = 150, 400
 		count := int(math.Sqrt(float64(shardCount / shardsPerNode)))
 		for index := range count {
 			config.AggregatorShards = append(config.AggregatorShards, (index+1)*shardCount/(count+1))

@@ -132,6 +132,7 @@ func (r *Read) getMaxOrdinaryRounds() int {
 type attemptOrder struct {
 	hasOriginBeforeBegin bool
 	requiredSequencer    uint64
+	hasOtherAbortCause   bool
 	// bounds is that of the committed attempt, or nil.
 	bounds *message.TicketBounds
 }

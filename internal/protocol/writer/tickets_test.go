@@ -85,6 +85,17 @@ func TestCommitKeepsRequiredSequencer(t *testing.T) {
 	require.EqualValues(t, 7, h.expectMessages("Commit 0")[0].GetCommit().RequiredSequencer)
 }
 
+func TestResolveReportsAnAbortThatNoRequiredOrderCaused(t *testing.T) {
+	for _, hasOtherCause := range []bool{false, true} {
+		h := newHarness(t)
+		h.startCommit(CommitRequest{Writes: newPuts(0, 1)})
+		h.acceptFirstRound(h.expectMessages("Begin 0", "Prepare 0", "Prepare 1"))
+		h.replyOutcome(h.expectMessages("Commit 0")[0], &message.Outcome{State: message.Outcome_ABORTED, HasOtherAbortCause: hasOtherCause})
+		round := h.expectMessages("Retract 0", "Retract 1", "Begin 0", "Prepare 0", "Prepare 1")
+		require.Equal(t, hasOtherCause, round[1].GetResolve().IsRetraction)
+	}
+}
+
 func TestTwoRequiredSequencersCauseUnorderedRetry(t *testing.T) {
 	h := newHarness(t)
 	h.startCommit(CommitRequest{Writes: newPuts(0, 1)})

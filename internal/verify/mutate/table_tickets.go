@@ -1,5 +1,7 @@
 package main
 
+const overloadModelPackage = "./internal/verify/overloadmodel"
+
 var ticketMutations = []mutation{
 	{name: "N1.absentOrigin", detector: "tickets"},
 	{name: "N1.backoff", detector: "TestOverloadedSequencerGetsFewerRequestsOnlyFromIdleNodesThatOrderNothing", testPackage: sequencerPackage},
@@ -13,8 +15,12 @@ var ticketMutations = []mutation{
 	{name: "N1.knownOfOtherSequencer", detector: "tickets"},
 	{name: "N1.originOfOtherSequencer", detector: "TestBoundsOfAnotherSequencerProveNothing", testPackage: sequencerPackage},
 	{name: "N1.otherLink", detector: "tickets"},
+	{name: "N1.period", detector: "TestClusterKeepsGoodputInOverloadAndRecovers", testPackage: overloadModelPackage},
+	{name: "N1.primary", detector: "TestSlowAggregatorIsAvoidedUntilItRecovers", testPackage: sequencerPackage},
+	{name: "N1.probe", detector: "TestSlowAggregatorIsAvoidedUntilItRecovers", testPackage: sequencerPackage},
 	{name: "N1.requestInFlight", detector: "tickets"},
 	{name: "N1.silentLink", detector: "TestOutageEndsOrderingAndChangesAggregator", testPackage: sequencerPackage},
+	{name: "N2.stall", detector: "TestStallHardlyRaisesLead", testPackage: sequencerPackage},
 	{name: "N3.earlierAnswer", detector: "tickets"},
 	{name: "N3.earlierWatermark", detector: "tickets"},
 	{name: "N3.laterReceipt", detector: "tickets"},
@@ -59,7 +65,7 @@ var ticketMutations = []mutation{
 	{name: "N7.accepts", detector: "TestOnlyTwoRequiredOrdersReplaceRefresh", testPackage: agentPackage},
 	{name: "N7.earlierReply", detector: "TestRepeatedPrepareAddsNoRequiredSequencer", testPackage: agentPackage},
 	{name: "N7.keepRequirement", detector: "TestCommitKeepsRequiredSequencer", testPackage: writerPackage},
-	{name: "N7.lateTicket", detector: "TestLateTicketSuspendsRequiredOrder", testPackage: sequencerPackage},
+	{name: "N7.lateTicket", detector: "TestTicketsBelowTheClockSuspendRequiredOrder", testPackage: sequencerPackage},
 	{name: "N7.reply", detector: "TestOnlyTwoRequiredOrdersReplaceRefresh", testPackage: agentPackage},
 	{name: "N7.retry", detector: "TestTwoRequiredSequencersCauseUnorderedRetry", testPackage: writerPackage},
 	{name: "N7.sharedRefresh", detector: "TestPreparesOfTwoSequencersShareNoRefresh", testPackage: agentPackage},
@@ -75,6 +81,13 @@ var ticketMutations = []mutation{
 	{name: "N8.fallback", detector: "TestUnorderedPrepareRefreshesWithoutTicketOfTheSameSequencer", testPackage: agentPackage},
 	{name: "N7.lateOtherNames", detector: "TestOrderedWriteOfAnotherNameIgnoresUnreachableStatusShard", testPackage: agentPackage},
 	{name: "N7.retraction", detector: "TestRetractionsPauseNoRequiredOrder", testPackage: agentPackage},
+	{name: "N7.abortCause", detector: "TestOutcomeTellsAMissedOrderFromAnExpiredGuard", testPackage: agentPackage},
+	{name: "N7.queriedAbortCause", detector: "TestQueriedAbortsPauseTheRequiredOrderOnlyIfTheyMissedIt", testPackage: agentPackage},
+	{name: "N7.resolvedAbortCause", detector: "TestResolveReportsAnAbortThatNoRequiredOrderCaused", testPackage: writerPackage},
+	{name: "N7.pauseMemory", detector: "TestPauseOfTheRequiredOrderGrowsOnlyWhileAbortsRecur", testPackage: agentPackage},
+	{name: "N7.contendedDelay", detector: "TestOnlyContendedCommitsOfALargeClusterWaitLongForTickets", testPackage: sequencerPackage},
 	{name: "N7.lateTicketWait", detector: "TestCommitWithRequiredOrderWaitsForLateTickets", testPackage: agentPackage},
 	{name: "N7.withinKnown", detector: "TestOrderedCommitIsBetweenItsTickets", testPackage: sequencerPackage},
+	{name: "V5.alignedInterval", detector: "TestPauseIntervalsOfDifferentKeysEndTogether", testPackage: agentPackage},
+	{name: "V5.latePause", detector: "TestPauseThatBeginsLateStillHasTimeToFinish", testPackage: agentPackage},
 }
