@@ -1,6 +1,6 @@
 # Where the time goes: the tool
 
-State: built, and tested on small local clusters. **No table of the main job at full size exists yet.** [benchmarks.md](../docs/benchmarks.md#time-accounting) defines the figures.
+State: built. [time-at-full-size.md](time-at-full-size.md) has its first table of the main job at full size. [benchmarks.md](../docs/benchmarks.md#time-accounting) defines the figures.
 
 ## Problem
 
