@@ -76,12 +76,14 @@ type incarnation struct {
 	ticks     tickSchedule
 	links     linkquality.Monitor
 	// catchUpTick is the last tick at which any replica was far behind its leader.
-	catchUpTick uint64
-	meter       rateMeter
-	tasks       nodeTasks
-	balancer    loadBalancer
-	readProber  readProber
-	syncTimer   syncTimer
+	catchUpTick    uint64
+	meter          rateMeter
+	tasks          nodeTasks
+	balancer       loadBalancer
+	readProber     readProber
+	syncTimer      syncTimer
+	processorTimer processorTimer
+	latestDiskRead diskReadSample
 	// stalledDuration is the result of Node.GetStalledDuration.
 	stalledDuration atomic.Int64
 	// admissionInterval is that of the event loop.

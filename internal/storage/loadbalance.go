@@ -51,8 +51,9 @@ func (s *peerSession) reportLoad(frame *storagepb.Frame) {
 	frame.RequestRate, frame.DelayUs = uint32(b.requestRate), uint32(b.delay.Microseconds())
 	frame.SlowRequestRate, frame.SlowDelayUs = uint32(b.slowPoint.requestRate), uint32(b.slowPoint.delay.Microseconds())
 	frame.IsEligible, frame.AcceptsLeaders = b.isEligible, b.acceptsLeaders
-	if s.incarnation.config.VersionGate.PermitsFeature(syncTimeFeature) {
-		frame.SyncTimeUs = uint32(s.incarnation.syncTimer.getServiceTime(b.delay).Microseconds())
+	if s.incarnation.config.VersionGate.PermitsFeature(serviceTimeFeature) {
+		frame.SyncTimeUs = uint32(s.incarnation.getSyncServiceTime().Microseconds())
+		frame.ProcessorWaitUs = max(uint32(s.incarnation.processorTimer.getWait().Microseconds()), 1)
 	}
 	frame.HasReadBacklog, frame.HasSlowReads = b.readHealth.hasBacklog, b.readHealth.hasSlowReads
 	frame.RevocationVersion = s.incarnation.config.RevocationVersion.GetVersion()
@@ -67,7 +68,8 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 		slowPoint:  loadPoint{float64(frame.SlowRequestRate), time.Duration(frame.SlowDelayUs) * time.Microsecond},
 		isEligible: frame.IsEligible, acceptsLeaders: frame.AcceptsLeaders,
 	}
-	s.peerSyncTime = time.Duration(frame.SyncTimeUs) * time.Microsecond
+	s.serviceTimes.syncTime.Store(int64(frame.SyncTimeUs) * int64(time.Microsecond))
+	s.serviceTimes.processorWait.Store(int64(frame.ProcessorWaitUs) * int64(time.Microsecond))
 	//mutation:slowReads.peerProbes false
 	if s.peerHasSlowReads = frame.HasSlowReads; frame.HasReadBacklog {
 		s.incarnation.readProber.requestProbes()
@@ -78,7 +80,10 @@ func (s *peerSession) observeLoad(frame *storagepb.Frame) {
 	// A refusal within contactTicks is from a node that has started together with this one.
 	s.peerLoad.hasJustReturned = s.refusalTick > contactTicks && s.incarnation.tickCount < s.refusalTick+returnDurationTicks
 	header := linkquality.Header{SendTimeUs: frame.SendTimeUs, EchoTimeUs: frame.EchoTimeUs, IsUnstable: frame.IsLinkUnstable}
-	s.link.ObserveHeader(header, s.incarnation.balancer.getTimestamp())
+	nowUs := s.incarnation.balancer.getTimestamp()
+	if s.link.ObserveHeader(header, nowUs); frame.EchoTimeUs != 0 && frame.EchoTimeUs <= nowUs {
+		s.serviceTimes.roundTrip.AddSample(time.Duration(nowUs-frame.EchoTimeUs)*time.Microsecond, time.Duration(nowUs)*time.Microsecond)
+	}
 }
 
 func (s *peerSession) isLive() bool { return s.incarnation.tickCount <= s.receiveTick+electionTicks }

@@ -79,8 +79,8 @@ type hostedShard struct {
 	confirmedHistoryID uint64
 
 	servedPosition servedPositionCell
-	// quorumSyncTime is a time.Duration, which a leader sets at each tick.
-	quorumSyncTime atomic.Int64
+	// quorumPeers is nil until the node has led the shard.
+	quorumPeers atomic.Pointer[quorumPeers]
 	// damagedHistoryID is a lower bound of the history of the replica that was last quarantined.
 	damagedHistoryID uint64
 

@@ -179,6 +179,7 @@ func (inc *incarnation) runLoader() error {
 
 func (inc *incarnation) loadKeys(reads []diskRead, direct *engine.DirectBatch) error {
 	var loads [maxOverlappedLoads]engine.Load
+	startTime := time.Now()
 	for index, read := range reads {
 		loads[index] = read.replica.applier.store.StartLoad(&read.request.keys, direct)
 	}
@@ -189,7 +190,7 @@ func (inc *incarnation) loadKeys(reads []diskRead, direct *engine.DirectBatch) e
 		if err := loads[index].Finish(); err != nil {
 			return err
 		}
-		if read.request.mutationCount > 0 {
+		if inc.recordDiskRead(startTime, len(reads)); read.request.mutationCount > 0 {
 			read.replica.submitRequest(read.request)
 		} else {
 			read.replica.completeRead(read.request)

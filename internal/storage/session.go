@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -49,8 +48,9 @@ type peerSession struct {
 	// keepAliveTick is the last tick at which a quiescent replica may have the peer as a member.
 	keepAliveTick uint64
 	// isHealthy means that the peer answers over a stable link, and is neither slow, hot nor catching up.
-	isHealthy bool
-	grace     electionGrace
+	isHealthy    bool
+	grace        electionGrace
+	serviceTimes peerServiceTimes
 	fragmentState
 
 	// mutex guards the remaining fields outside the control task.
@@ -58,7 +58,6 @@ type peerSession struct {
 	// peerEpoch is the latest known epoch of peerIncarnation.
 	peerEpoch        uint64
 	peerLoad         nodeLoad
-	peerSyncTime     time.Duration
 	peerHasSlowReads bool
 	link             linkquality.Link
 	// receiveTick is the tick of the last accepted frame, and refusalTick that of the last one without isEligible.

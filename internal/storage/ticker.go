@@ -18,8 +18,10 @@ type tickSchedule struct {
 // handleDueTicks takes the ticks that are due. Waking the process is most of an idle node's cost, so
 // such a node takes the ticks of one heartbeat interval together.
 func (inc *incarnation) handleDueTicks() {
-	if delay := time.Since(inc.ticks.dueTime); delay >= minStallDuration && inc.tickCount > 0 {
-		inc.stalledDuration.Add(int64(delay))
+	if delay := time.Since(inc.ticks.dueTime); inc.tickCount > 0 {
+		if inc.processorTimer.addTickDelay(delay); delay >= minStallDuration {
+			inc.stalledDuration.Add(int64(delay))
+		}
 	}
 	for range inc.ticks.tickCount {
 		inc.handleTick()

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/delay"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -70,6 +71,7 @@ const (
 type Store struct {
 	config    Config
 	configErr error
+	startTime time.Time
 	servers   []*serverQueues
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -85,6 +87,8 @@ type serverQueues struct {
 	reads, largeReads, checks, writes, plainWrites, scans *queue
 	// replyCount counts the successful calls.
 	replyCount atomic.Uint64
+	// readDuration and writeDuration cover the calls of up to maxTimedOperations.
+	readDuration, writeDuration delay.RecentMinimum
 }
 
 func (c *Config) validateFields() error {
@@ -103,7 +107,7 @@ func (c *Config) validateFields() error {
 func New(config Config) *Store {
 	config.MaxOperations = cmp.Or(config.MaxOperations, 1024)
 	config.Timeout = cmp.Or(config.Timeout, 5*time.Second)
-	s := &Store{config: config, configErr: config.validateFields()}
+	s := &Store{config: config, configErr: config.validateFields(), startTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, server := range config.Servers {
 		queues := &serverQueues{}
@@ -163,4 +167,14 @@ func (s *Store) Scan(shard int, scan kv.ScanRequest, done func(kv.ScanResult, er
 		return
 	}
 	s.servers[shard%len(s.servers)].scans.addRequest(request{shard: shard, scan: scan, scanDone: done})
+}
+
+// GetCallDurations returns how long the latest small calls to the server of shard have taken. A saturated server gets larger
+// calls, and its requests wait for a free worker. So flow control tells it from one that is slow or distant.
+func (s *Store) GetCallDurations(shard int) (read, write time.Duration) {
+	if s.configErr != nil || s.validateShard(shard) != nil {
+		return 0, 0
+	}
+	queues := s.servers[shard%len(s.servers)]
+	return queues.readDuration.GetMinimum(), queues.writeDuration.GetMinimum()
 }

@@ -191,3 +191,32 @@ func TestReadOfOneKeyGetsMoreTimeWhileItsConnectionTransfers(t *testing.T) {
 		})
 	}
 }
+
+// linearServer takes 100 ms for a call with a write, 10 ms for another, and 1 ms more per operation.
+type linearServer struct{ Server }
+
+func (linearServer) Execute(_ context.Context, operations, finalGets []Operation) ([]kv.Result, error) {
+	duration := 10 * time.Millisecond
+	if operations[0].IsWrite() {
+		duration = 100 * time.Millisecond
+	}
+	time.Sleep(duration + time.Duration(len(operations))*time.Millisecond)
+	return make([]kv.Result, len(operations)+len(finalGets)), nil
+}
+
+func TestCallDurationsDoNotGrowWithTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := New(Config{Servers: []Server{linearServer{}, linearServer{}}, ShardCount: 2, WriteConcurrency: 1})
+		defer store.Close()
+		store.Submit(0, kv.Batch{Operations: []kv.Operation{{Kind: kv.Get, Key: "key"}}}, func([]kv.Result, error) {})
+		for range 1500 {
+			store.Submit(0, newWrite("key"), func([]kv.Result, error) {})
+			synctest.Wait()
+		}
+		time.Sleep(3 * time.Second)
+		read, write := store.GetCallDurations(0)
+		require.Equal(t, []time.Duration{11 * time.Millisecond, 101 * time.Millisecond}, []time.Duration{read, write})
+		read, write = store.GetCallDurations(1)
+		require.Zero(t, read+write, "another server")
+	})
+}

@@ -19,6 +19,8 @@ const (
 	maxCombinedBytes = 768 << 10
 	// timeoutPerByte extends the timeout of a call by about 1 s per MiB.
 	timeoutPerByte = time.Microsecond
+	// The duration of a call with up to maxTimedOperations hardly depends on their number.
+	maxTimedOperations = 16
 )
 
 // request is a batch, or a scan if scanDone is set.
@@ -145,9 +147,13 @@ func (q *queue) executeOperations(ctx context.Context, operations, finalGets []O
 // executeRequests completes every batch, or none if it returns an error.
 func (q *queue) executeRequests(ctx context.Context, requests []request) error {
 	operations, finalGets, finalIndexes := combineBatches(requests)
+	startTime := time.Now()
 	results, err := q.executeOperations(ctx, operations, finalGets)
 	if err != nil {
 		return err
+	}
+	if len(operations) <= maxTimedOperations || q == q.siblings.checks || q == q.siblings.plainWrites {
+		q.recordDuration(startTime)
 	}
 	finalResults := results[len(operations):]
 	for index := range requests {
@@ -163,6 +169,14 @@ func (q *queue) executeRequests(ctx context.Context, requests []request) error {
 		requests[index].done(own, nil)
 	}
 	return nil
+}
+
+func (q *queue) recordDuration(startTime time.Time) {
+	minimum := &q.siblings.readDuration
+	if q == q.siblings.writes || q == q.siblings.plainWrites {
+		minimum = &q.siblings.writeDuration
+	}
+	minimum.AddSample(time.Since(startTime), time.Since(q.store.startTime))
 }
 
 // combineBatches concatenates the batches. Those with the same final Get share it; finalIndexes has

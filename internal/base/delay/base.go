@@ -43,18 +43,27 @@ type delayRun struct {
 	length                int
 }
 
-// MeasureDelay adds the latency of one of requestCount requests in progress, and returns its excess over twice the normal one.
-// That falls at once. It rises while requests are few, or if a delay persists. So a slow disk or a distant peer does not
-// count as a queue. Flow control keeps a queue below maxQueueDelay.
-func (b *Base) MeasureDelay(latency time.Duration, requestCount int, maxQueueDelay, now time.Duration) time.Duration {
-	if b.assumedLatency = min(b.assumedLatency, latency); b.latency == 0 || latency < b.latency {
+// MeasureExcess is MeasureDelay without assumptions, for a caller that measures the service time of a slow resource. A Base may get calls of both.
+func (b *Base) MeasureExcess(latency time.Duration, requestCount int) time.Duration {
+	if b.latency == 0 || latency < b.latency {
 		b.latency = max(latency, 1)
 	}
-	b.detectStep(sample{now - latency, latency}, now)
 	if b.loadedCount = max(b.loadedCount-1, 0); requestCount >= MinQueueLength {
 		b.loadedCount = idleSampleCount
 	} else if b.loadedCount == 0 {
 		b.latency += (latency - b.latency) / baseSmoothing
+		return 0
+	}
+	return max(latency-2*b.latency, 0)
+}
+
+// MeasureDelay adds the latency of one of requestCount requests in progress, and returns its excess over twice the normal one.
+// That falls at once. It rises while requests are few, or if a delay persists. So a slow disk or a distant peer does not
+// count as a queue. Flow control keeps a queue below maxQueueDelay.
+func (b *Base) MeasureDelay(latency time.Duration, requestCount int, maxQueueDelay, now time.Duration) time.Duration {
+	b.assumedLatency = min(b.assumedLatency, latency)
+	b.detectStep(sample{now - latency, latency}, now)
+	if b.MeasureExcess(latency, requestCount) == 0 {
 		b.run = delayRun{}
 		return 0
 	}

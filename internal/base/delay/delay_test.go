@@ -87,3 +87,21 @@ func TestStepInLatencyIsNoQueue(t *testing.T) {
 	require.Equal(t, 890*time.Millisecond, measureDelays(interval, 5, 300, 700, 800, 900), "the latency keeps growing")
 	require.Equal(t, 50*time.Millisecond, measureDelays(interval, 5, 300, 5, 30, 60), "it was a stall")
 }
+
+func TestRecentMinimumIgnoresBriefWaitsAndFollowsASlowdown(t *testing.T) {
+	var m RecentMinimum
+	require.Zero(t, m.GetMinimum())
+	now := time.Duration(0)
+	for index := range 100 {
+		now += minimumPeriod / 8
+		m.AddSample(time.Millisecond+time.Duration(index%4)*time.Second, now)
+		require.Equal(t, time.Millisecond, m.GetMinimum())
+	}
+	for range 16 {
+		now += minimumPeriod / 8
+		m.AddSample(50*time.Millisecond, now)
+	}
+	require.Equal(t, 50*time.Millisecond, m.GetMinimum())
+	m.AddSample(time.Second, now+time.Second)
+	require.Equal(t, time.Second, m.GetMinimum(), "the first sample after a step")
+}

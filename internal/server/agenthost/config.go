@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/delay"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/memlimit"
 	"jubilee.example/jubilee/internal/base/memory"
@@ -71,6 +72,8 @@ type Config struct {
 	// GetHistoryID returns the history of a shard that has an agent, and AddPosition completes a reply with its position. Both or neither are nil.
 	GetHistoryID func(shard int) uint64
 	AddPosition  func(reply *message.Message)
+	// GetServiceTimes returns what the store has measured for shard. The default knows only GetSyncTime.
+	GetServiceTimes func(shard int) delay.ServiceTimes
 	// GetSyncTime returns the service time of the sync that a write to shard waits for. The default returns 0, for unknown.
 	GetSyncTime func(shard int) time.Duration
 	// IsShardCutOff is a fault hook: every message to or from the agent of such a shard is dropped.
@@ -98,6 +101,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.GetSyncTime == nil {
 		c.GetSyncTime = func(int) time.Duration { return 0 }
+	}
+	if c.GetServiceTimes == nil {
+		c.GetServiceTimes = func(shard int) delay.ServiceTimes { return delay.ServiceTimes{Write: c.GetSyncTime(shard) * 3 / 2} }
 	}
 	if c.IsShardCutOff == nil {
 		c.IsShardCutOff = func(int) bool { return false }

@@ -16,6 +16,7 @@ const (
 	// taskKind is no store request, but the wait of the agent's runnable tasks.
 	taskKind
 	kindCount
+	unmeasuredKind = -1
 )
 
 // maxQueueing is above the report at which clients start the least share of their calls.
@@ -28,8 +29,6 @@ type queueingMeter [kindCount]kindMeter
 type kindMeter struct {
 	base delay.Base
 	delay.Meter
-	// serviceTime is the part of the latency that the store has measured to be no queueing, or 0.
-	serviceTime time.Duration
 }
 
 // addTaskWait takes the result of GetTaskWait. Store results do not wait behind those tasks, so they do not show a saturated agent.
@@ -38,31 +37,34 @@ func (q *queueingMeter) addTaskWait(taskWait, now time.Duration) {
 	q[taskKind].AddSample(waitsPerRequest*taskWait, now)
 }
 
-// setSyncTime counts a write's own sync, and half of the one that is in progress at its arrival.
-func (q *queueingMeter) setSyncTime(syncTime time.Duration) {
-	q[writeKind].serviceTime = syncTime + syncTime/2
-}
-
-// findMeter returns nil for a batch that is slow because of its size.
-func (q *queueingMeter) findMeter(batch kv.Batch) *kindMeter {
+// getKind returns unmeasuredKind for a batch that is slow because of its size.
+func getKind(batch kv.Batch) int {
 	if !batch.HasFinalGet {
-		return &q[loadKind]
+		return loadKind
 	}
 	kind := checkKind
 	for index := range batch.Operations {
 		if operation := &batch.Operations[index]; len(operation.Value) > agent.MaxSmallItemBytes {
-			return nil
+			return unmeasuredKind
 		} else if operation.Kind >= kv.CompareAndSwap {
 			kind = writeKind
 		}
 	}
-	return &q[kind]
+	return kind
 }
 
-func (m *kindMeter) addLatency(latency time.Duration, requestCount int, now time.Duration) {
-	excess := m.base.MeasureDelay(latency, requestCount, maxQueueing, now)
-	// Like the normal latency of base, serviceTime counts twice.
-	m.AddSample(min(excess, max(latency-2*m.serviceTime, 0)), now)
+// addLatency counts what exceeds both twice the latency without a queue and twice the service time. Only if the store cannot
+// measure all of that does a lasting latency become normal.
+func (q *queueingMeter) addLatency(kind int, latency time.Duration, times delay.ServiceTimes, requestCount int, now time.Duration) {
+	m := &q[kind]
+	var excess time.Duration
+	if times.IsComplete {
+		excess = m.base.MeasureExcess(latency, requestCount)
+	} else {
+		excess = m.base.MeasureDelay(latency, requestCount, maxQueueing, now)
+	}
+	serviceTime := [...]time.Duration{loadKind: times.Load, checkKind: times.Check, writeKind: times.Write}[kind]
+	m.AddSample(min(excess, max(latency-2*serviceTime, 0)), now)
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {

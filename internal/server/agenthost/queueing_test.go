@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/delay"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/kv"
 )
@@ -18,8 +19,8 @@ func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
 	addLatencies := func(writeLatency time.Duration) time.Duration {
 		for range 10 {
 			now += 50 * time.Millisecond
-			meter.findMeter(write).addLatency(writeLatency, 100, now)
-			meter.findMeter(check).addLatency(time.Millisecond, 100, now)
+			meter.addLatency(getKind(write), writeLatency, delay.ServiceTimes{}, 100, now)
+			meter.addLatency(getKind(check), time.Millisecond, delay.ServiceTimes{}, 100, now)
 		}
 		return meter.getQueueing(now)
 	}
@@ -31,7 +32,26 @@ func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
 	require.Equal(t, 50*time.Millisecond, addLatencies(150*time.Millisecond))
 	require.Equal(t, 400*time.Millisecond, addLatencies(500*time.Millisecond))
 	write.Operations[0].Value = make([]byte, agent.MaxSmallItemBytes+1)
-	require.Nil(t, meter.findMeter(write))
+	require.Equal(t, unmeasuredKind, getKind(write))
+}
+
+func TestMeasuredServiceTimeIsNoQueueingAndAQueueNeverBecomesNormal(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	for _, kind := range []int{loadKind, checkKind, writeKind} {
+		var meter queueingMeter
+		now, times := time.Hour, delay.ServiceTimes{IsComplete: true}
+		serviceTime := [...]*time.Duration{loadKind: &times.Load, checkKind: &times.Check, writeKind: &times.Write}[kind]
+		for ; *serviceTime < 200*time.Millisecond; now += interval {
+			*serviceTime += time.Millisecond
+			meter.addLatency(kind, *serviceTime*3/2, times, 100, now)
+			require.Zero(t, meter.getQueueing(now), "kind %d, service time %s", kind, *serviceTime)
+		}
+		for startedAt := now; now < startedAt+time.Minute; now += interval {
+			if meter.addLatency(kind, 700*time.Millisecond, times, 100, now); now > startedAt+time.Second {
+				require.Equal(t, 300*time.Millisecond, meter.getQueueing(now), "kind %d, after %s", kind, now-startedAt)
+			}
+		}
+	}
 }
 
 func TestRepliesReportTheWaitOfRunnableTasks(t *testing.T) {

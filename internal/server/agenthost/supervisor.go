@@ -184,22 +184,21 @@ func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 }
 
 func (s *supervisor) Submit(batch kv.Batch, done func([]kv.Result, error)) {
-	s.host.config.Store.Submit(s.shard, batch, bindToAgent(s, s.meter.findMeter(batch), done))
+	s.host.config.Store.Submit(s.shard, batch, bindToAgent(s, getKind(batch), done))
 }
 
 func (s *supervisor) Scan(request kv.ScanRequest, done func(kv.ScanResult, error)) {
-	s.host.config.Store.Scan(s.shard, request, bindToAgent(s, nil, done))
+	s.host.config.Store.Scan(s.shard, request, bindToAgent(s, unmeasuredKind, done))
 }
 
 // bindToAgent returns a store callback that runs done in the task of s, unless the current agent of s
-// has been discarded by then. meter, unless it is nil, gets the latency of a success.
-func bindToAgent[Result any](s *supervisor, meter *kindMeter, done func(Result, error)) func(Result, error) {
+// has been discarded by then. The meter of kind gets the latency of a success.
+func bindToAgent[Result any](s *supervisor, kind int, done func(Result, error)) func(Result, error) {
 	replacementCount, submittedAt := s.replacementCount, s.elapsed
 	return func(result Result, err error) {
 		s.postCall(func() {
-			if meter != nil && err == nil {
-				s.meter.setSyncTime(s.host.config.GetSyncTime(s.shard))
-				meter.addLatency(s.elapsed-submittedAt, int(s.host.budget.messageCount.Load()), s.elapsed)
+			if kind != unmeasuredKind && err == nil {
+				s.meter.addLatency(kind, s.elapsed-submittedAt, s.host.config.GetServiceTimes(s.shard), int(s.host.budget.messageCount.Load()), s.elapsed)
 			}
 			if s.agent != nil && s.replacementCount == replacementCount {
 				done(result, err)

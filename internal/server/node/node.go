@@ -235,11 +235,11 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 			}
 			return agent.New(agentConfig, environment)
 		},
-		HoldTimeout:   holdTimeout,
-		GetSyncTime:   n.getSyncTime,
-		GetLeaderHint: func(shard int) uint32 { return n.leaders[shard].Load() },
-		IsShardCutOff: func(shard int) bool { return n.cutOffShards[shard].Load() },
-		Logger:        config.Logger,
+		HoldTimeout:     holdTimeout,
+		GetServiceTimes: n.getServiceTimes,
+		GetLeaderHint:   func(shard int) uint32 { return n.leaders[shard].Load() },
+		IsShardCutOff:   func(shard int) bool { return n.cutOffShards[shard].Load() },
+		Logger:          config.Logger,
 	})
 	n.gossiper = gossip.New(config.NodeID, listMembers(placement, config.NodeID), gossipNetwork{n.transport, n.guardedStore},
 		n.agents.GetResolvedStateTable(), n.clusterTime)
@@ -343,12 +343,4 @@ func (n *Node) Close() (err error) {
 	n.transport.Close()
 	n.adminServer.Wait()
 	return err
-}
-
-// getSyncTime returns 0 for an outside store, whose syncs the node cannot time.
-func (n *Node) getSyncTime(shard int) time.Duration {
-	if store := n.store.Load(); store != nil {
-		return store.GetSyncTime(shard)
-	}
-	return 0
 }

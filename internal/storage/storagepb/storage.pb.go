@@ -592,6 +592,8 @@ type Frame struct {
 	// The sender asks the recipient to probe its disk, and reports the result of its own probes, from cluster version 5. See slowreads.go.
 	HasReadBacklog bool `protobuf:"varint,28,opt,name=has_read_backlog,json=hasReadBacklog,proto3" json:"has_read_backlog,omitempty"`
 	HasSlowReads   bool `protobuf:"varint,29,opt,name=has_slow_reads,json=hasSlowReads,proto3" json:"has_slow_reads,omitempty"`
+	// How long due work waits for the sender's processors, at least 1. Releases before 0.5.1 omit it.
+	ProcessorWaitUs uint32 `protobuf:"varint,30,opt,name=processor_wait_us,json=processorWaitUs,proto3" json:"processor_wait_us,omitempty"`
 	// The highest revocation_version of a placement table that the sender has heard of.
 	RevocationVersion uint64 `protobuf:"varint,40,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -815,6 +817,13 @@ func (x *Frame) GetHasSlowReads() bool {
 		return x.HasSlowReads
 	}
 	return false
+}
+
+func (x *Frame) GetProcessorWaitUs() uint32 {
+	if x != nil {
+		return x.ProcessorWaitUs
+	}
+	return 0
 }
 
 func (x *Frame) GetRevocationVersion() uint64 {
@@ -2027,7 +2036,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\adisk_id\x18\t \x01(\x06R\x06diskId\x12>\n" +
 	"\vdisk_claims\x18\n" +
 	" \x03(\v2\x1d.jubilee.storage.v1.DiskClaimR\n" +
-	"diskClaims\"\x95\n" +
+	"diskClaims\"\xc1\n" +
 	"\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +
@@ -2061,7 +2070,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"syncTimeUs\x12(\n" +
 	"\x10is_link_unstable\x18\x1b \x01(\bR\x0eisLinkUnstable\x12(\n" +
 	"\x10has_read_backlog\x18\x1c \x01(\bR\x0ehasReadBacklog\x12$\n" +
-	"\x0ehas_slow_reads\x18\x1d \x01(\bR\fhasSlowReads\x12-\n" +
+	"\x0ehas_slow_reads\x18\x1d \x01(\bR\fhasSlowReads\x12*\n" +
+	"\x11processor_wait_us\x18\x1e \x01(\rR\x0fprocessorWaitUs\x12-\n" +
 	"\x12revocation_version\x18( \x01(\x04R\x11revocationVersion\"x\n" +
 	"\bFragment\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12\x14\n" +

@@ -572,6 +572,13 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ProcessorWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessorWaitUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HasSlowReads {
 		i--
 		if m.HasSlowReads {
@@ -2146,6 +2153,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.HasSlowReads {
 		n += 3
+	}
+	if m.ProcessorWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProcessorWaitUs))
 	}
 	if m.RevocationVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationVersion))
@@ -4591,6 +4601,25 @@ func (m *Frame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSlowReads = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessorWaitUs", wireType)
+			}
+			m.ProcessorWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessorWaitUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevocationVersion", wireType)
