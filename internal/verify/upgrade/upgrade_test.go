@@ -36,13 +36,17 @@ func TestRollingUpgradeWithinTheClusterVersion(t *testing.T) {
 	runVariants(t, getReleaseDirectory(t, "SAME_VERSION_RELEASE_DIRECTORY"), (*operator).runUpgradeWithinVersion)
 }
 
+// runVariants runs each variant without faults alone: it permits no failed call, and clients refuse calls if the
+// variant gets less than about 2 cores. The parallel variants start after the last of them.
 func runVariants(t *testing.T, releaseDirectory string, runUpgrade func(*operator)) {
 	for storeName, startServer := range map[string]func(*testing.T, ...string) *storeserver.Server{
 		"bundled": nil, "postgres": storeserver.StartPostgres, "etcd": startEtcdInMemory,
 	} {
 		for _, hasFaults := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/faults=%t", storeName, hasFaults), func(t *testing.T) {
-				t.Parallel()
+				if hasFaults {
+					t.Parallel()
+				}
 				storeURL := ""
 				if startServer != nil {
 					storeURL = formatStoreURL(t, startServer(t))
