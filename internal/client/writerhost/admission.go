@@ -80,10 +80,11 @@ func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isO
 	if isShedding {
 		maxWait = time.Duration(float64(sheddingWait) / s.severity.getFactor())
 	}
-	if isShedding || target.isGrowing() {
+	if isShedding || target.isGrowing() || target.isSaturated(now) {
 		expectedWait = max(expectedWait, target.measureWait())
 	}
-	isShed := isOverloaded && expectedWait > maxWait || expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound
+	// The estimate is far too low for a small window that shrinks.
+	isShed := isShedding && target.isSaturated(now) || isOverloaded && expectedWait > maxWait || expectedWait > rateInterval && s.waitingCount.Load() >= s.waitingBound
 	if isShed {
 		s.extendShedding(timeout, now)
 	}
@@ -92,8 +93,13 @@ func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isO
 
 // isOverloaded reports whether the calls at target may be refused. They wait at first, unless many nodes are congested.
 func (h *Host) isOverloaded(target *gate, now time.Duration) bool {
-	return target.IsCongested(now) &&
+	return target.isSaturated(now) || target.IsCongested(now) &&
 		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.summarizeLoad(now).hasManyCongested)
+}
+
+// isSheddingAtGate reports whether a call with timeout is refused at once if the client's window is full.
+func (h *Host) isSheddingAtGate(timeout, now time.Duration) bool {
+	return h.gate.isSaturated(now) && h.shedder.isShedding(timeout, now)
 }
 
 // isOverloadGeneral reports whether most nodes, or the client itself, have recently refused calls. A few slow nodes of a large cluster
@@ -105,24 +111,25 @@ func (h *Host) isOverloadGeneral(now time.Duration) bool {
 // reserveCapacity adds an empty request for each of shards to the windows, so that operations that wait for a CPU or a stripe
 // count too. If gates are full, it first waits at the one with the longest queue: waiting at several would leave the room in
 // the first unused. It appends the nodes to the empty buffer reserved, and the caller passes the result to releaseRoom.
-func (h *Host) reserveCapacity(ctx context.Context, reserved []*node, shards []int, arrivedAt, deadline time.Duration) ([]*node, error) {
+func (h *Host) reserveCapacity(ctx context.Context, state *admissionState, reserved []*node, shards []int, readyAt, deadline time.Duration) ([]*node, error) {
 	if len(shards) == 0 { // It ends work that others wait for.
 		return reserved, nil
 	}
-	now, err := h.passThrottles(ctx, shards, arrivedAt, deadline-arrivedAt)
+	now, err := h.passThrottles(ctx, state, shards, deadline)
 	if err == nil {
-		reserved, err = h.passGates(ctx, reserved, shards, arrivedAt, deadline-arrivedAt, now)
+		reserved, err = h.passGates(ctx, state.isAdmitted, reserved, shards, readyAt, deadline-readyAt, now)
 	}
+	state.isAdmitted = state.isAdmitted || err == nil
 	h.gate.severity.countCall(errors.Is(err, writer.ErrOverloaded) && h.isOverloadGeneral(now), now)
 	return reserved, err
 }
 
-func (h *Host) passGates(ctx context.Context, reserved []*node, shards []int, arrivedAt, timeout, now time.Duration) ([]*node, error) {
-	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateWait(len(shards))
+func (h *Host) passGates(ctx context.Context, isAdmitted bool, reserved []*node, shards []int, arrivedAt, timeout, now time.Duration) ([]*node, error) {
+	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateCallWait(len(shards), isAdmitted)
 	for index, shard := range shards {
 		found, _ := h.findNode(shard)
 		reserved = append(reserved, found)
-		if wait := found.estimateWait(1); wait > longestWait {
+		if wait := found.estimateCallWait(1, isAdmitted); wait > longestWait {
 			full, fullIndex, requestCount, longestWait = &found.gate, index, 1, wait
 		}
 	}
@@ -134,7 +141,10 @@ func (h *Host) passGates(ctx context.Context, reserved []*node, shards []int, ar
 		} else {
 			h.shedder.waitingCount.Add(1)
 			err = full.waitForRoom(ctx, cost, arrivedAt+bulk.GetQueueTimeout(timeout)-now, getTimeoutClass(timeout))
-			h.shedder.waitingCount.Add(-1)
+			if h.shedder.waitingCount.Add(-1); err == nil && !isAdmitted && h.isThrottleBacklog(shards, now) {
+				full.removeCost(cost)
+				err = errShed
+			}
 			// estimateWait is too low for a gate with few replies, so a wait that really was too long also starts shedding.
 			if endedAt := h.getElapsed(); errors.Is(err, errQueueTimeout) && endedAt-now >= minSheddingWait {
 				h.shedder.extendShedding(timeout, endedAt)

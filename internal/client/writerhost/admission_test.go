@@ -82,7 +82,7 @@ func (c *modelCluster) serveCall() writer.LatencySample {
 func (c *modelCluster) startCall() {
 	c.group.Go(func() error {
 		now := c.getElapsed()
-		reserved, err := c.host.reserveCapacity(context.Background(), nil, []int{0}, now, now+defaultTimeout)
+		reserved, err := c.host.reserveCapacity(context.Background(), &admissionState{arrivedAt: now}, nil, []int{0}, now, now+defaultTimeout)
 		if errors.Is(err, errShed) {
 			c.refusedCount.Add(1)
 			return nil
@@ -192,7 +192,7 @@ func TestOverloadOfASlowNodeIsRefusedAtOnceAfterAQueueTimeout(t *testing.T) {
 			time.Sleep(time.Second / 16)
 			c.group.Go(func() error {
 				now := c.getElapsed()
-				reserved, err := c.host.reserveCapacity(context.Background(), nil, []int{0}, now, now+2*time.Second)
+				reserved, err := c.host.reserveCapacity(context.Background(), &admissionState{arrivedAt: now}, nil, []int{0}, now, now+2*time.Second)
 				if err == nil {
 					c.serveCall()
 					c.node.ObserveReply(writer.LatencySample{Queueing: sparseTarget + 30*time.Millisecond}, c.getElapsed())
@@ -232,10 +232,10 @@ func TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes(t *testing.T) {
 		for index := range 500 {
 			time.Sleep(2 * time.Millisecond)
 			now := c.getElapsed()
-			c.node.throttle.ObserveReport(throttle.Report(index%256<<8|16), now) // A share of one half.
+			c.node.throttle.ObserveReport(throttle.Report(index%256<<8|16), now) // A delay of 100 ms.
 			for _, timeout := range []time.Duration{shortTimeout, defaultTimeout} {
 				c.group.Go(func() error {
-					reserved, err := c.host.reserveCapacity(t.Context(), nil, []int{0}, now, now+timeout)
+					reserved, err := c.host.reserveCapacity(t.Context(), &admissionState{arrivedAt: now}, nil, []int{0}, now, now+timeout)
 					if releaseRoom(reserved); err != nil && timeout == shortTimeout {
 						shortRefusalCount.Add(1)
 						return nil

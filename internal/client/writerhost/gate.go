@@ -33,6 +33,8 @@ type gate struct {
 	peakCall atomic.Pointer[queuedCall]
 	// refusingUntil is the time.Duration sheddingDuration after the latest refusal.
 	refusingUntil atomic.Int64
+	// saturatedUntil is the time.Duration until which the window is known to be full because of queues on most nodes.
+	saturatedUntil atomic.Int64
 
 	mutex sync.Mutex
 	window
@@ -81,6 +83,14 @@ func (g *gate) estimateWait(requestCount int) time.Duration {
 	return rateInterval * time.Duration(countAhead) / time.Duration(max(g.recentReplyCount.Load(), minReplyCount))
 }
 
+// estimateCallWait is estimateWait, except that an admitted call passes the queue and has a larger window.
+func (g *gate) estimateCallWait(requestCount int, isAdmitted bool) time.Duration {
+	if isAdmitted && g.usedCost.Load() < admittedFactor*g.limit.Load() {
+		return -1
+	}
+	return g.estimateWait(requestCount)
+}
+
 // measureWait returns how long the oldest call in waitForRoom has waited.
 func (g *gate) measureWait() time.Duration {
 	if oldest := g.oldestCall.Load(); oldest != nil {
@@ -92,6 +102,8 @@ func (g *gate) measureWait() time.Duration {
 func (g *gate) recordRefusal(now time.Duration) { g.refusingUntil.Store(int64(now + sheddingDuration)) }
 
 func (g *gate) hasRefused(now time.Duration) bool { return int64(now) < g.refusingUntil.Load() }
+
+func (g *gate) isSaturated(now time.Duration) bool { return int64(now) < g.saturatedUntil.Load() }
 
 func (g *gate) isGrowing() bool {
 	peak := g.peakCall.Load()

@@ -75,6 +75,7 @@ type Host struct {
 	cluster       Cluster
 	router        router.Router
 	loop          *eventloop.Loop // That of a router.Client, or nil.
+	cpuThrottle   *cpuThrottle    // processThrottle, or nil without a loop.
 	polling       pollingPolicy
 	concurrency   concurrencyMeter
 	origin        time.Time
@@ -123,17 +124,14 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	stripeCount := 1 << (bits.Len(uint(min(runtime.GOMAXPROCS(0), maxStripeCount))) - 1)
 	config := writer.NewConfig(cluster.ShardCount, 0, writer.NewIDClock(h.origin.UnixMilli(), 0))
 	h.nodes = nodeTable{byShard: make([]atomic.Pointer[node], cluster.ShardCount), byKey: map[nodeKey]*node{}}
-	h.gate.limit.Store(initialLimit)
+	h.gate.limit.Store(minBurstLimit)
 	h.gate.hasLargeCluster = cluster.ShardCount >= minLargeClusterShards
 	h.resumeGate.limit.Store(minLimit)
 	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
 	h.shedder.severity = &h.gate.severity
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
-		if found.isThrottled(h.getElapsed()) {
-			expectedReplyInterval += throttledReplyInterval
-		}
-		return &found.peer, expectedReplyInterval
+		return &found.peer, expectedReplyInterval + found.getTimeoutExtension(h.getElapsed())
 	}
 	config.VersionGate = cluster.VersionGate
 	config.RequestIDStride = uint64(stripeCount)
@@ -149,6 +147,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	}
 	if client, isClient := h.router.(*router.Client); isClient {
 		h.loop, config.LossDetector.OnLossy = client.GetLoop(), client.ObserveLoss
+		h.cpuThrottle = processThrottle
 	}
 	if options.TracerProvider != nil {
 		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")

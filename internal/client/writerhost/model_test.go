@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/delay"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/client/router"
@@ -52,7 +53,7 @@ type model struct {
 	hasUniqueKeys bool
 	// Each of hotKeys is in one of hotKeyPeriod calls.
 	hotKeys []string
-	// reportsSyncTime models the bundled store. An outside store reports none.
+	// reportsSyncTime models the bundled store. Without it, a node must infer the normal latencies.
 	reportsSyncTime atomic.Bool
 	// serverDelays is added to each request, by the server of the store that has its shard.
 	serverDelays []atomic.Int64
@@ -104,7 +105,7 @@ func newModelWithServers(t *testing.T, nodeCount, clientCount, serverCount int) 
 		node.loop, node.store, m.nodes = eventloop.New(tuning.Values{}), store, append(m.nodes, node)
 		node.agents = agenthost.New(agenthost.Config{
 			NodeID: uint32(node.address), StoreServerCount: serverCount, Store: node, ShardCount: config.ShardCount, IDRetention: time.Hour, Loop: node.loop, ExpectedAgentCount: modelShardsPerNode,
-			Outbox: nodeOutbox{node}, GetLeaderHint: m.getLeader, GetSyncTime: node.getSyncTime,
+			Outbox: nodeOutbox{node}, GetLeaderHint: m.getLeader, GetServiceTimes: node.getServiceTimes,
 		})
 	}
 	for shard := range config.ShardCount {
@@ -145,9 +146,9 @@ func (m *model) closeHosts() {
 
 func (m *model) getLeader(shard int) uint32 { return m.placement.GetReplicas(shard)[0] }
 
-// postWork runs work on the process after delay, and after all earlier work.
-func (p *process) postWork(delay time.Duration, work func()) {
-	time.AfterFunc(delay, func() {
+// postWork runs work on the process after latency, and after all earlier work.
+func (p *process) postWork(latency time.Duration, work func()) {
+	time.AfterFunc(latency, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if p.inbox = append(p.inbox, work); len(p.inbox) > 1 {
@@ -240,11 +241,12 @@ func (p *process) Submit(shard int, batch kv.Batch, done func([]kv.Result, error
 	p.postWork(latency, func() { p.store.Submit(shard, batch, done) })
 }
 
-func (p *process) getSyncTime(int) time.Duration {
+func (p *process) getServiceTimes(int) delay.ServiceTimes {
 	if !p.reportsSyncTime.Load() {
-		return 0
+		return delay.ServiceTimes{}
 	}
-	return time.Duration(p.syncDuration.Load())
+	diskDelay := time.Duration(p.diskDelay.Load())
+	return delay.ServiceTimes{Load: diskDelay, Check: diskDelay, Write: diskDelay + time.Duration(p.syncDuration.Load())*3/2, IsComplete: true}
 }
 
 // scheduleSync returns the time until the end of the first sync that starts from now on.

@@ -64,9 +64,9 @@ func (t *nodeTable) listNodes() []*node {
 // loadSummary describes all nodes that have served a shard.
 type loadSummary struct {
 	// Many means more than a third of the nodes.
-	hasManyCongested, hasManyThrottled bool
-	hasRefusingMajority                bool
-	expiresAt                          time.Duration
+	hasManyCongested    bool
+	hasRefusingMajority bool
+	expiresAt           time.Duration
 	// isReplaced is set by the one caller that computes the next summary.
 	isReplaced atomic.Bool
 }
@@ -86,8 +86,7 @@ func (t *nodeTable) summarizeLoad(now time.Duration) *loadSummary {
 		return count
 	}
 	next := &loadSummary{
-		hasManyCongested:    3*countNodes((*node).IsCongested) > len(nodes),
-		hasManyThrottled:    3*countNodes((*node).isThrottled) > len(nodes),
+		hasManyCongested:    3*countNodes(func(n *node, now time.Duration) bool { return n.window.IsCongested(now) }) > len(nodes),
 		hasRefusingMajority: 2*countNodes((*node).hasRefused) > len(nodes),
 		expiresAt:           now + summaryLifetime,
 	}

@@ -29,7 +29,7 @@ func TestCallsWithOppositeShardOrdersDoNotDeadlock(t *testing.T) {
 		var calls sync.WaitGroup
 		for _, order := range [][]int{shards, {shards[1], shards[0]}} {
 			calls.Go(func() {
-				reserved, err := host.reserveCapacity(t.Context(), nil, order, startedAt, startedAt+time.Minute)
+				reserved, err := host.reserveCapacity(t.Context(), &admissionState{}, nil, order, startedAt, startedAt+time.Minute)
 				assert.NoError(t, err)
 				releaseRoom(reserved)
 			})
@@ -50,7 +50,7 @@ func TestOperationsThatHaveNotStartedFillTheWindow(t *testing.T) {
 		target, _ := host.findNode(0)
 		target.limit.Store(requestCost)
 		reserveCapacity := func() ([]*node, error) {
-			return host.reserveCapacity(t.Context(), nil, []int{0}, host.getElapsed(), host.getElapsed()+time.Second)
+			return host.reserveCapacity(t.Context(), &admissionState{}, nil, []int{0}, host.getElapsed(), host.getElapsed()+time.Second)
 		}
 		reserved, err := reserveCapacity()
 		require.NoError(t, err)
@@ -66,9 +66,9 @@ func TestOperationThatEndsWorkPassesAFullClientWindow(t *testing.T) {
 		host := newModel(t, 3, 1).clients[0].host
 		host.gate.usedCost.Add(100 * initialLimit)
 		now := host.getElapsed()
-		_, err := host.reserveCapacity(t.Context(), nil, nil, now, now+time.Second)
+		_, err := host.reserveCapacity(t.Context(), &admissionState{}, nil, nil, now, now+time.Second)
 		require.NoError(t, err)
-		_, err = host.reserveCapacity(t.Context(), nil, []int{0}, now, now+time.Second)
+		_, err = host.reserveCapacity(t.Context(), &admissionState{}, nil, []int{0}, now, now+time.Second)
 		require.ErrorIs(t, err, errQueueTimeout)
 	})
 }

@@ -24,6 +24,11 @@ const (
 	// crowdFactor multiplies all targets of a node with hundreds of clients. Their requests share packets only if they wait longer.
 	// It applies from minLargeClusterShards on. In a smaller cluster, the requests of one call already share packets.
 	crowdFactor, minLargeClusterShards = 2, 200
+	// throttledLimit is the least window of a node that has a throttle. A smaller one would be a second queue in each client,
+	// which hides the demand from the throttle.
+	throttledLimit = 32 * requestCost
+	// These extend the timeouts of requests. See getTimeoutExtension.
+	throttledExtension, fullWindowExtension, crowdedExtension = time.Second, 500 * time.Millisecond, 150 * time.Millisecond
 	// A resumed call ignores a report of queueing that is older than reportLifetime.
 	reportLifetime = 500 * time.Millisecond
 )
@@ -68,6 +73,10 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 		n.transitTimes[0] = sample.Latency - sample.ServiceTime
 		n.transitTime.Store(int64(slices.Min(n.transitTimes[:])))
 	}
+	if n.sharedLimit = 0; sample.ClientCount >= throttle.MinClientCount {
+		n.sharedLimit = throttledLimit
+	}
+	reported := sample
 	if sample.ClientCount >= message.ManyClientCount && n.client.hasLargeCluster {
 		sample.Queueing, transitDelay, replyDelay = sample.Queueing/crowdFactor, transitDelay/crowdFactor, replyDelay/crowdFactor
 	}
@@ -80,7 +89,7 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 	}
 	n.countReply(sample.RequestBytes, load, now)
 	n.mutex.Unlock()
-	n.client.observeReply(sample, transitDelay, now)
+	n.client.observeReply(reported, transitDelay, now)
 }
 
 func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) float64 {
@@ -93,7 +102,25 @@ func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) f
 	return n.client.severity.getFactor() * float64(sample.Queueing) / (float64(sparseTarget) - size*float64(sparseTarget-denseTarget))
 }
 
+func (n *nodeGate) IsCongested(now time.Duration) bool {
+	return n.window.IsCongested(now) || n.isThrottled(now)
+}
+
 func (n *nodeGate) isThrottled(now time.Duration) bool {
-	share, _ := n.throttle.GetShare(now)
-	return share < 1
+	return n.throttle.GetLimit(now) != throttle.Limit{}
+}
+
+// getTimeoutExtension prevents copies that would only lengthen a queue. The reports of a throttled node show that it is alive. Before
+// the first report, calls that wait for the client's window show an overload, unless this node alone has filled it.
+// One of hundreds of clients has too few calls to notice one that soon.
+func (n *nodeGate) getTimeoutExtension(now time.Duration) time.Duration {
+	switch {
+	case n.isThrottled(now):
+		return throttledExtension
+	case n.client.queueLength.Load() > 0 && 2*n.usedCost.Load() <= n.client.usedCost.Load():
+		return fullWindowExtension
+	case n.client.isCrowded.Load():
+		return crowdedExtension
+	}
+	return 0
 }

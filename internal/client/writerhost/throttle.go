@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -11,10 +12,8 @@ import (
 )
 
 const (
-	// A call outside the share of a node draws again after a random time of up to maxRedrawInterval, plus a quarter of its wait so far.
-	maxRedrawInterval = 200 * time.Millisecond
-	// throttledReplyInterval extends the timeouts of the requests to a throttled node. Its reports show that it is alive, and copies would lengthen its queue.
-	throttledReplyInterval = time.Second
+	// admittedFactor multiplies the shares and windows for a call that has already run an operation, so it passes before new calls.
+	admittedFactor = 2
 )
 
 // observeThrottleReports ignores a report whose shard this client expects on another node.
@@ -29,49 +28,94 @@ func (h *Host) observeThrottleReports(reports []uint64) {
 	}
 }
 
-// passThrottles returns when a call is within the share of each node of shards.
-func (h *Host) passThrottles(ctx context.Context, shards []int, arrivedAt, timeout time.Duration) (passedAt time.Duration, err error) {
-	for {
-		now := h.getElapsed()
-		limiting, shard, isShedding := h.drawLimitingNode(shards, now)
-		if limiting == nil || h.isClosed.Load() {
-			return now, nil
-		}
-		waited := now - arrivedAt
-		// If many nodes are throttled, a call can wait long although no single one sheds.
-		if h.nodes.summarizeLoad(now).hasManyThrottled && (h.shedder.isShedding(timeout, now) || waited > getSheddingThreshold(timeout)) {
-			isShedding = true
-			h.shedder.extendShedding(timeout, now)
-		}
-		// Latency-bound callers start no further calls while they wait.
-		if isShedding && !h.concurrency.isLatencyBound.Load() || h.shedder.waitingCount.Load() >= h.shedder.waitingBound {
-			limiting.recordRefusal(now)
-			return now, limiting.wrapError(shard, errShed)
-		}
-		remaining := bulk.GetQueueTimeout(timeout) - waited
-		h.shedder.waitingCount.Add(1)
-		err = wait.ForDuration(ctx, min(rand.N(maxRedrawInterval+waited/4), remaining))
-		if h.shedder.waitingCount.Add(-1); err != nil || remaining <= 0 {
-			return now, limiting.wrapError(shard, getWaitError(ctx))
-		}
-	}
+// admissionState is what flow control knows about one Call. All its operations have the same rank and age, so a throttle that
+// has admitted the first admits the others.
+type admissionState struct {
+	arrivedAt time.Duration
+	// rank is in (0, 1], and 0 until it is needed. A throttle admits the calls with the lowest ranks.
+	rank float64
+	// isAdmitted means that an operation of the call has started.
+	isAdmitted bool
 }
 
-// drawLimitingNode returns a node of shards whose share excludes a call, or nil. It prefers one that sheds.
-// One rank serves all nodes, so they exclude the same calls.
-func (h *Host) drawLimitingNode(shards []int, now time.Duration) (limiting *node, limitingShard int, isShedding bool) {
-	rank := rand.Float64()
+func (s *admissionState) isRefusedBy(limit throttle.Limit) bool {
+	if limit.RefusedShare == 0 {
+		return false
+	}
+	if s.rank == 0 {
+		s.rank = 1 - rand.Float64()
+	}
+	if s.isAdmitted {
+		return s.rank > admittedFactor*(1-limit.RefusedShare)
+	}
+	return s.rank > 1-limit.RefusedShare
+}
+
+// combinedLimit is the strictest limit of the throttles of an operation.
+type combinedLimit struct {
+	throttle.Limit
+	// node and shard name the cause in an error. node is nil for the CPUs of this process.
+	node  *node
+	shard int
+}
+
+func (h *Host) combineLimits(shards []int, now time.Duration) (combined combinedLimit) {
+	combined.Limit = h.cpuThrottle.getLimit()
 	for _, shard := range shards {
 		found, _ := h.findNode(shard)
-		if share, isNodeShedding := found.throttle.GetShare(now); rank >= share && !isShedding {
-			limiting, limitingShard, isShedding = found, shard, isNodeShedding
+		limit := found.throttle.GetLimit(now)
+		if limit.RefusedShare > combined.RefusedShare || combined.RefusedShare == 0 && limit.Delay > combined.Delay {
+			combined.node, combined.shard = found, shard
 		}
+		combined.RefusedShare, combined.Delay = max(combined.RefusedShare, limit.RefusedShare), max(combined.Delay, limit.Delay)
 	}
-	return limiting, limitingShard, isShedding
+	return combined
 }
 
-// DrawRetryDelay is on average the wait of a new call in passThrottles.
-func (n *nodeGate) DrawRetryDelay(now time.Duration) time.Duration {
-	share, _ := n.throttle.GetShare(now)
-	return time.Duration(rand.Float64() * float64(maxRedrawInterval) * (1/share - 1))
+func (l *combinedLimit) wrapError(err error) error {
+	if l.node == nil {
+		return fmt.Errorf("the CPUs of the client's process are saturated: %w", err)
+	}
+	return l.node.wrapError(l.shard, err)
+}
+
+// passThrottles refuses a call, or returns when it is as old as the throttles of this process and of the nodes of shards demand.
+func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards []int, deadline time.Duration) (passedAt time.Duration, err error) {
+	for hasWaited := false; ; hasWaited = true {
+		now := h.getElapsed()
+		limit := h.combineLimits(shards, now)
+		if limit.Limit == (throttle.Limit{}) || h.isClosed.Load() {
+			return now, nil
+		}
+		if h.isSheddingAtGate(deadline-state.arrivedAt, now) { // A delay would only precede that refusal.
+			limit.Delay = 0
+		}
+		// When shedding replaces a delay, the calls that have waited must not start all at once.
+		isBacklog, remaining := hasWaited && limit.Delay == 0 && !state.isAdmitted, state.arrivedAt+limit.Delay-now
+		isOverdue := limit.Delay > bulk.GetQueueTimeout(deadline-state.arrivedAt) || h.shedder.waitingCount.Load() >= h.shedder.waitingBound
+		if isBacklog || state.isRefusedBy(limit.Limit) || remaining > 0 && isOverdue {
+			if limit.node != nil {
+				limit.node.recordRefusal(now)
+			}
+			if limit.RefusedShare > 0 && h.gate.isSaturated(now) {
+				h.shedder.extendShedding(deadline-state.arrivedAt, now)
+			}
+			return now, limit.wrapError(errShed)
+		} else if remaining <= 0 {
+			return now, nil
+		}
+		h.shedder.waitingCount.Add(1)
+		// A delay falls more slowly than time passes, so it cannot end within half of remaining.
+		err = wait.ForDuration(ctx, min(remaining, remaining/2+throttle.Period))
+		if h.shedder.waitingCount.Add(-1); err != nil {
+			return now, limit.wrapError(getWaitError(ctx))
+		}
+	}
+}
+
+// isThrottleBacklog reports whether a call that has waited at a gate since queuedAt is part of the excess that a throttle now refuses.
+// Such calls would keep the node saturated however low its share falls.
+func (h *Host) isThrottleBacklog(shards []int, queuedAt time.Duration) bool {
+	now := h.getElapsed()
+	return now-queuedAt > throttle.TriggerQueueing && h.combineLimits(shards, now).RefusedShare > 0
 }

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/throttle"
-	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -72,32 +70,7 @@ func sendReport(h *Host, nodeID uint32, duration time.Duration) {
 	var controller throttle.Controller
 	var report throttle.Report
 	for now := time.Duration(0); now < duration; now += throttle.Period {
-		report, _ = controller.Update(nodeID, 0, time.Second, now)
+		report, _ = controller.Update(nodeID, 0, time.Second, throttle.MaxDelay, now)
 	}
 	h.observeThrottleReports([]uint64{uint64(report)})
-}
-
-func TestSheddingNodeRefusesAllButLatencyBoundCallers(t *testing.T) {
-	for name, test := range map[string]struct {
-		nodeID                            uint32
-		isLatencyBound, isExpectedRefused bool
-	}{
-		"independent calls":      {1, false, true},
-		"latency-bound callers":  {1, true, false},
-		"report of another node": {2, false, false},
-	} {
-		runModel(t, 1000, 0, func(t *testing.T, c *modelCluster) {
-			c.host.concurrency.isLatencyBound.Store(test.isLatencyBound)
-			sendReport(c.host, test.nodeID, time.Minute)
-			var err error
-			for index := 0; index < 100 && err == nil; index++ {
-				_, err = c.host.passThrottles(t.Context(), []int{0}, c.getElapsed(), time.Minute)
-			}
-			if test.isExpectedRefused {
-				require.ErrorIs(t, err, writer.ErrOverloaded, name)
-			} else {
-				require.NoError(t, err, name)
-			}
-		})
-	}
 }

@@ -5,60 +5,116 @@ import (
 	"time"
 )
 
+// journal/admission-by-age.md has the measurements behind these values.
 const (
 	// Period is the time between two updates of an active Controller.
 	Period = 50 * time.Millisecond
-	// TriggerQueueing activates a Controller if triggerCount consecutive updates exceed it. A node recovers from less by itself.
-	TriggerQueueing, triggerCount = 200 * time.Millisecond, 3
-	// targetQueueing is the queueing above which an active Controller admits fewer calls. It is lower, because the waiting
-	// calls hold the node there, and a longer queue lowers its throughput.
+	// MinClientCount is the least number of clients of a node with a Controller. The windows of fewer bound its queue.
+	MinClientCount = 24
+	// TriggerQueueing activates a Controller if all updates of triggerDuration exceed it. A node recovers from less by itself.
+	TriggerQueueing, triggerDuration = 200 * time.Millisecond, 2 * Period
+	// The time between two updates counts up to maxInterval. An overload lengthens it, but so does a stall.
+	maxInterval = 400 * time.Millisecond
+	// targetQueueing is the queueing that the delay holds. It is lower, because a longer queue lowers the throughput.
 	targetQueueing = 110 * time.Millisecond
-	// Each further halvingDelay adds one level, up to maxLevel.
-	halvingDelay, maxLevel = 40 * time.Millisecond, 5
-	// triggerLevel is the level before the first update.
-	triggerLevel = 2
-	// The level rises by at most maxRise per update, so that a single stall has little effect.
-	maxRise = 0.5
-	// The level falls by at most one per doublingInterval, so that the waiting calls do not start all at once.
-	doublingInterval = 250 * time.Millisecond
-	// The share that is not admitted is averaged over averagingDuration. Waiting calls draw again, so it grows with their
-	// backlog. Shedding starts and ends at these means, and thus no sooner than 3.5 s after the throttling, so the backlog of a failover can drain.
-	averagingDuration                    = 2500 * time.Millisecond
-	sheddingStartShare, sheddingEndShare = 0.75, 0.1
+	// The delay changes as fast as time passes if the queueing differs from targetQueueing by fullSlopeQueueing.
+	fullSlopeQueueing = 90 * time.Millisecond
+	// At minSlope, 1.5 times the arriving calls start.
+	minSlope = -0.5
+	// MaxDelay is the backlog at which one node starts shedding. It exceeds that of a stall or a failover.
+	MaxDelay = 1500 * time.Millisecond
+	// detectionTime is about the time from the start of an overload until the clients delay their calls.
+	detectionTime = 500 * time.Millisecond
+	// The first level of shedding is within these bounds.
+	minInitialLevel, maxInitialLevel = 0.25, 1.25
+	// The target falls from targetQueueing to sheddingQueueing until half of the calls are refused. A node needs a queue only near its peak.
+	sheddingQueueing = 70 * time.Millisecond
+	// Each doubling of the queueing over the target adds proportionalGain levels at once, and integralGain levels per second.
+	proportionalGain, integralGain = 0.3, 0.4
+	// Below half of the target, the fall of the level accelerates by releaseAcceleration levels per second each second.
+	releaseAcceleration = 2.5
+	// queueingSmoothing is the time over which a queue counts as growing or draining.
+	queueingSmoothing = 300 * time.Millisecond
 	// holdDuration is how long a Controller stays active at level 0.
 	holdDuration = 2 * time.Second
 )
 
-// Controller computes the reports of one node. The zero value is inactive.
+// Controller computes the reports of one node or process. The zero value is inactive.
+//
+// At first it moves the queue to the clients, in arrival order: every new call waits for the same delay, which grows while the
+// queueing is above the target. So the delay measures the backlog. If that becomes long, the Controller sheds: a share of the
+// calls starts at once, and the others are refused.
 type Controller struct {
-	level, meanExcludedShare float64
-	sequence                 uint8
-	// excessCount counts toward triggerCount.
-	excessCount          int
-	isActive, isShedding bool
+	sequence uint8
+	// hasExcess means that the queueing has been above TriggerQueueing since updatedAt, while the Controller is inactive.
+	hasExcess, isActive, isShedding bool
 	// throttledAt is the time of the latest update with a level above 0.
 	updatedAt, throttledAt time.Duration
+
+	// delay has been above 0 since delayedSince.
+	delay, delayedSince time.Duration
+
+	// baseLevel is the level of shedding at which the queue neither grows nor drains.
+	baseLevel, meanQueueing float64
+	// idleDuration is the time for which the queueing has been below half of the target.
+	idleDuration time.Duration
 }
 
-// Update takes the highest queueing since the previous call. report is 0 while the Controller is inactive.
-// Unless needsUpdate, the next call is due only above TriggerQueueing.
-func (c *Controller) Update(nodeID uint32, shard int, queueing, now time.Duration) (report Report, needsUpdate bool) {
+// Update takes the highest queueing since the previous call. Shedding starts when the delay exceeds maxDelay.
+// report is 0 while the Controller is inactive. Unless needsUpdate, the next call is due only above TriggerQueueing.
+func (c *Controller) Update(nodeID uint32, shard int, queueing, maxDelay, now time.Duration) (report Report, needsUpdate bool) {
 	if !c.isActive {
-		if c.excessCount++; queueing <= TriggerQueueing {
-			c.excessCount = 0
+		if !c.hasExcess {
+			c.updatedAt = now
 		}
-		if c.excessCount < triggerCount {
-			return 0, c.excessCount > 0
+		if c.hasExcess = queueing > TriggerQueueing; !c.hasExcess || now-c.updatedAt < triggerDuration {
+			return 0, c.hasExcess
 		}
-		*c = Controller{level: triggerLevel, sequence: c.sequence, updatedAt: now, throttledAt: now}
+		*c = Controller{sequence: c.sequence, updatedAt: c.updatedAt, delayedSince: c.updatedAt}
 	}
-	interval := float64(now - c.updatedAt)
-	c.meanExcludedShare += (1 - math.Exp2(-c.level) - c.meanExcludedShare) * min(interval/float64(averagingDuration), 1)
-	c.level = min(max(float64(queueing-targetQueueing)/float64(halvingDelay), c.level-interval/float64(doublingInterval), 0), c.level+maxRise, maxLevel)
-	if c.level > 0 {
+	interval := min(now-c.updatedAt, maxInterval)
+	var level float64
+	if !c.isShedding {
+		c.updateDelay(queueing, interval, now)
+		if level = convertDelay(c.delay); c.delay > maxDelay && queueing > targetQueueing {
+			c.startShedding(queueing, now)
+		}
+	}
+	if c.isShedding {
+		level = c.updateShedding(queueing, interval)
+	}
+	if level > 0 {
 		c.throttledAt = now
 	}
-	c.isShedding = c.isShedding && c.meanExcludedShare > sheddingEndShare || c.meanExcludedShare > sheddingStartShare && queueing > targetQueueing
 	c.sequence, c.updatedAt, c.isActive = c.sequence+1, now, now-c.throttledAt < holdDuration
-	return newReport(nodeID, shard, c.sequence, c.level, c.isShedding), c.isActive
+	return newReport(nodeID, shard, c.sequence, level, c.isShedding), c.isActive
+}
+
+func (c *Controller) updateDelay(queueing, interval, now time.Duration) {
+	slope := min(max(float64(queueing-targetQueueing)/float64(fullSlopeQueueing), minSlope), 1)
+	if c.delay = max(c.delay+time.Duration(slope*float64(interval)), 0); c.delay == 0 {
+		c.delayedSince = now
+	}
+}
+
+// startShedding derives the first share from the growth of the backlog.
+func (c *Controller) startShedding(queueing, now time.Duration) {
+	duration := now - c.delayedSince + detectionTime
+	overload := float64(duration+queueing-targetQueueing) / float64(max(duration-c.delay, 1))
+	c.isShedding, c.baseLevel, c.meanQueueing = true, min(max(math.Log2(overload), minInitialLevel), maxInitialLevel), float64(queueing)
+}
+
+func (c *Controller) updateShedding(queueing, interval time.Duration) (level float64) {
+	target := float64(targetQueueing) - min(c.baseLevel, 1)*float64(targetQueueing-sheddingQueueing)
+	excess := math.Log2(max(float64(queueing)/target, 0.25))
+	if c.idleDuration += interval; excess > -1 {
+		c.idleDuration = 0
+	}
+	// A long queue that drains needs no higher level. That would leave the node idle afterwards.
+	if excess < 1 || float64(queueing) >= c.meanQueueing {
+		change := integralGain*min(excess, 2) - releaseAcceleration*max(c.idleDuration.Seconds()-0.7, 0)
+		c.baseLevel = min(max(c.baseLevel+change*interval.Seconds(), 0), maxLevel)
+	}
+	c.meanQueueing += (float64(queueing) - c.meanQueueing) * min(float64(interval)/float64(queueingSmoothing), 1)
+	return min(max(c.baseLevel+proportionalGain*excess, 0), maxLevel)
 }

@@ -8,8 +8,12 @@ import (
 )
 
 const (
-	// A node forwards a report for forwardDuration, unless a newer one replaces it.
-	forwardDuration = 6 * Period
+	// A node forwards a report for forwardDuration, unless a newer one replaces it. That exceeds the cycles of an overloaded node.
+	forwardDuration = 800 * time.Millisecond
+	// A small client seldom gets a reply of one node, so the nodes of ForwarderCount shards also carry its reports.
+	ForwarderCount = 8
+	// An overload is general if at least minGeneralCount other nodes report it. Shedding then starts at generalMaxDelay.
+	minGeneralCount, generalMaxDelay = 2, 500 * time.Millisecond
 	// maxForwardedCount bounds the reports of other nodes in one reply.
 	maxForwardedCount = 16
 )
@@ -67,4 +71,26 @@ func (t *Table) GetReports(now time.Duration) []uint64 {
 		return published.reports
 	}
 	return nil
+}
+
+// GetMaxDelay returns the delay from which this node sheds, in a cluster of about nodeCount. A backlog that
+// many others have too is no stall, so it need not be long.
+func (t *Table) GetMaxDelay(nodeCount int, now time.Duration) time.Duration {
+	var sheddingCount, backlogCount int
+	for _, encoded := range t.GetReports(now) {
+		switch report := Report(encoded); {
+		case report.GetNodeID() == t.nodeID || report.GetLevel() == 0:
+		case report.IsShedding():
+			sheddingCount++
+		case report.getDelay() >= generalMaxDelay/2:
+			backlogCount++
+		}
+	}
+	switch {
+	case sheddingCount >= minGeneralCount:
+		return 0
+	case sheddingCount+backlogCount >= min(max(nodeCount/3, minGeneralCount), ForwarderCount/2):
+		return generalMaxDelay
+	}
+	return MaxDelay
 }

@@ -9,72 +9,126 @@ import (
 
 const testNodeID, testShard = 1 << 31, 8191
 
-// controllerRun updates a Controller once per Period.
-type controllerRun struct {
-	Controller
-	now time.Duration
+// fluidNode is a queue with a Controller, whose clients act on a report after reportLag. Rates are relative to its capacity.
+type fluidNode struct {
+	controller    Controller
+	follower      Follower
+	now, queueing time.Duration
+	maxDelay      time.Duration
+	reports       []Report
+	// waitingWork has the work that arrived in each Period, from the oldest.
+	waitingWork []float64
 }
 
-func (c *controllerRun) holdQueueing(queueing, duration time.Duration) (report Report) {
+const reportLag = 4 * Period
+
+// fluidResult holds work in seconds of the capacity.
+type fluidResult struct {
+	servedWork, refusedWork float64
+	maxQueueing             time.Duration
+}
+
+func (n *fluidNode) offerLoad(rate float64, duration time.Duration) (result fluidResult) {
 	for range duration / Period {
-		c.now += Period
-		report, _ = c.Update(testNodeID, testShard, queueing, c.now)
+		n.now += Period
+		if len(n.reports) == int(reportLag/Period) {
+			if n.reports[0] != 0 {
+				n.follower.ObserveReport(n.reports[0], n.now)
+			}
+			n.reports = n.reports[1:]
+		}
+		limit, work := n.follower.GetLimit(n.now), rate*Period.Seconds()
+		n.waitingWork = append(n.waitingWork, work*(1-limit.RefusedShare))
+		result.refusedWork += work * limit.RefusedShare
+		for ; len(n.waitingWork) > int(limit.Delay/Period); n.waitingWork = n.waitingWork[1:] {
+			if limit.RefusedShare > 0 && len(n.waitingWork) > 1 {
+				result.refusedWork += n.waitingWork[0]
+			} else {
+				n.queueing += time.Duration(n.waitingWork[0] * float64(time.Second))
+			}
+		}
+		served := min(n.queueing, Period)
+		n.queueing -= served
+		result.servedWork, result.maxQueueing = result.servedWork+served.Seconds(), max(result.maxQueueing, n.queueing)
+		report, _ := n.controller.Update(testNodeID, testShard, n.queueing, n.maxDelay, n.now)
+		n.reports = append(n.reports, report)
 	}
-	return report
+	return result
 }
 
-func TestLevelFollowsTheQueueingAfterATrigger(t *testing.T) {
-	var c controllerRun
+func TestReportFollowsOnlyALastingQueue(t *testing.T) {
+	var c Controller
+	var report Report
+	now := time.Duration(0)
+	holdQueueing := func(queueing, duration time.Duration) {
+		for end := now + duration; now < end; now += Period {
+			report, _ = c.Update(testNodeID, testShard, queueing, MaxDelay, now)
+		}
+	}
 	for range 3 {
-		require.Zero(t, c.holdQueueing(TriggerQueueing, time.Minute))
-		require.Zero(t, c.holdQueueing(time.Hour, (triggerCount-1)*Period), "a stall")
+		holdQueueing(TriggerQueueing, time.Minute)
+		holdQueueing(time.Hour, triggerDuration)
+		require.Zero(t, report)
 	}
-	require.InDelta(t, triggerLevel+maxRise, c.holdQueueing(time.Hour, Period).GetLevel(), 0)
-	report := c.holdQueueing(targetQueueing+2*halvingDelay, time.Second)
-	require.InDelta(t, 2, report.GetLevel(), 0)
+	holdQueueing(time.Hour, time.Second)
 	require.EqualValues(t, []int{testNodeID, testShard}, []int{int(report.GetNodeID()), report.GetShard()})
-	require.InDelta(t, maxLevel, c.holdQueueing(time.Hour, time.Second).GetLevel(), 0)
-	require.InDelta(t, maxLevel-2, c.holdQueueing(0, 2*doublingInterval).GetLevel(), 0)
-	require.Zero(t, c.holdQueueing(0, holdDuration).GetLevel())
-	require.True(t, c.isActive)
-	c.holdQueueing(0, (maxLevel-2)*doublingInterval-Period)
-	require.False(t, c.isActive)
+	require.InEpsilon(t, time.Second+Period, report.getDelay(), 0.05)
 }
 
-func TestOnlyASustainedBacklogStartsShedding(t *testing.T) {
-	var c controllerRun
-	require.False(t, c.holdQueueing(time.Second, 3500*time.Millisecond).IsShedding(), "a brief saturation")
-	require.False(t, c.holdQueueing(0, 2*time.Second).IsShedding(), "its end")
-	for range 20 {
-		c.holdQueueing(0, 800*time.Millisecond)
-		require.False(t, c.holdQueueing(time.Second, 200*time.Millisecond).IsShedding(), "repeated stalls")
+func TestBacklogOfAStallOnlyDelaysCallsNearTheCapacity(t *testing.T) {
+	for _, rate := range []float64{0.5, 0.8, 0.95} {
+		for _, stall := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+			n := fluidNode{maxDelay: MaxDelay}
+			for range 5 {
+				n.queueing += time.Duration(rate * float64(stall))
+				require.Zero(t, n.offerLoad(rate, 40*time.Second).refusedWork, "rate %v, stall %v", rate, stall)
+				require.False(t, n.controller.isActive, "rate %v, stall %v", rate, stall)
+			}
+		}
 	}
-	require.False(t, c.holdQueueing(targetQueueing+halvingDelay, time.Minute).IsShedding(), "a short backlog")
-	require.True(t, c.holdQueueing(time.Second, 3*time.Second).IsShedding())
-	require.True(t, c.holdQueueing(targetQueueing+halvingDelay, time.Minute).IsShedding(), "the refusals have removed the backlog")
-	require.False(t, c.holdQueueing(targetQueueing+time.Millisecond, 10*time.Second).IsShedding(), "the excess has ended")
+}
+
+func TestSustainedExcessIsRefusedUntilItEnds(t *testing.T) {
+	for _, rate := range []float64{1.2, 2, 5} {
+		n := fluidNode{maxDelay: generalMaxDelay}
+		n.offerLoad(rate, 15*time.Second)
+		result := n.offerLoad(rate, 30*time.Second)
+		require.Greater(t, result.servedWork, 0.95*30, rate)
+		require.Less(t, result.maxQueueing, 300*time.Millisecond, rate)
+		require.Zero(t, n.follower.GetLimit(n.now).Delay, rate)
+		n.offerLoad(0.7, 2*time.Second)
+		require.Zero(t, n.offerLoad(0.7, time.Minute).refusedWork, rate)
+	}
 }
 
 func TestFollowerKeepsTheNewestReportUntilItDecays(t *testing.T) {
 	var f Follower
-	requireShare := func(now time.Duration, expectedShare float64, isExpectedShedding bool) {
-		t.Helper()
-		share, isShedding := f.GetShare(now)
-		require.InDelta(t, expectedShare, share, 0)
-		require.Equal(t, isExpectedShedding, isShedding)
-	}
-	requireShare(0, 1, false)
+	require.Zero(t, f.GetLimit(0))
 	f.ObserveReport(newReport(1, 0, 255, 1, false), 0)
-	requireShare(0, 0.5, false)
+	require.Equal(t, Limit{Delay: delayUnit}, f.GetLimit(reportLifetime))
+	require.Zero(t, f.GetLimit(reportLifetime+delayUnit))
 	f.ObserveReport(newReport(1, 0, 0, 2, true), 0)
 	f.ObserveReport(newReport(1, 0, 254, 5, true), 0)
-	requireShare(reportLifetime, 0.25, true)
-	requireShare(2*reportLifetime, 0.5, true)
-	requireShare(3*reportLifetime, 1, false)
-	f.ObserveReport(newReport(1, 0, 200, 3, false), 3*reportLifetime) // The node has restarted.
-	requireShare(3*reportLifetime, 0.125, false)
-	f.ObserveReport(newReport(1, 0, 201, 3, true), 3*reportLifetime)
-	requireShare(6*reportLifetime, 0.5, false)
+	require.Equal(t, Limit{RefusedShare: 0.75}, f.GetLimit(reportLifetime))
+	require.Equal(t, Limit{RefusedShare: 0.5}, f.GetLimit(reportLifetime+doublingInterval))
+	require.Zero(t, f.GetLimit(reportLifetime+3*doublingInterval))
+	f.ObserveReport(newReport(1, 0, 200, 5, false), 3*reportLifetime) // The node has restarted, with 0.5.0.
+	require.Equal(t, Limit{Delay: MaxDelay}, f.GetLimit(3*reportLifetime))
+}
+
+func TestOnlyAGeneralOverloadShortensTheDelay(t *testing.T) {
+	const ownID = 100
+	for _, test := range []struct {
+		nodeCount, delayingCount, sheddingCount int
+		expectedDelay                           time.Duration
+	}{{3, 1, 0, MaxDelay}, {3, 2, 0, generalMaxDelay}, {400, 2, 1, MaxDelay}, {400, 4, 0, generalMaxDelay}, {400, 0, 2, 0}} {
+		table := NewTable(ownID, 1)
+		table.AddReport(newReport(ownID, 0, 0, 3, true), 0)
+		for index := range test.delayingCount + test.sheddingCount {
+			table.AddReport(newReport(uint32(index+1), 0, 0, 3, index < test.sheddingCount), 0)
+		}
+		require.Equal(t, test.expectedDelay, table.GetMaxDelay(test.nodeCount, 0), test)
+	}
 }
 
 func TestTableHoldsTheNewestReportOfEachController(t *testing.T) {

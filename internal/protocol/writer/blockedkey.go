@@ -28,7 +28,7 @@ func (c *Commit) retryBlockedAttempt(r *request, failure *message.Failure) {
 	backoff := doubleDuration(w.config.MinTimeout, firstDoublingCount+c.blockedCount, w.config.MaxTimeout)
 	c.blockedCount++
 	c.failure, c.pollUntil = nil, 0
-	c.sleepUntil(w.now + backoff/2 + w.drawDuration(backoff/2) + c.drawRetryDelay(r.getShard()))
+	c.sleepUntil(w.now + backoff/2 + w.drawDuration(backoff/2))
 
 	index := slices.IndexFunc(keys, func(key *message.KeyPrepare) bool { return key.Key == failure.Key })
 	if index < 0 || !r.isBlockedByShard(failure) {

@@ -72,7 +72,7 @@ func (w *Writer) chooseHomeKey(keys []string) (homeKey string) {
 	bestScore := math.MinInt
 	for _, key := range keys {
 		score := 2 * w.config.HotKeys.getScore(key, w.now)
-		if peer, _ := w.config.FindPeer(record.GetKeyShard(key, w.config.ShardCount)); peer.Observer != nil && peer.Observer.IsCongested(w.now) {
+		if w.isCongested(record.GetKeyShard(key, w.config.ShardCount)) {
 			score-- // Readers of the other keys would wait for that node.
 		}
 		if score > bestScore {

@@ -29,10 +29,8 @@ type Peer struct {
 // PeerObserver follows the requests to one node. It must not call back into a Writer.
 type PeerObserver interface {
 	IsCongested(now time.Duration) bool
-	// DrawRetryDelay returns how long repeated work waits, so that the node gets the same share of it as of new calls.
-	DrawRetryDelay(now time.Duration) time.Duration
-	// AddRequest and RemoveRequest enclose the time in which the node works on a request. That ends with a reply, a
-	// timeout, or a wait for a down shard or a conflicting transaction.
+	// AddRequest and RemoveRequest enclose the time in which the node works on a request. That ends with a reply, several
+	// timeouts, or a wait for a down shard or a conflicting transaction.
 	AddRequest(byteCount int)
 	RemoveRequest(byteCount int)
 	// ObserveReply reports a reply that ends the node's work on a request, even one that is no longer awaited.
@@ -106,14 +104,7 @@ func (w *Writer) getTimeout(shard int) time.Duration {
 	return timeout
 }
 
-// drawRetryDelay returns the longest DrawRetryDelay of the nodes of shards, within half of the call's remaining time.
-// Otherwise the retries of the calls in progress alone can keep a node saturated until their deadlines.
-func (t *task) drawRetryDelay(shards ...int) (delay time.Duration) {
-	w := t.writer
-	for _, shard := range shards {
-		if peer, _ := w.config.FindPeer(shard); peer.Observer != nil {
-			delay = max(delay, peer.Observer.DrawRetryDelay(w.now))
-		}
-	}
-	return min(delay, (t.call.Deadline-w.now)/2)
+func (w *Writer) isCongested(shard int) bool {
+	peer, _ := w.config.FindPeer(shard)
+	return peer.Observer != nil && peer.Observer.IsCongested(w.now)
 }

@@ -15,15 +15,13 @@ import (
 // recordingObserver is a PeerObserver.
 type recordingObserver struct {
 	isCongested  bool
-	retryDelay   time.Duration
 	requestCount int
 	latencies    []time.Duration
 }
 
-func (o *recordingObserver) IsCongested(time.Duration) bool             { return o.isCongested }
-func (o *recordingObserver) DrawRetryDelay(time.Duration) time.Duration { return o.retryDelay }
-func (o *recordingObserver) AddRequest(int)                             { o.requestCount++ }
-func (o *recordingObserver) RemoveRequest(int)                          { o.requestCount-- }
+func (o *recordingObserver) IsCongested(time.Duration) bool { return o.isCongested }
+func (o *recordingObserver) AddRequest(int)                 { o.requestCount++ }
+func (o *recordingObserver) RemoveRequest(int)              { o.requestCount-- }
 
 func (o *recordingObserver) ObserveReply(sample LatencySample, _ time.Duration) {
 	o.latencies = append(o.latencies, sample.Latency)
@@ -110,8 +108,14 @@ func TestRequestIsInTheWindowOnlyWhileTheNodeWorksOnIt(t *testing.T) {
 	for name, endWork := range map[string]func(*harness, *Read, *message.Message){
 		"result":       func(h *harness, _ *Read, request *message.Message) { h.replyRead(request, 5, 10) },
 		"cancellation": func(h *harness, read *Read, _ *message.Message) { h.writer.Cancel(read, context.Canceled) },
-		"timeout":      func(h *harness, _ *Read, _ *message.Message) { h.advanceTime(3 * h.writer.config.MinTimeout) },
-		"down shard":   func(h *harness, _ *Read, _ *message.Message) { h.writer.markShardDown(0) },
+		"timeouts": func(h *harness, read *Read, _ *message.Message) {
+			for request := read.requests[0]; request.timeoutCount <= maxWindowTimeouts; request.handleTimeout() {
+				require.NotNil(t, request.window)
+				h.now = request.retransmitAt
+				h.writer.now = h.now
+			}
+		},
+		"down shard": func(h *harness, _ *Read, _ *message.Message) { h.writer.markShardDown(0) },
 		"redirect": func(h *harness, _ *Read, request *message.Message) {
 			h.replyFailure(request, &message.Failure{Reason: message.Failure_NOT_OWNER})
 		},

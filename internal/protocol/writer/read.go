@@ -472,7 +472,7 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	}
 	_ = r.setReplyBytes(0) // A decrease cannot fail.
 	r.restartCount++
-	r.sleepUntil(r.writer.now + r.writer.drawBackoff(r.restartCount) + r.drawRetryDelay(request.getShard()))
+	r.sleepUntil(r.writer.now + r.writer.drawBackoff(r.restartCount))
 }
 
 // collectResult evaluates the conditions in the consistent snapshot, and sets Result if they hold.

@@ -59,7 +59,7 @@ func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
 // The root handles three reports of every member.
 func (r *Read) selectRootShard(calls []*readCall, firstIndex int) int {
 	for offset := 0; offset < len(calls) && len(calls) > 1; offset++ {
-		if shard := calls[(firstIndex+offset)%len(calls)].shard; r.drawRetryDelay(shard) == 0 {
+		if shard := calls[(firstIndex+offset)%len(calls)].shard; !r.writer.isCongested(shard) {
 			return shard
 		}
 	}

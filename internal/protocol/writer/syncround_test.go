@@ -31,7 +31,7 @@ func TestSynchronizedRoundDoesNotOccupyNodeWindow(t *testing.T) {
 // throttledNode is the window of a node that admits only some calls.
 type throttledNode struct{ requestCounter }
 
-func (*throttledNode) DrawRetryDelay(time.Duration) time.Duration { return time.Second }
+func (*throttledNode) IsCongested(time.Duration) bool { return true }
 
 func TestRootOfASynchronizedRoundIsNotOnAThrottledNode(t *testing.T) {
 	h := newHarness(t)

@@ -72,10 +72,8 @@ type Config struct {
 	// GetHistoryID returns the history of a shard that has an agent, and AddPosition completes a reply with its position. Both or neither are nil.
 	GetHistoryID func(shard int) uint64
 	AddPosition  func(reply *message.Message)
-	// GetServiceTimes returns what the store has measured for shard. The default knows only GetSyncTime.
+	// GetServiceTimes returns what the store has measured for shard. The default knows nothing.
 	GetServiceTimes func(shard int) delay.ServiceTimes
-	// GetSyncTime returns the service time of the sync that a write to shard waits for. The default returns 0, for unknown.
-	GetSyncTime func(shard int) time.Duration
 	// IsShardCutOff is a fault hook: every message to or from the agent of such a shard is dropped.
 	IsShardCutOff func(shard int) bool
 	// NewAgent creates an agent, and may adjust config first. The default is agent.New.
@@ -99,11 +97,8 @@ func (c *Config) applyDefaults() {
 	if c.GetLeaderHint == nil {
 		c.GetLeaderHint = func(int) uint32 { return 0 }
 	}
-	if c.GetSyncTime == nil {
-		c.GetSyncTime = func(int) time.Duration { return 0 }
-	}
 	if c.GetServiceTimes == nil {
-		c.GetServiceTimes = func(shard int) delay.ServiceTimes { return delay.ServiceTimes{Write: c.GetSyncTime(shard) * 3 / 2} }
+		c.GetServiceTimes = func(int) delay.ServiceTimes { return delay.ServiceTimes{} }
 	}
 	if c.IsShardCutOff == nil {
 		c.IsShardCutOff = func(int) bool { return false }

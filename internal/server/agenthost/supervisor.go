@@ -177,7 +177,7 @@ func (s *supervisor) SendReply(to agent.Address, reply *message.Message) {
 		s.backlog.resultCount++
 	}
 	reply.QueueingMs, reply.ThrottleReports = s.queueingMs.Load(), host.reportTable.GetReports(s.elapsed)
-	if clientCount := host.clients.getCount(); reply.QueueingMs > 0 || clientCount >= message.ManyClientCount {
+	if clientCount := host.clients.getCount(); reply.QueueingMs > 0 || clientCount > 2 {
 		reply.ClientCount = clientCount
 	}
 	host.routeReply(to, reply)

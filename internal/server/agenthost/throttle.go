@@ -11,13 +11,6 @@ import (
 	"jubilee.example/jubilee/internal/protocol/throttle"
 )
 
-const (
-	// The windows of fewer than minThrottledClients bound the queue of a node.
-	minThrottledClients = 24
-	// A small client seldom gets a reply of this node, so the nodes of forwarderCount shards also carry its reports.
-	forwarderCount = 8
-)
-
 var forwardingFeature = version.Feature{Name: "the forwarding of throttle reports", Version: 5}
 
 // serverThrottle runs the throttle.Controller of the shards on one server of the store.
@@ -43,7 +36,7 @@ func newServerThrottle(host *Host) *serverThrottle {
 func (t *serverThrottle) addQueueing(shard int, queueing time.Duration) {
 	isScheduled := t.isScheduled.Load()
 	if !isScheduled && queueing <= throttle.TriggerQueueing || int64(queueing) <= t.maxQueueing.Load() ||
-		t.host.config.NodeID == 0 || t.host.clients.getCount() < minThrottledClients {
+		t.host.config.NodeID == 0 || t.host.clients.getCount() < throttle.MinClientCount {
 		return
 	}
 	t.maxQueueing.Store(int64(queueing))
@@ -59,7 +52,8 @@ func (t *serverThrottle) updateReport() {
 		t.task.ScheduleWithin(t.dueAt - now)
 		return
 	}
-	report, needsUpdate := t.controller.Update(h.config.NodeID, int(t.shard.Load()), time.Duration(t.maxQueueing.Swap(0)), now)
+	maxDelay := h.reportTable.GetMaxDelay(h.config.ShardCount/h.config.ExpectedAgentCount, now)
+	report, needsUpdate := t.controller.Update(h.config.NodeID, int(t.shard.Load()), time.Duration(t.maxQueueing.Swap(0)), maxDelay, now)
 	if t.isScheduled.Store(needsUpdate); needsUpdate {
 		t.dueAt = now + throttle.Period
 		t.task.ScheduleWithin(throttle.Period)
@@ -72,11 +66,11 @@ func (t *serverThrottle) updateReport() {
 	}
 }
 
-// forwardReport always selects the same shards, so that a reply carries at most about forwarderCount reports.
+// forwardReport always selects the same shards, so that a reply carries at most about throttle.ForwarderCount reports.
 func (h *Host) forwardReport(report throttle.Report) {
 	body := &message.Message_ThrottleReport{ThrottleReport: uint64(report)}
-	for index := range forwarderCount {
-		shard := uint64(int(h.config.NodeID)*forwarderCount+index) * hashMultiplier >> 32 % uint64(h.config.ShardCount)
+	for index := range throttle.ForwarderCount {
+		shard := uint64(int(h.config.NodeID)*throttle.ForwarderCount+index) * hashMultiplier >> 32 % uint64(h.config.ShardCount)
 		if h.supervisors[shard].Load() == nil {
 			h.config.Outbox.SendRequest(&message.Message{Shard: uint32(shard), Body: body}, false)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/delay"
 	"jubilee.example/jubilee/internal/base/eventloop"
 	"jubilee.example/jubilee/internal/base/tuning"
 	"jubilee.example/jubilee/internal/client/router"
@@ -95,6 +96,9 @@ func (p *process) startAgentHost(t *testing.T) {
 	p.agents = agenthost.New(agenthost.Config{
 		NodeID: uint32(p.index + 1), Store: p, ShardCount: shardCount, IDRetention: time.Hour, Loop: loop,
 		ExpectedAgentCount: shardCount / nodeCount, Outbox: p, GetLeaderHint: p.cluster.getLeader,
+		GetServiceTimes: func(int) delay.ServiceTimes {
+			return delay.ServiceTimes{Check: 2 * meanHop, Write: 2*meanHop + syncDuration, IsComplete: true}
+		},
 		NewAgent: func(config agent.Config, environment agent.Environment) agenthost.StateMachine {
 			config.TicketLink = link
 			return agent.New(config, environment)
