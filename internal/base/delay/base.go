@@ -13,6 +13,10 @@ const (
 	minRunDelay, minRunLength = 20 * time.Millisecond, 3
 	// minAssumptionDuration is the shortest run that starts an assumption.
 	minAssumptionDuration = 5 * time.Second
+	// The least latency of a run covers one to two runWindow, since a gradual slowdown starts with a low one.
+	runWindow = minAssumptionDuration / 2
+	// A latency is steady while it stays within 1/steadyDivisor of its first value.
+	steadyDivisor = 4
 	// A run of withdrawalDuration plus twice the assumed latency ends an assumption.
 	withdrawalDuration = 2 * time.Second
 	// A step is a rise to stepFactor times the previous latency plus minStepDelay. It must also be twice the time
@@ -32,7 +36,7 @@ type Base struct {
 	assumedLatency time.Duration
 	run            delayRun
 	previous       sample
-	// Until probationEndsAt, the assumption rests on one step, and any run withdraws it.
+	// Until probationEndsAt, the assumption rests on few samples, and any run withdraws it.
 	probationEndsAt time.Duration
 }
 
@@ -41,6 +45,33 @@ type sample struct{ startedAt, latency time.Duration }
 type delayRun struct {
 	startedAt, minLatency time.Duration
 	length                int
+	// windowMinLatency covers the samples since windowStartedAt.
+	windowStartedAt, windowMinLatency time.Duration
+	// The latency has been near steadyLatency since peakCount requests were in progress. Unless halvedAt is 0, half as many have been since then.
+	steadyLatency, halvedAt time.Duration
+	peakCount               int
+}
+
+func (r *delayRun) addSample(latency time.Duration, requestCount int, now time.Duration) {
+	if r.length++; r.length == 1 {
+		r.startedAt, r.minLatency, r.windowStartedAt, r.windowMinLatency = now, latency, now, latency
+	} else if now-r.windowStartedAt >= runWindow {
+		r.minLatency, r.windowStartedAt, r.windowMinLatency = r.windowMinLatency, now, latency
+	}
+	r.minLatency, r.windowMinLatency = min(r.minLatency, latency), min(r.windowMinLatency, latency)
+	switch {
+	case requestCount >= r.peakCount || (latency-r.steadyLatency).Abs() > r.steadyLatency/steadyDivisor:
+		r.steadyLatency, r.halvedAt, r.peakCount = latency, 0, requestCount
+	case 2*requestCount > r.peakCount:
+		r.halvedAt = 0
+	case r.halvedAt == 0:
+		r.halvedAt = now
+	}
+}
+
+// isIndependentOfLoad reports whether a request that has started beside half as many others has taken as long.
+func (r *delayRun) isIndependentOfLoad(latency, now time.Duration) bool {
+	return r.halvedAt != 0 && now-latency > r.halvedAt
 }
 
 // MeasureExcess is MeasureDelay without assumptions, for a caller that measures the service time of a slow resource. A Base may get calls of both.
@@ -67,7 +98,7 @@ func (b *Base) MeasureDelay(latency time.Duration, requestCount int, maxQueueDel
 		b.run = delayRun{}
 		return 0
 	}
-	b.reviewAssumption(latency, maxQueueDelay, now)
+	b.reviewAssumption(latency, requestCount, maxQueueDelay, now)
 	return b.getExcess(latency)
 }
 
@@ -86,22 +117,22 @@ func (b *Base) detectStep(next sample, now time.Duration) {
 	}
 }
 
-// reviewAssumption assumes that a persistent delay is normal, which admits more requests. A slow resource then keeps its
+// reviewAssumption assumes that a delay is normal if it persists, or if fewer requests do not lower it. That admits more requests.
+// A slow resource then keeps its
 // latency, but a queue grows, and that withdraws the assumption. An assumption never builds on another, so a sustained
 // overload cannot raise the normal latency without bound.
-func (b *Base) reviewAssumption(latency, maxQueueDelay, now time.Duration) {
+func (b *Base) reviewAssumption(latency time.Duration, requestCount int, maxQueueDelay, now time.Duration) {
 	if b.getExcess(latency) < minRunDelay {
 		b.run = delayRun{}
 		return
 	}
-	if b.run.length == 0 {
-		b.run = delayRun{startedAt: now, minLatency: latency}
-	}
-	b.run.length, b.run.minLatency = b.run.length+1, min(b.run.minLatency, latency)
+	b.run.addSample(latency, requestCount, now)
 	switch duration, isAssumed := now-b.run.startedAt, b.assumedLatency > b.latency; {
 	case b.run.length < minRunLength:
 	case isAssumed && (now < b.probationEndsAt || duration >= withdrawalDuration+2*b.assumedLatency):
 		b.assumedLatency, b.run = 0, delayRun{}
+	case !isAssumed && b.run.isIndependentOfLoad(latency, now):
+		b.assumedLatency, b.run, b.probationEndsAt = latency, delayRun{}, now+withdrawalDuration
 	case !isAssumed && duration >= b.getAssumptionDuration(maxQueueDelay):
 		b.assumedLatency, b.run = b.run.minLatency, delayRun{}
 	}

@@ -105,3 +105,46 @@ func TestRecentMinimumIgnoresBriefWaitsAndFollowsASlowdown(t *testing.T) {
 	m.AddSample(time.Second, now+time.Second)
 	require.Equal(t, time.Second, m.GetMinimum(), "the first sample after a step")
 }
+
+// measureRamp raises the latency from 2 to 200 ms within 2 s, and then keeps it, apart from jitter. It returns the end of the last delay.
+func measureRamp(jitter time.Duration, getRequestCount func(delay time.Duration) int) (lastDelayAt time.Duration) {
+	var b Base
+	var delay time.Duration
+	for now := time.Duration(0); now < 2*time.Minute; now += 10 * time.Millisecond {
+		latency := min(2*time.Millisecond+now/10, 200*time.Millisecond) + jitter*(now/(10*time.Millisecond)%2)
+		if delay = b.MeasureDelay(latency, getRequestCount(delay), maxQueueDelay, now); delay > 0 {
+			lastDelayAt = now
+		}
+	}
+	return lastDelayAt
+}
+
+func TestGradualSlowdownBecomesNormalAsFastAsASuddenOne(t *testing.T) {
+	require.Less(t, measureRamp(100*time.Millisecond, func(time.Duration) int { return 100 }), 15*time.Second)
+}
+
+func TestLatencyIsNormalIfFewerRequestsDoNotLowerIt(t *testing.T) {
+	windowSize := 1000.0
+	lastDelayAt := measureRamp(0, func(delay time.Duration) int {
+		if delay > 150*time.Millisecond {
+			windowSize = max(windowSize*0.98, 2*MinQueueLength)
+		}
+		return int(windowSize)
+	})
+	require.Less(t, lastDelayAt, 2500*time.Millisecond)
+}
+
+func TestLatencyThatFollowsTheRequestCountIsAQueue(t *testing.T) {
+	const requestDuration = time.Millisecond
+	var b Base
+	now := time.Duration(0)
+	for requestCount := MinQueueLength; requestCount < 400; requestCount++ {
+		now += requestDuration
+		b.MeasureDelay(time.Duration(requestCount)*requestDuration, requestCount, maxQueueDelay, now)
+	}
+	// The requests that are in the queue when the count falls keep their latency.
+	for fallenAt := now; now < fallenAt+3*time.Second; now += requestDuration {
+		latency := max(400*requestDuration-max(now-fallenAt-400*requestDuration, 0)*1000, 150*requestDuration)
+		require.Positive(t, b.MeasureDelay(latency, 150, maxQueueDelay, now), now-fallenAt)
+	}
+}
