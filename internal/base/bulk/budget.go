@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// A pool admits the bytes that it has completed in targetHoldDuration, and at least minLimitBytes. On a slow link, more would only
+// wait in the connection until their calls time out. targetHoldDuration is below what GetQueueTimeout leaves of the default timeout.
+const targetHoldDuration, minLimitBytes = 1500 * time.Millisecond, 2 << 20
+
 // Budget bounds the bytes of the large calls in progress, like a Limiter, but a slow resource does not delay the calls that avoid it.
 //
 // Calls wait in arrival order for the first pool. Those of a slow resource stay longest, so they soon hold all of it. If all
@@ -18,8 +22,8 @@ type Budget struct {
 }
 
 type pool struct {
-	capacityBytes, usedBytes int64
-	holderCount              int
+	capacityBytes, limitBytes, usedBytes int64
+	holderCount                          int
 	// userCounts is the number of holders that use each resource.
 	userCounts map[int]int
 	// hasWaitingCall is temporary state of admitCalls.
@@ -34,13 +38,16 @@ type Grant struct {
 	// pool is nil while the call waits. admitted is closed when it is set.
 	pool     *pool
 	admitted chan struct{}
+	// poolBytes is the usedBytes of pool at admissionTime, including byteCount.
+	poolBytes     int64
+	admissionTime time.Time
 }
 
 // NewBudget returns a Budget with a pool for each of capacityBytes. A call above the capacity of a pool uses it alone.
 func NewBudget(capacityBytes ...int64) *Budget {
 	b := &Budget{}
 	for _, capacity := range capacityBytes {
-		b.pools = append(b.pools, pool{capacityBytes: capacity, userCounts: map[int]int{}})
+		b.pools = append(b.pools, pool{capacityBytes: capacity, limitBytes: capacity, userCounts: map[int]int{}})
 	}
 	return b
 }
@@ -76,6 +83,7 @@ func (g *Grant) Release() {
 	defer b.mutex.Unlock()
 	if g.pool != nil {
 		g.pool.countHolder(g, -1)
+		g.pool.adjustLimit(g)
 		g.pool = nil
 	} else if index := slices.Index(b.waiting, g); index >= 0 {
 		b.waiting = slices.Delete(b.waiting, index, index+1)
@@ -92,9 +100,9 @@ func (b *Budget) admitCalls() {
 		for index := range b.pools {
 			p := &b.pools[index]
 			if !p.hasWaitingCall {
-				if p.holderCount == 0 || p.usedBytes+g.byteCount <= p.capacityBytes {
-					g.pool = p
+				if p.holderCount == 0 || p.usedBytes+g.byteCount <= p.limitBytes {
 					p.countHolder(g, 1)
+					g.pool, g.poolBytes, g.admissionTime = p, p.usedBytes, time.Now()
 					close(g.admitted)
 					return true
 				}
@@ -120,6 +128,16 @@ func (p *pool) countHolder(g *Grant, change int) {
 		if p.userCounts[resource] += change; p.userCounts[resource] == 0 {
 			delete(p.userCounts, resource)
 		}
+	}
+}
+
+// adjustLimit follows the end of g. A fast call may have failed without a transfer, so it adds at most its own size.
+func (p *pool) adjustLimit(g *Grant) {
+	holdDuration := time.Since(g.admissionTime)
+	estimate := float64(g.poolBytes) * float64(targetHoldDuration) / float64(max(holdDuration, 1))
+	limitBytes := int64(min(max(estimate, minLimitBytes), float64(min(p.limitBytes+g.byteCount, p.capacityBytes))))
+	if holdDuration > targetHoldDuration || limitBytes > p.limitBytes {
+		p.limitBytes = limitBytes
 	}
 }
 

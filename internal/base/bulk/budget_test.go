@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -71,5 +72,36 @@ func TestCallThatStopsWaitingAdmitsTheNext(t *testing.T) {
 		startTime := time.Now()
 		require.Nil(t, b.Acquire(t.Context(), 1, nil, 4*time.Second))
 		require.Equal(t, 3*time.Second, time.Since(startTime))
+	})
+}
+
+func TestSlowLinkCompletesCallsAtItsRateAndAFastOneGetsTheWholeBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callBytes, capacityBytes, timeout = 1 << 20, 32 << 20, 10 * time.Second
+		b, link := NewBudget(capacityBytes), make(chan struct{}, 1)
+		var group sync.WaitGroup
+		var timelyCount atomic.Int64
+		for index := range 8 * 60 { // The link carries 2 of the 8 calls of each second.
+			time.Sleep(time.Second / 8)
+			group.Go(func() {
+				startTime := time.Now()
+				if grant := b.Acquire(t.Context(), callBytes, []int{1}, timeout); grant != nil {
+					defer grant.Release()
+					link <- struct{}{}
+					time.Sleep(time.Second / 2)
+					if <-link; index >= 8*30 && time.Since(startTime) < timeout {
+						timelyCount.Add(1)
+					}
+				}
+			})
+		}
+		group.Wait()
+		require.GreaterOrEqual(t, timelyCount.Load(), int64(2*30*9/10))
+		for range capacityBytes / callBytes {
+			b.Acquire(t.Context(), callBytes, nil, timeout).Release()
+		}
+		for range capacityBytes / callBytes {
+			require.NotNil(t, b.Acquire(t.Context(), callBytes, nil, timeout))
+		}
 	})
 }

@@ -57,6 +57,7 @@ func sendEnvelope(connection *transport.Connection, sent *envelope, maxDelay tim
 	// A message for another address is no copy.
 	large := transport.LargeMessage{Channel: transport.ChannelRelay, Payload: &queued, RequestID: header.RequestId ^ uint64(sent.address)<<32, SizeBytes: sizeBytes}
 	if sent.hop != hopReturn && sent.hop != hopReply {
+		large.QueueTimeout = bulk.GetQueueTimeout(header.GetTimeout())
 		err := connection.SendLarge(large)
 		return err == nil || errors.Is(err, transport.ErrAlreadyQueued)
 	}

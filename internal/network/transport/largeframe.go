@@ -30,6 +30,8 @@ var (
 type ProtocolMessage interface {
 	Payload
 	GetRequestId() uint64
+	// GetTimeout returns the time after which the message is useless, or 0.
+	GetTimeout() time.Duration
 }
 
 // LargeMessage is the argument of SendLarge. Its Payload is never modified afterwards.
@@ -42,7 +44,7 @@ type LargeMessage struct {
 	SizeBytes int
 	// IsReply means that the receiver needs no copy once it has the message.
 	IsReply bool
-	// If the message has waited for a positive QueueTimeout, OnTimeout is called instead of sending it. It must not block.
+	// If the message has waited for a positive QueueTimeout, it is dropped. OnTimeout, if set, is then called, and must not block.
 	QueueTimeout time.Duration
 	OnTimeout    func()
 
@@ -129,10 +131,10 @@ func (c *Connection) sendLargeQueue(next LargeMessage) {
 	for q := &c.large; ; {
 		var writeDuration time.Duration
 		isExpired := next.QueueTimeout > 0 && time.Since(next.queuedAt) > next.QueueTimeout
-		if isExpired {
-			next.OnTimeout()
-		} else {
+		if !isExpired {
 			writeDuration = c.writeLarge(next)
+		} else if next.OnTimeout != nil {
+			next.OnTimeout()
 		}
 		c.mutex.Lock()
 		if next.IsReply && !isExpired {

@@ -14,13 +14,18 @@ import (
 )
 
 // testMessage repeats the byte that is its request ID.
-type testMessage struct{ Bytes }
+type testMessage struct {
+	Bytes
+	timeout time.Duration
+}
 
 func newTestMessage(requestID byte, sizeBytes int) testMessage {
-	return testMessage{bytes.Repeat([]byte{requestID}, sizeBytes)}
+	return testMessage{Bytes: bytes.Repeat([]byte{requestID}, sizeBytes)}
 }
 
 func (m testMessage) GetRequestId() uint64 { return uint64(m.Bytes[0]) } //nolint:revive // The generated messages fix the name.
+
+func (m testMessage) GetTimeout() time.Duration { return m.timeout }
 
 func newLargeReply(requestID byte) LargeMessage {
 	return LargeMessage{Channel: ChannelProtocol, Payload: newTestMessage(requestID, bulk.MinBytes), RequestID: uint64(requestID), SizeBytes: bulk.MinBytes, IsReply: true}
@@ -68,6 +73,23 @@ func TestLargeMessagesAreBoundedSentOnceAndPassedBySmallOnes(t *testing.T) {
 	node.expectPayload(t, string(newTestMessage(2, sizeBytes).Bytes))
 	require.True(t, client.Send(1, ChannelProtocol, newTestMessage(3, sizeBytes), 0))
 	node.expectPayload(t, string(newTestMessage(3, sizeBytes).Bytes))
+}
+
+func TestLargeRequestThatHasWaitedForItsTimeoutIsDropped(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster)
+	for range encoderCount {
+		client.encoderPermits <- struct{}{}
+	}
+	for requestID, timeout := range []time.Duration{0, time.Millisecond, time.Hour} {
+		request := newTestMessage(byte(requestID), bulk.MinBytes)
+		request.timeout = timeout
+		require.True(t, client.Send(1, ChannelProtocol, request, 0))
+	}
+	time.Sleep(time.Millisecond)
+	<-client.encoderPermits
+	node.expectPayload(t, string(newTestMessage(0, bulk.MinBytes).Bytes))
+	node.expectPayload(t, string(newTestMessage(2, bulk.MinBytes).Bytes))
 }
 
 func TestLargeAndSmallMessagesShareAConnectionIntact(t *testing.T) {
