@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A Link is silent once minSilentRequestCount requests and silenceTimeout have passed since its latest answer arrived.
-	// It then has no sequencer, and asks another aggregator. Neither depends on the round trip, since requests overlap.
-	minSilentRequestCount = 4
-	silenceTimeout        = 320 * time.Millisecond
+	// The answers have a gap once minGapRequestCount requests have been sent since the latest arrived. After silenceTimeout,
+	// the Link is silent, and has no sequencer. Neither depends on the round trip, since requests overlap.
+	minGapRequestCount = 4
+	silenceTimeout     = 320 * time.Millisecond
 	// silentPeriodFactor lengthens the period of a silent Link.
 	silentPeriodFactor = 8
 	// Without aggregators, the sequencer gets the requests of all nodes. While it reports more than maxNormalQueueing, a node
@@ -134,14 +134,16 @@ func (l *Link) startRequest(now time.Duration, requestedLead *leadQuantile) (req
 		return nil, false
 	}
 	number, period := l.requestCount.Add(1)-1, l.config.Period
-	isRetry = l.unansweredCount >= minSilentRequestCount && now-l.unansweredSince >= silenceTimeout
+	if l.unansweredCount >= minGapRequestCount {
+		l.targets.handleGap(l.unansweredSince, now)
+		isRetry = now-l.unansweredSince >= silenceTimeout
+	}
 	if isRetry {
-		l.targets.skipSilentTarget()
 		period *= silentPeriodFactor
 		//mutation:N1.silentLink skip
 		l.state.Store(&linkState{answers: l.state.Load().answers})
 	}
-	isProbe := !isRetry && l.targets.isProbeDue(number)
+	isProbe := l.unansweredCount < minGapRequestCount && l.targets.isProbeDue(number)
 	if !isProbe {
 		if l.unansweredCount++; l.unansweredCount == 1 {
 			l.unansweredSince = now
@@ -174,6 +176,7 @@ func (l *Link) handleReply(m *message.Message, now time.Duration, clockTs hlc.Ti
 	if l.targets.recordRoundTrip(sent.shard, now-sent.sentAt); sent.isProbe || number <= next.getLatestAnswer().number {
 		return
 	}
+	l.targets.endGap(sent.shard)
 	if reply.Sequencer != next.sequencer {
 		//mutation:N1.keepAnswers replace nil => next.answers
 		next.sequencer, next.answers = reply.Sequencer, nil

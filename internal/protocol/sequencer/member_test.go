@@ -78,6 +78,14 @@ func (n *testNode) runFor(duration time.Duration) {
 	}
 }
 
+// measureRequestShare runs n for a second, and returns the share of its requests that go to shard.
+func (n *testNode) measureRequestShare(shard uint32) float64 {
+	n.targetShards = nil
+	n.runFor(time.Second)
+	otherShards := slices.DeleteFunc(slices.Clone(n.targetShards), func(target uint32) bool { return target == shard })
+	return 1 - float64(len(otherShards))/float64(len(n.targetShards))
+}
+
 func TestLeadFollowsLatency(t *testing.T) {
 	n := newTestNode(NewConfig(10), nil)
 	for _, latency := range []time.Duration{10 * time.Millisecond, 80 * time.Millisecond, 2 * time.Millisecond} {
@@ -156,18 +164,35 @@ func TestLongRoundTripIsNoSilence(t *testing.T) {
 	}
 }
 
-func TestSilentAggregatorIsReplacedAtAnyLoad(t *testing.T) {
+func TestSilentAggregatorIsReplacedWithoutLosingTheSequencer(t *testing.T) {
 	for _, demandPerMs := range []int{1, 50} {
-		n := newTestNode(NewConfig(2000), nil)
-		n.demandPerMs, n.queueingMs = demandPerMs, 165
-		n.runFor(3 * time.Second)
-		n.isCutOff = true
-		n.runFor(400 * time.Millisecond)
-		require.NotEqual(t, n.targetShards[0], n.targetShards[len(n.targetShards)-1], "demandPerMs %d", demandPerMs)
+		for _, latency := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond} {
+			n := newTestNode(NewConfig(2000), nil)
+			n.demandPerMs, n.latency, n.queueingMs = demandPerMs, latency, 165
+			n.runFor(3 * time.Second)
+			primary := n.targetShards[0]
+			n.replyDelays = map[uint32]time.Duration{primary: time.Hour}
+			for range 50 {
+				n.runFor(10 * time.Millisecond)
+				require.NotZero(t, n.GetSequencer())
+			}
+			require.Less(t, n.measureRequestShare(primary), 0.1, "demandPerMs %d, latency %s", demandPerMs, latency)
+		}
 	}
 }
 
-func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {
+func TestOnlyALongOutageReachesFurtherAggregators(t *testing.T) {
+	n := newTestNode(NewConfig(2000), nil)
+	n.runFor(time.Second)
+	countTargets := func() int { return len(slices.Compact(slices.Sorted(slices.Values(n.targetShards)))) }
+	n.isCutOff = true
+	n.runFor(900 * time.Millisecond)
+	require.Equal(t, 2, countTargets())
+	n.runFor(30 * time.Second)
+	require.Equal(t, len(NewConfig(2000).AggregatorShards), countTargets())
+}
+
+func TestOutageEndsOrdering(t *testing.T) {
 	n := newTestNode(NewConfig(2000), nil)
 	n.runFor(3 * time.Second)
 	require.True(t, n.IsOrdering())
@@ -177,7 +202,6 @@ func TestOutageEndsOrderingAndChangesAggregator(t *testing.T) {
 	require.Zero(t, n.GetCommitDelay(n.clock.Read(), 0, 0))
 	n.runFor(time.Second)
 	require.Zero(t, n.GetSequencer())
-	require.NotEqual(t, n.targetShards[0], n.targetShards[len(n.targetShards)-1])
 	n.isCutOff = false
 	n.runFor(200 * time.Millisecond)
 	require.True(t, n.IsOrdering())
@@ -224,9 +248,9 @@ func TestStallHardlyRaisesLead(t *testing.T) {
 
 func TestOnlyContendedCommitsOfALargeClusterWaitLongForTickets(t *testing.T) {
 	for _, test := range []struct {
-		shardCount              int
-		latency, firstRound     time.Duration
-		ordersAll, requireOrder bool
+		shardCount               int
+		latency, firstRound      time.Duration
+		ordersAll, requiresOrder bool
 	}{
 		{2000, 20 * time.Millisecond, 100 * time.Millisecond, true, true},
 		{2000, 100 * time.Millisecond, 100 * time.Millisecond, false, true},
@@ -237,7 +261,7 @@ func TestOnlyContendedCommitsOfALargeClusterWaitLongForTickets(t *testing.T) {
 		n := newTestNode(NewConfig(test.shardCount), nil)
 		n.latency, n.firstRound = test.latency, test.firstRound
 		n.runFor(5 * time.Second)
-		require.Equal(t, []bool{test.ordersAll, test.requireOrder}, []bool{n.OrdersAllCommits(), n.CanRequireOrder()}, "%+v", test)
+		require.Equal(t, []bool{test.ordersAll, test.requiresOrder}, []bool{n.OrdersAllCommits(), n.CanRequireOrder()}, "%+v", test)
 	}
 }
 
@@ -249,10 +273,7 @@ func TestSlowAggregatorIsAvoidedUntilItRecovers(t *testing.T) {
 	measurePrimaryShare := func(replyDelay time.Duration) float64 {
 		n.replyDelays = map[uint32]time.Duration{primary: replyDelay}
 		n.runFor(time.Second)
-		n.targetShards = nil
-		n.runFor(time.Second)
-		totalCount := len(n.targetShards)
-		return float64(len(slices.DeleteFunc(n.targetShards, func(shard uint32) bool { return shard != primary }))) / float64(totalCount)
+		return n.measureRequestShare(primary)
 	}
 	require.Less(t, measurePrimaryShare(100*time.Millisecond), 0.1)
 	require.True(t, n.CanRequireOrder())

@@ -8,9 +8,13 @@ const (
 	probeInterval      = 16
 	// switchProbeCount consecutive probes must favor the other aggregator, so that a stall changes nothing.
 	switchProbeCount = 3
+	// During a gap in the answers, the two aggregators take turns of turnDuration. After turnsPerPair, both are replaced.
+	turnDuration = 80 * time.Millisecond
+	turnsPerPair = 12
 )
 
-// targetSelector chooses the aggregator of a Link. It uses its primary one, and an alternate while that is much faster.
+// targetSelector chooses the aggregator of a Link. It uses its primary one, and an alternate while that is
+// much faster or the only one that answers.
 // So the aggregators keep equal loads, and a node needs connections to only two. It affects only progress.
 type targetSelector struct {
 	shards []int
@@ -21,6 +25,9 @@ type targetSelector struct {
 	roundTrip time.Duration
 	// favorableProbeCount counts the latest probes that have favored the other aggregator.
 	favorableProbeCount int
+	// turnCount counts the turns of the current gap. The latest began at turnStartedAt.
+	turnCount     int
+	turnStartedAt time.Duration
 }
 
 func newTargetSelector(shards []int, random uint64) targetSelector {
@@ -44,9 +51,26 @@ func (s *targetSelector) getShard(isProbe bool) uint32 {
 	return uint32(s.shards[index%uint64(len(s.shards))])
 }
 
-// skipSilentTarget selects the next aggregator as the primary one.
-func (s *targetSelector) skipSilentTarget() {
-	s.primaryIndex, s.usesAlternate, s.favorableProbeCount = s.primaryIndex+1, false, 0
+// handleGap takes the time of the first request that has no answer. A stalled sequencer causes a gap on all nodes,
+// so they must not dial further aggregators soon.
+func (s *targetSelector) handleGap(unansweredSince, now time.Duration) {
+	if now < max(unansweredSince, s.turnStartedAt)+turnDuration {
+		return
+	}
+	s.usesAlternate, s.favorableProbeCount, s.turnStartedAt = !s.usesAlternate, 0, now
+	//mutation:N1.silentPair false
+	if s.turnCount++; s.turnCount%turnsPerPair == 0 {
+		s.primaryIndex++
+	}
+}
+
+// endGap takes a new answer of shard, and keeps that aggregator if the answer ends a gap.
+func (s *targetSelector) endGap(shard uint32) {
+	//mutation:N1.firstAnswer false
+	if s.turnCount > 0 && shard == s.getShard(true) {
+		s.usesAlternate = !s.usesAlternate
+	}
+	s.turnCount = 0
 }
 
 // recordRoundTrip takes an answer of shard, also one that a later answer has overtaken.

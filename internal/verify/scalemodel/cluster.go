@@ -67,7 +67,7 @@ func (c *cluster) addQueueing() {
 	for _, node := range c.machines {
 		node.queueing = time.Duration(float64(c.Queueing) * math.Exp(logDeviation*random.NormFloat64()))
 		if node.queueingAt = c.loadTime + c.SlowdownAt; c.Stall > 0 {
-			node.scheduleStalls(c.Stall, c.StallInterval)
+			node.scheduleStalls(rand.New(rand.NewPCG(^c.Seed, uint64(node.index))), c.Stall, c.StallInterval)
 		}
 	}
 	c.shards[sequencer.RootShard].queueing += c.SequencerQueueing

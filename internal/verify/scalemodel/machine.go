@@ -88,11 +88,11 @@ func (m *machine) queueWork(cost time.Duration, callback func()) {
 // getQueueing returns about the time for which queueWork would defer a callback.
 func (m *machine) getQueueing() time.Duration { return max(m.busyUntil, m.queuedUntil, m.now) - m.now }
 
-// scheduleStalls stops the processing of input at random times.
-func (m *machine) scheduleStalls(meanDuration, meanInterval time.Duration) {
-	m.scheduleAfter(time.Duration(m.random.ExpFloat64()*float64(meanInterval)), func() {
-		m.busyUntil = max(m.busyUntil, m.now) + time.Duration(m.random.ExpFloat64()*float64(meanDuration))
-		m.scheduleStalls(meanDuration, meanInterval)
+// scheduleStalls stops the processing of input at times that depend only on random, so that two builds get the same stalls.
+func (m *machine) scheduleStalls(random *rand.Rand, meanDuration, meanInterval time.Duration) {
+	m.scheduleAfter(time.Duration(random.ExpFloat64()*float64(meanInterval)), func() {
+		m.busyUntil = max(m.busyUntil, m.now) + time.Duration(random.ExpFloat64()*float64(meanDuration))
+		m.scheduleStalls(random, meanDuration, meanInterval)
 	})
 }
 
