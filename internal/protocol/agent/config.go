@@ -44,6 +44,8 @@ type Config struct {
 	ImportGracePeriod time.Duration
 	// CeilingLookahead is how far ceilingTs is raised above the clock (O2). It must exceed GuardWindow.
 	CeilingLookahead time.Duration
+	// MaxTakeoverWait is how long a new agent may wait for its clock to reach the previous ceilingTs (O9).
+	MaxTakeoverWait time.Duration
 	// GuardWindow is the lifetime of the guard of a first attempt (C3). Later attempts get more.
 	GuardWindow time.Duration
 	// CommitWindow is how far the maxCommitTs of a version is above its prepareTs (C4). It should exceed
@@ -120,6 +122,11 @@ type Config struct {
 
 // NewConfig returns the default configuration of the agent of shard.
 func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) Config {
+	// A wait delays the calls of one shard, and a jump of the clocks aborts those of all.
+	var maxTakeoverWait time.Duration
+	if shardCount >= statusOffloadShardCount {
+		maxTakeoverWait = 4 * time.Second
+	}
 	return Config{
 		Shard:                    shard,
 		ShardCount:               shardCount,
@@ -133,6 +140,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		IDFutureTolerance:        min(max(idRetention, time.Minute), maxIDFutureTolerance),
 		ImportGracePeriod:        10 * time.Second,
 		CeilingLookahead:         time.Second,
+		MaxTakeoverWait:          maxTakeoverWait,
 		GuardWindow:              400 * time.Millisecond,
 		CommitWindow:             1500 * time.Millisecond,
 		ValidityLookaheadPercent: 100,

@@ -15,7 +15,7 @@ import (
 // queueMessage delivers m without a Flush.
 func (h *harness) queueMessage(sender transaction, m *message.Message) {
 	h.lastRequestID++
-	h.agent.Receive(Address(sender), &message.Message{RequestId: h.lastRequestID, TrafficClass: m.TrafficClass, Body: m.Body})
+	h.agent.Receive(Address(sender), &message.Message{RequestId: h.lastRequestID, Clock: m.Clock, TrafficClass: m.TrafficClass, Body: m.Body})
 }
 
 // queuePrepares delivers a Prepare for each of prepareCount transactions from first on. Each has condition, and sets its own field.

@@ -90,14 +90,13 @@ func (a *Agent) readShardForTakeover() {
 			return
 		}
 		recordPastOwner(shard)
-		//mutation:O1.clock skip
-		a.clock.Observe(shard.CeilingTs + 1)
+		a.startTs = max(a.startTs, shard.CeilingTs+1)
 		//mutation:G10.oldShard true
 		shard.HasIntents = shard.HasIntents || shard.Epoch == 0 // G10
 		//mutation:O1.epoch replace shard.Epoch+1 => max(shard.Epoch, 1)
 		//mutation:G5.inherit before shard.ResolvedState = &record.ResolvedState{ResolvedTs: shard.ResolvedState.GetResolvedTs()}
 		shard.Epoch, shard.Owner = shard.Epoch+1, a.config.Owner
-		shard.CeilingTs = a.clock.Read() + hlc.ConvertDuration(a.config.CeilingLookahead)
+		shard.CeilingTs = max(a.clock.Read(), a.startTs) + hlc.ConvertDuration(a.config.CeilingLookahead)
 		takeover := kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, ExpectedVersion: result.Version, Value: record.Encode(shard)}
 		a.executeOperation(takeover, func(result kv.Result) {
 			if result.Mismatch {
@@ -112,9 +111,8 @@ func (a *Agent) readShardForTakeover() {
 func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 	a.countPath(pathTakeover)
 	a.storedShard, a.proposedShard, a.shardVersion = shard, copyShard(shard), version
-	a.lastRequestAt, a.takeoverAt = a.now, a.now
-	a.collector.startCollector()
-	a.exchangeClocks()
+	a.lastRequestAt, a.takeoverAt, a.isWaitingForClock = a.now, a.now, true
+	a.reviewTakeoverWait()
 }
 
 // copyShard returns a copy that shares the messages in shard, which are immutable.
@@ -213,6 +211,7 @@ func (a *Agent) writeShard() {
 	if !a.isShardDirty || a.writingShard != nil {
 		return
 	}
+	a.endTakeoverWait() // The result reaches the feeds and the collector.
 	shard, startedAt := copyShard(a.proposedShard), a.now
 	a.isShardDirty, a.writingShard = false, shard
 	a.writeOwnRecord(record.ShardKey, a.shardVersion, shard, func(version kv.Version) {

@@ -5,6 +5,8 @@ type path int
 
 const (
 	pathTakeover path = iota
+	pathTakeoverHold
+	pathTakeoverJump
 	pathCeilingWait
 	pathAbortedReportedAsExpired
 	pathStoreRetry
@@ -116,6 +118,8 @@ var pathNames = [pathCount]string{
 	pathTicketReceived:            "N1 ticket received",
 	pathKnownTicketReported:       "N5 known ticket reported",
 	pathTakeover:                  "O1 takeover",
+	pathTakeoverHold:              "O9 request waited for the clock",
+	pathTakeoverJump:              "O9 takeover moved the clock",
 	pathCeilingWait:               "O2 reply waited for the ceiling",
 	pathAbortedReportedAsExpired:  "O3 aborted reported as expired",
 	pathStoreRetry:                "O4 store request repeated",

@@ -114,9 +114,11 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 	if isProbe := m.GetStatus() != nil && m.GetStatus().ReadTs == 0; m.GetWatch() == nil && m.GetFeed() == nil && !isProbe {
 		a.lastRequestAt = a.now
 	}
-	if isFirstRound(m) {
+	switch {
+	case a.holdRequest(r):
+	case isFirstRound(m):
 		a.startNewWork(&r.task)
-	} else {
+	default:
 		a.wakeTask(&r.task)
 	}
 }
@@ -163,6 +165,10 @@ func (a *Agent) createRequest(m *message.Message) *request {
 	case *message.Message_Commit:
 		return newCommitRequest(body.Commit, m.TrafficClass)
 	case *message.Message_Snapshot:
+		//mutation:O9.feedSnapshot false
+		if a.isWaitingForClock && body.Snapshot.GetFeedId() != 0 { // The feeds are not started. A retransmission follows the wait.
+			return newCheckedRefusal(&message.Failure{Reason: message.Failure_BLOCKED, BlockingShard: uint32(a.config.Shard)})
+		}
 		if failure := checkFeedSnapshot(body.Snapshot, a.proposedShard, a.feeds); failure != nil {
 			return newCheckedRefusal(failure)
 		}

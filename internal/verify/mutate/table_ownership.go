@@ -34,6 +34,11 @@ var timestampMutations = []mutation{
 
 var ownershipMutations = []mutation{
 	{name: "O1.clock", detector: "TestKnownFailure19ReadTimestampSurvivesTakeover"},
+	{name: "O9.hold", detector: "TestSuccessorHoldsPrepareUntilClockReachesCeiling", testPackage: agentPackage},
+	{name: "O9.status", detector: "TestWaitingSuccessorAnswersStatusWithoutMovingClock", testPackage: agentPackage},
+	{name: "O9.expired", detector: "TestExpiredOutcomeEndsTakeoverWait", testPackage: agentPackage},
+	{name: "O9.distantCeiling", detector: "TestSuccessorDoesNotWaitForDistantCeiling", testPackage: agentPackage},
+	{name: "O9.feedSnapshot", detector: "TestWaitingSuccessorDoesNotReportFeedAsMissing", testPackage: agentPackage},
 	{name: "O1.epoch", detector: "all"},
 	{name: "O2.read", detector: "TestRaceReadWaitsForCeiling"},
 	{name: "O2.guard", detector: "TestRaceGuardWaitsForCeiling"},

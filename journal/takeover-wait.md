@@ -1,0 +1,46 @@
+# Takeovers moved all clocks
+
+## Problem
+
+On 400 noisy machines, an overload raised the requests per completed transaction from 6.9 to 17.6. Per node and second, at half load and in the overload:
+
+| Path | Half load | Overload |
+|---|---|---|
+| O1 takeover | 0.03 | 0.05 |
+| O2 reply waited for the ceiling | 3 | 304 |
+| C5 commitTs above max | 0.6 | 40 |
+| G9 overwritten version dropped | 0.3 | 42 |
+| R4 state no longer available | 1 | 257 |
+
+**The first guess was that latency had outgrown fixed windows. That was wrong for these four.** G9 needs a commit 1.5 s of logical time after a Prepare, and it also ran during the preload, when a commit took 0.1 s.
+So the logical clocks ran faster than time. A successor starts at its predecessor's ceilingTs (O1), which is 1 s ahead, and up to 17 s on a node with a slow store. Leaders leave exactly those nodes.
+Each jump reaches all shards, where it passes the stored ceiling (O2), ends the guards and commit windows (C5), and lets G9 discard the states that reads need (R4).
+The run recorded no clock, so its jumps are inferred. The counter "O9 takeover moved the clock" now shows them.
+
+## Measurements
+
+A copy of the scale model replaced random agents, with a gap of 0.1 s and no announcement. Options: `--rate 6000 --hot-key-factor 10 --shards 200 --clients 20 --hop 40ms --queueing 30ms --stall 150ms --stall-interval 3s`, 4 s, one seed.
+Without takeovers the model has none of these symptoms, although a commit takes over a second. Paths are per 1,000 transactions.
+
+| Takeovers per second | Successor | Failed calls | O2 | C5 | G9 | R4 | Commit p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| 0 | | 0.02% | 16 | 0.7 | 0 | 0.3 | 1,119 / 2,810 |
+| 0.5 | Moves its clock | 6.0% | 102 | 24 | 6 | 112 | 1,489 / 4,852 |
+| | **Waits** | 0.3% | 18 | 0.9 | 0.3 | 1.4 | 1,388 / 4,222 |
+| 2 | Moves its clock | 10.9% | 224 | 48 | 22 | 152 | 1,465 / 4,927 |
+| | **Waits** | 0.4% | 16 | 0.7 | 1.2 | 2.7 | 1,178 / 4,047 |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Longer windows | Not built. They raise the ceiling, and so the jump. |
+| Announce the handover | Exists, and gave 0.9% failed calls at 2 per second. It does not cover elections, stalled disks, or what a slow store adds to the ceiling. |
+| The successor answers nothing until its clock is there | Rejected by arithmetic. A key with 5,000 writes per second has an undecided version on nearly every status shard, so each wait would block it. |
+| **It answers only Status requests (O9)** | Chosen. [ownership.md](../docs/internals/protocol/ownership.md) has the safety argument. |
+| It also serves reads | Not built. V3, N5 and the feeds would each need a new argument. |
+
+**Cost.** In a cluster of 160 shards or more, the keys of a shard are unavailable for up to 1 s longer after an unannounced takeover, and up to 4 s after one from a slow store. An election has already used part of that time.
+A small cluster still jumps, since the failure of one node affects most of its transactions anyway.
+
+**Two mistakes of the first version.** A pin request was checked against feeds that had not started, and ended its consumer (3 of 6,000 seeds). In the model, the first request after a takeover came from a writer whose clock was 0, and ended the wait.
