@@ -17,6 +17,8 @@ type ServiceTimes struct {
 	Load, Check, Write time.Duration
 	// IsComplete means that the store has timed all that these requests wait for, apart from queues.
 	IsComplete bool
+	// MayIncludeQueue means that the times were measured outside the server, and so include any wait in it.
+	MayIncludeQueue bool
 }
 
 // RecentMinimum holds the least sample of the one to two minimumPeriod up to the latest. So it follows a resource that becomes

@@ -22,6 +22,10 @@ const (
 // maxQueueing is above the report at which clients start the least share of their calls.
 const maxQueueing = 350 * time.Millisecond
 
+// A slower server keeps its latency, but that of a saturated one grows. From an excess of maxHiddenQueueing, service times that may
+// include a queue are ignored, until the excess has stayed below minRemainingQueueing for saturationTimeout.
+const maxHiddenQueueing, minRemainingQueueing, saturationTimeout = 350 * time.Millisecond, 20 * time.Millisecond, 10 * time.Second
+
 // queueingMeter measures the standing queueing of one shard, which each reply reports to its client. It times the agent's store requests:
 // they pass the node's event loop, sockets and disks, and unlike a client's request they never wait for a transaction.
 type queueingMeter [kindCount]kindMeter
@@ -29,6 +33,17 @@ type queueingMeter [kindCount]kindMeter
 type kindMeter struct {
 	base delay.Base
 	delay.Meter
+	// excessMeter and saturatedUntil apply only to service times that may include a queue.
+	excessMeter    delay.Meter
+	saturatedUntil time.Duration
+}
+
+func (m *kindMeter) detectSaturation(excess, now time.Duration) (isSaturated bool) {
+	m.excessMeter.AddSample(excess, now)
+	if recent := m.excessMeter.GetDelay(now); recent >= maxHiddenQueueing || recent >= minRemainingQueueing && now < m.saturatedUntil {
+		m.saturatedUntil = now + saturationTimeout
+	}
+	return now < m.saturatedUntil
 }
 
 // addTaskWait takes the result of GetTaskWait. Store results do not wait behind those tasks, so they do not show a saturated agent.
@@ -64,6 +79,9 @@ func (q *queueingMeter) addLatency(kind int, latency time.Duration, times delay.
 		excess = m.base.MeasureDelay(latency, requestCount, maxQueueing, now)
 	}
 	serviceTime := [...]time.Duration{loadKind: times.Load, checkKind: times.Check, writeKind: times.Write}[kind]
+	if times.MayIncludeQueue && m.detectSaturation(excess, now) {
+		serviceTime = 0
+	}
 	m.AddSample(min(excess, max(latency-2*serviceTime, 0)), now)
 }
 

@@ -63,3 +63,21 @@ func TestRepliesReportTheWaitOfRunnableTasks(t *testing.T) {
 		return (<-f.replies).QueueingMs > 0
 	}, time.Minute, time.Millisecond)
 }
+
+func TestQueueInAnOutsideServerIsReportedOnceItKeepsGrowing(t *testing.T) {
+	var meter queueingMeter
+	now, latency := time.Hour, time.Millisecond
+	// changeLatency moves latency to target by 1 ms per sample, and returns the queueing at duration.
+	changeLatency := func(target, duration time.Duration) time.Duration {
+		for endsAt := now + duration; now < endsAt; now += 2 * time.Millisecond {
+			latency += min(max(target-latency, -time.Millisecond), time.Millisecond)
+			meter.addLatency(checkKind, latency, delay.ServiceTimes{Check: latency, MayIncludeQueue: true}, 100, now)
+		}
+		return meter.getQueueing(now)
+	}
+	require.Zero(t, changeLatency(200*time.Millisecond, time.Second), "a slower server")
+	require.Greater(t, changeLatency(500*time.Millisecond, time.Second), 400*time.Millisecond)
+	require.Greater(t, changeLatency(50*time.Millisecond, saturationTimeout+time.Second), 40*time.Millisecond, "flow control holds the queue")
+	require.Zero(t, changeLatency(time.Millisecond, saturationTimeout+time.Second))
+	require.Zero(t, changeLatency(200*time.Millisecond, time.Second), "a slower server after the overload")
+}
