@@ -43,22 +43,11 @@ func (a *admission) getInterval() time.Duration {
 	return a.interval
 }
 
-// updateState precedes each poll. now is the time since origin. Overlapping cycles start twice as often, to stay as short.
-func (a *admission) updateState(now time.Duration, isOverlapping bool) {
+// updateState precedes each poll. now is the time since origin.
+func (a *admission) updateState(now time.Duration) {
 	interval := a.getInterval()
 	if a.isOpen = interval == 0 || now >= a.dueAt; !a.isOpen || interval == 0 {
 		return
 	}
-	if isOverlapping {
-		interval = (interval + 1) / 2
-	}
 	a.dueAt = now + interval - time.Duration(time.Now().UnixNano())%interval
-}
-
-// getStages returns the stages of the cycle that follows the latest poll.
-func (a *admission) getStages() []Stage {
-	if a.isOpen {
-		return cycleStages
-	}
-	return followUpStages
 }

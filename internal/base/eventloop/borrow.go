@@ -61,5 +61,5 @@ func (l *Loop) pollUntil(deadline time.Duration, isDone func() bool) {
 
 func (l *Loop) runBorrowedCycle(now time.Duration) {
 	l.startCycle(now)
-	l.runStages(cycleStages)
+	l.runStages(cycleStages, 0)
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// latencyPreferenceDuration is how long PreferLatency applies.
 	latencyPreferenceDuration = 200 * time.Millisecond
+	// Above maxLatencyModeUtilization, two threads are saturated. A small machine runs one, so half of that applies.
+	maxLatencyModeUtilization = 1.8
 	// maxPollDuration is the time after a cycle for which the driver polls. It covers a round trip with a sync.
 	maxPollDuration = 600 * time.Microsecond
 	// A client's driver polls only from minClientPollUtilization. A caller that is alone polls by itself.
@@ -44,9 +46,9 @@ func (l *Loop) PrefersLatency() bool { return int64(l.getElapsed()) < l.latency.
 
 // updateLatencyMode runs at the start of each cycle.
 func (l *Loop) updateLatencyMode(now time.Duration) {
-	m, maxUtilization := &l.latency, followUpUtilization
+	m, maxUtilization := &l.latency, maxLatencyModeUtilization
 	if l.pacing.packets.isSmallMachine {
-		maxUtilization = overlapUtilization
+		maxUtilization /= 2
 	}
 	m.lostShare *= float64(lostShareSmoothing) / float64(lostShareSmoothing+now-l.pacing.cycleStartedAt)
 	m.isActive = int64(now) < m.preferredUntil.Load() && l.pacing.utilization <= maxUtilization
@@ -95,7 +97,7 @@ func (l *Loop) runSecondDriver() {
 	for idleAt, yieldedAt := now, now; !l.isClosed && l.needsSecondDriver() && now-idleAt < maxSecondDriverIdleTime; now = l.getElapsed() {
 		if l.collectTasks(now) {
 			l.startCycle(now)
-			l.runStages(l.admission.getStages())
+			l.runStages(l.getStages(), 0)
 			idleAt = l.getElapsed()
 		}
 		if !l.hasQueuedTask() {

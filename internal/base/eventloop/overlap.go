@@ -1,0 +1,33 @@
+package eventloop
+
+import "time"
+
+// This file lets the cycles of a process with spare cores overlap. journal/overlapping-cycles.md has the measurements.
+
+// maxInputWait bounds the work of the driver's cycle times the utilization, which estimates the wait of new input. Shorter
+// cycles stay on one thread, because an overlap moves the data of each request between cores.
+const maxInputWait = 500 * time.Microsecond
+
+// tryReplaceDriver precedes the run of next. If that would exceed maxInputWait, another worker becomes the driver, and shares
+// the queued tasks. The caller finishes its cycle, and then decrements overlappingCycleCount.
+func (l *Loop) tryReplaceDriver(cycle uint64, next *Task) bool {
+	if cycle == 0 || cycle != l.driverCycle || l.overlappingCycleCount >= l.spareCoreCount || l.latency.hasSecondDriver {
+		return false
+	}
+	if float64(l.pacing.busyTime+next.meanDuration)*l.pacing.utilization <= float64(maxInputWait) {
+		return false
+	}
+	l.driverCycle = 0
+	l.overlappingCycleCount++
+	l.assignWork(l.driveCycles)
+	return true
+}
+
+// getStages returns the stages of the cycle that follows the latest poll. An overlapping cycle may run the agents of requests
+// that another one has admitted, so it also proposes. They would otherwise wait for a second admission interval.
+func (l *Loop) getStages() []Stage {
+	if l.admission.isOpen || l.overlappingCycleCount > 0 {
+		return cycleStages
+	}
+	return followUpStages
+}
