@@ -239,6 +239,16 @@ func (c *cell) shouldReplace(current, other *member, now time.Duration) bool {
 	return other.getCost(now)+minCostGain <= current.getCost(now) && (!c.isSticky || current.load.isSlow())
 }
 
+// getFailure returns the failure of the relay, unless the standby can replace it at once on the path to destination.
+func (c *cell) getFailure(destination topology.NodeID, network links) error {
+	relay := c.getRelay()
+	err := network.GetFailure(relay)
+	if err != nil && relay != destination && network.IsConnected(c.getStandby()) {
+		return nil
+	}
+	return err
+}
+
 // getRelay returns the ID of the relay.
 func (c *cell) getRelay() topology.NodeID {
 	c.mutex.Lock()

@@ -125,6 +125,23 @@ func TestRepliesReturnToTheirOriginsThroughOneConnection(t *testing.T) {
 	}
 }
 
+// So the requests of a zone that has stopped go to other replicas without a timeout.
+func TestCellFailsWithTheConnectionsToItsRelayAndStandby(t *testing.T) {
+	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
+	relay, standby := startEndpoint(t, cluster, 1), startEndpoint(t, cluster, 3)
+	client := startClient(t, cluster, 1, 3)
+	first := client.grid.Load().members[1].cell
+	first.standby = first.members[2]
+	relay.transport.Close()
+	transporttest.WaitUntil(t, "the relay has failed", func() bool { return !client.transport.IsConnected(1) && client.transport.GetFailure(1) != nil })
+	require.NoError(t, client.GetFailure(2))
+	require.Equal(t, []topology.NodeID{1}, client.ListAffectedNodes(1))
+	standby.transport.Close()
+	transporttest.WaitUntil(t, "the standby has failed", func() bool { return !client.transport.IsConnected(3) })
+	require.Equal(t, []topology.NodeID{1, 2, 3}, client.ListAffectedNodes(3))
+	require.Error(t, client.GetFailure(2))
+}
+
 func TestRequestsAvoidASilentRelay(t *testing.T) {
 	cluster := transporttest.NewCluster(t, testNodeCount, testNodeCount)
 	destination := startEndpoint(t, cluster, 2)

@@ -245,12 +245,12 @@ func (s *Sender) TryRelay(node topology.NodeID, request *message.Message) bool {
 }
 
 // GetFailure returns nil, or the reason why requests cannot reach node. The failure of a direct connection does not count
-// while a relay or a detour works.
-func (s *Sender) GetFailure(node topology.NodeID) error {
-	err := s.config.Transport.GetFailure(node)
-	if err != nil {
-		usual, _ := s.getCellRelays(node)
-		err = s.config.Transport.GetFailure(usual)
+// while a relay or a detour works, nor that of a relay whose standby is connected.
+func (s *Sender) GetFailure(node topology.NodeID) (err error) {
+	if m := s.findRelayedMember(s.grid.Load(), node); m != nil {
+		err = m.cell.getFailure(node, s.config.Transport)
+	} else {
+		err = s.config.Transport.GetFailure(node)
 	}
 	if err == nil && s.detours.isRefused(node) {
 		err = errRefused
@@ -261,6 +261,15 @@ func (s *Sender) GetFailure(node topology.NodeID) error {
 		}
 	}
 	return err
+}
+
+// ListAffectedNodes returns the nodes whose requests are lost with the connection to failedNode, and that no standby will report
+// to OnRelayLoss: failedNode, or its whole cell if that has no path left.
+func (s *Sender) ListAffectedNodes(failedNode topology.NodeID) []topology.NodeID {
+	if m := s.findRelayedMember(s.grid.Load(), failedNode); m != nil && m.cell.getFailure(0, s.config.Transport) != nil {
+		return m.cell.listOtherNodes(0)
+	}
+	return []topology.NodeID{failedNode}
 }
 
 // ExplainFailure returns nil, or what has failed on the direct or the usual path to node. It starts no ping.
