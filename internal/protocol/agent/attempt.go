@@ -16,6 +16,8 @@ const (
 	reviewsPerTimeout = 4
 	// maxTimeoutDoublings bounds how often timeouts double with the attempt number.
 	maxTimeoutDoublings = 4
+	// maxOrphanTimeouts, times OrphanTimeout, bounds the time that a slow writer gets (C13).
+	maxOrphanTimeouts = 3
 )
 
 // attemptState is an undecided attempt that has versions, guards or Prepares on this shard.
@@ -104,7 +106,6 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 
 // expectDuration extends the orphan timeout and the commit window of attempt to twice the duration that its writer expects (C13).
 func (a *Agent) expectDuration(attempt *attemptState, duration time.Duration) {
-	const maxOrphanTimeouts = 3
 	attempt.timeoutExtension = max(attempt.timeoutExtension, min(2*duration, maxOrphanTimeouts*a.config.OrphanTimeout)-a.config.OrphanTimeout)
 }
 
@@ -213,7 +214,9 @@ func (a *Agent) reviewAttempts() time.Duration {
 		}
 		a.reviewWatchedAttempt(attempt)
 		if a.now-attempt.repliedAt >= a.getOrphanTimeout(attempt) {
-			a.countPath(pathOrphanAborted)
+			if !attempt.isAbortRequested {
+				a.countPath(pathOrphanAborted)
+			}
 			//mutation:G1.timeout skip
 			a.requestAbort(attempt)
 		} else if attempt.feedAttempt != nil { // It delays the consumers, and only its Resolve may be lost.
@@ -227,7 +230,8 @@ func (a *Agent) reviewAttempts() time.Duration {
 func (a *Agent) getOrphanTimeout(attempt *attemptState) time.Duration {
 	timeout := attempt.scaleOrphanTimeout(a.config.OrphanTimeout)
 	if attempt.Number == 1 && slices.ContainsFunc(attempt.versions, func(v *version) bool { return v.key.writeRate.isHot(a.now) }) {
-		return min(timeout, max(timeout/(2*reviewsPerTimeout), a.locks.getStallTimeout()))
+		//mutation:C13.hotKey replace attempt.timeoutExtension => attempt.timeoutExtension/(2*reviewsPerTimeout)
+		return min(timeout, max(a.config.OrphanTimeout/(2*reviewsPerTimeout)+attempt.timeoutExtension, a.locks.getStallTimeout()))
 	}
 	return timeout
 }

@@ -64,12 +64,12 @@ func (o *ownership) scaleLookahead(lookahead time.Duration) time.Duration {
 
 // getGuardEndTs returns the maxCommitTs of a new guard. It lasts for expectedDuration if the ceiling already covers that.
 // bulkLatency extends it like a slow store (C14). Before a handover, it stays within the ceiling if that leaves a short window.
-func (o *ownership) getGuardEndTs(attemptNumber uint32, expectedDuration, bulkLatency time.Duration) hlc.Timestamp {
+func (o *ownership) getGuardEndTs(attemptNumber uint32, expectedDuration, writerExtension time.Duration) hlc.Timestamp {
 	// A window beyond the orphan timeout would only raise the ceiling.
 	window := min(scaleTimeout(o.config.GuardWindow, attemptNumber),
 		max(scaleLaterTimeout(o.config.OrphanTimeout, attemptNumber), o.config.GuardWindow))
 	//mutation:C14.guard drop 2 of 2
-	extension := max(o.getTimeoutExtension(), min(2*bulkLatency, maxCeilingExtension*o.config.CeilingLookahead))
+	extension := max(o.getTimeoutExtension(), min(writerExtension, maxCeilingExtension*o.config.CeilingLookahead))
 	endTs := max(o.clock.Read()+hlc.ConvertDuration(window+extension),
 		min(o.clock.Read()+hlc.ConvertDuration(expectedDuration), o.storedShard.CeilingTs))
 	if o.now >= o.handoverEndsAt {

@@ -278,7 +278,7 @@ func (r *prepareRequest) executeKeys() {
 	r.extendTimeouts()
 	r.attempt.startTimeUs, r.attempt.writer = r.keys[0].startTimeUs, r.requestKey
 	// C4: the reply has one bound for all guards, and addVersion moves the clock.
-	guardEndTs := a.getGuardEndTs(r.attempt.Number, a.locks.getSlowCommitLatency(), time.Duration(r.body.BulkLatencyMs)*time.Millisecond)
+	guardEndTs := a.getGuardEndTs(r.attempt.Number, a.locks.getSlowCommitLatency(), r.getGuardExtension())
 	for index := range r.keys {
 		key := &r.keys[index]
 		if !key.conditionFootprint.IsEmpty() {
@@ -312,6 +312,14 @@ func (r *prepareRequest) executeKeys() {
 	if a.feeds.IsLogging() {
 		a.feeds.LogPrepare(r.body, r.attempt.getFeedAttempt)
 	}
+}
+
+// getGuardExtension returns what the slowness that the writer reports adds to its guards (C13, C14).
+func (r *prepareRequest) getGuardExtension() time.Duration {
+	config := &r.agent.config
+	expectedDuration := min(3*time.Duration(r.body.ExpectedDurationMs)*time.Millisecond/2, maxOrphanTimeouts*config.OrphanTimeout)
+	//mutation:C13.guard drop 1 of 2
+	return max(expectedDuration-config.GuardWindow, 2*time.Duration(r.body.BulkLatencyMs)*time.Millisecond)
 }
 
 // findRefusal returns the reply for the first false condition or exceeded limit, or nil.

@@ -189,8 +189,12 @@ func (a *Agent) getQueryTimeout(q *query) time.Duration {
 
 // getRetransmissionTimeout is the timeout of a request to another shard, whose last round trip is 0 if unknown.
 func (a *Agent) getRetransmissionTimeout(lastRoundTrip time.Duration, retryCount int) time.Duration {
-	timeout := max(a.config.RetryInterval, roundTripsPerTimeout*max(a.queryRoundTrip, lastRoundTrip))
-	return min(timeout<<min(retryCount, maxRetryDoublings), max(a.config.RetryInterval<<maxRetryDoublings, a.config.RequestTimeout/2))
+	// Most answers need a store request. If all nodes slow down, those of this agent show it long before its few queries do.
+	//mutation:R1.slowStoreQuery drop 3 of 3
+	roundTrip := max(a.queryRoundTrip, lastRoundTrip, 2*a.writeLatency)
+	timeout := max(a.config.RetryInterval, roundTripsPerTimeout*roundTrip)
+	maxTimeout := max(a.config.RetryInterval<<maxRetryDoublings, (a.config.RequestTimeout+a.getTimeoutExtension())/2)
+	return min(timeout<<min(retryCount, maxRetryDoublings), maxTimeout)
 }
 
 func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {

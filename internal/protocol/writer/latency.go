@@ -100,6 +100,7 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 	}
 	latency := w.now - r.measuredFrom
 	w.latency.addSample(min(latency, 2*timeout))
+	w.recentLatency.addSample(latency, w.config.MaxTimeout, w.now)
 	serviceTime := min(time.Duration(reply.ServiceTimeMs)*time.Millisecond, latency)
 	if reply.HasWaited {
 		r.peer.agentWait.addSample(min(serviceTime, w.config.MaxTimeout))

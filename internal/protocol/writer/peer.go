@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// maxPeerTimeouts, times MaxTimeout, bounds the timeout of a node whose own latency is that high.
+// maxPeerTimeouts, times MaxTimeout, bounds the timeout of a node whose own latency, or that of most nodes, is that high.
 const maxPeerTimeouts = 4
+
+// recentLatenciesPerTimeout allows for a queue that grows while a request is in it.
+const recentLatenciesPerTimeout = 4
 
 // Peer is what the Writers of one process know about one storage node. They may use it concurrently;
 // an update that is lost to a concurrent one only costs a sample.
@@ -92,7 +95,9 @@ func (e *latencyEstimator) getTimeout() time.Duration {
 // of all peers is a lower bound, because it follows a slowdown of this process sooner than that of one.
 func (w *Writer) findPeer(shard int) (*Peer, time.Duration) {
 	peer, expectedReplyInterval := w.config.FindPeer(shard)
-	timeout := max(min(peer.latency.getTimeout(), maxPeerTimeouts*w.config.MaxTimeout), min(w.latency.getTimeout(), w.config.MaxTimeout))
+	//mutation:C13.generalSlowdown drop 2 of 2
+	timeout := max(peer.latency.getTimeout(), recentLatenciesPerTimeout*w.recentLatency.getMedian(w.now))
+	timeout = max(min(timeout, maxPeerTimeouts*w.config.MaxTimeout), min(w.latency.getTimeout(), w.config.MaxTimeout))
 	// Most requests for a hot key wait for status queries. A copy would only add to the load of its node.
 	//mutation:R1.agentWait skip
 	timeout = max(timeout, peer.latency.median.getValue()+3*peer.agentWait.getValue()/2)

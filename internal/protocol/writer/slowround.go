@@ -11,7 +11,7 @@ import (
 // getExpectedLatency returns the time in which shard usually answers, including its waits for other shards.
 func (w *Writer) getExpectedLatency(shard int) time.Duration {
 	peer, _ := w.config.FindPeer(shard)
-	return peer.latency.median.getValue() + peer.agentWait.getValue()
+	return max(peer.latency.median.getValue()+peer.agentWait.getValue(), w.recentLatency.getMedian(w.now))
 }
 
 // estimateDurationMs returns the expected time of both rounds of an attempt, or 0 if that needs no longer timeouts.

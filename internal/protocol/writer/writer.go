@@ -44,6 +44,7 @@ type Writer struct {
 	// parkedCount includes the blockedCount tasks that poll a blocked key.
 	parkedCount, blockedCount int
 	latency                   latencyEstimator
+	recentLatency             recentLatency
 	// busyIndexes has the keys of the indexes whose latest wide read met a recent write of a referenced item (R8).
 	busyIndexes *simplelru.LRU[string, struct{}]
 	// clockSamples is the last result of sampleAllClocks.
