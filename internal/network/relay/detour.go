@@ -34,6 +34,9 @@ const (
 	standbyDelayRounds = 3
 	// relayCandidateCount is the number of nodes that one round tries as the relay.
 	relayCandidateCount = 2
+	// A candidate replaces a path that has been silent for roundTripsPerDetour of the candidate's round trips, or for maxDetourDelay.
+	// In an overload all paths are slow, and any may answer first. A detour would repeat the requests in flight, and add a hop to the others.
+	roundTripsPerDetour, maxDetourDelay = 4, 5 * time.Second
 )
 
 // pathState exists from a timeout or a connection failure of a node until the node answers a ping on its usual path.
@@ -48,6 +51,8 @@ type pathState struct {
 	// The remaining fields are guarded by detourTable.mutex. The first two are the result of the pings on the usual path.
 	hasAnswered, hasTimedOut                               bool
 	roundCount, missedRounds, transferRounds, searchRounds int
+	// silentSince is the time of the first ping, or of the latest answer through relay.
+	silentSince time.Duration
 }
 
 // detourTable routes around a partial partition. It pings a node that may be unreachable: on the usual path of its requests,
@@ -75,6 +80,8 @@ type detourTable struct {
 	mutex     sync.Mutex
 	// latestRelay is that of the latest detour, and guarded by mutex. A cut often separates this process from a whole zone.
 	latestRelay topology.NodeID
+	// relayedPings has the pings outside the usual paths. It is guarded by mutex.
+	relayedPings pingLog
 }
 
 func (d *detourTable) findPath(node topology.NodeID) *pathState {
@@ -125,7 +132,7 @@ func (d *detourTable) startPings(node topology.NodeID) (hasTimedOut bool) {
 		return path.hasTimedOut
 	}
 	if node != d.self && node != 0 {
-		path := &pathState{}
+		path := &pathState{silentSince: d.getElapsed()}
 		path.idleRounds.Store(maxSearchRounds)
 		d.paths.Store(node, path)
 		d.pathCount.Add(1)
@@ -178,7 +185,7 @@ func (d *detourTable) runRound(node topology.NodeID, path *pathState) {
 	}
 	for _, candidate := range candidates {
 		if candidate != 0 && candidate != usual && candidate != d.self {
-			d.sendPing(candidate, node)
+			d.sendRelayedPing(candidate, node)
 		}
 	}
 }
@@ -203,8 +210,13 @@ func (d *detourTable) chooseDistantCandidate(node topology.NodeID, path *pathSta
 func (d *detourTable) pingCurrentPaths(node topology.NodeID, path *pathState) {
 	d.sendPing(0, node)
 	if relay := path.relay.Load(); relay != 0 {
-		d.sendPing(relay, node)
+		d.sendRelayedPing(relay, node)
 	}
+}
+
+func (d *detourTable) sendRelayedPing(relay, node topology.NodeID) {
+	d.relayedPings.recordPing(pingPath{relay, node}, d.getElapsed())
+	d.sendPing(relay, node)
 }
 
 // drawRelayCandidates prefers the Raft peers of node, which are connected to it. Otherwise a dead node would
@@ -233,6 +245,8 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isUsualPath, is
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	usual, _ := d.getCellRelays(node)
+	now := d.getElapsed()
+	minSilence := min(roundTripsPerDetour*d.relayedPings.recordAnswer(pingPath{relay, node}, now), maxDetourDelay)
 	switch path := d.findPath(node); {
 	case path == nil || path.hasAnswered:
 	case relay == usual:
@@ -240,8 +254,10 @@ func (d *detourTable) handleAnswer(relay, node topology.NodeID) (isUsualPath, is
 		path.relay.Store(0)
 		path.isRefused.Store(false)
 		return true, false
+	case relay != path.relay.Load() && now-path.silentSince < minSilence:
 	case relay == path.relay.Load() || path.relay.Load() == 0 && path.missedRounds > 0 || path.missedRounds > 1:
-		if path.missedRounds, path.transferRounds = 0, 0; relay != node {
+		d.relayedPings.forgetOtherPaths(pingPath{relay, node})
+		if path.missedRounds, path.transferRounds, path.silentSince = 0, 0, now; relay != node {
 			d.latestRelay = relay
 		}
 		return false, path.relay.Swap(relay) != relay

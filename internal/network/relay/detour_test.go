@@ -21,6 +21,9 @@ type pingNetwork struct {
 	contactedNodes   map[topology.NodeID]bool
 	transferringNode atomic.Uint32
 	pingCount        int
+	// getRoundTrip is nil if the answers take no time.
+	getRoundTrip func(relay topology.NodeID) time.Duration
+	detourCount  atomic.Int32
 	// cellRelay and cellStandby are zero if the usual paths are direct.
 	cellRelay, cellStandby topology.NodeID
 }
@@ -44,7 +47,15 @@ func newPingNetwork(t *testing.T) *pingNetwork {
 		defer n.stateMutex.Unlock()
 		relay, n.pingCount = cmp.Or(relay, n.cellRelay, destination), n.pingCount+1
 		if n.contactedNodes[relay] = true; n.isDelivered(relay, destination) {
-			go n.handleAnswer(relay, destination)
+			var roundTrip time.Duration
+			if n.getRoundTrip != nil {
+				roundTrip = n.getRoundTrip(relay)
+			}
+			time.AfterFunc(roundTrip, func() {
+				if _, isNewDetour := n.handleAnswer(relay, destination); isNewDetour {
+					n.detourCount.Add(1)
+				}
+			})
 		}
 	}
 	t.Cleanup(func() { time.Sleep(2 * pingInterval) })
@@ -72,6 +83,24 @@ func TestDetourFollowsTheWorkingPath(t *testing.T) {
 		require.Zero(t, n.requestNode(time.Second, func(_, _ topology.NodeID) bool { return true }))
 		require.Zero(t, n.pathCount.Load())
 	})
+}
+
+func TestSlowPathIsNoReasonForADetour(t *testing.T) {
+	for _, roundTrip := range []time.Duration{400 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newPingNetwork(t)
+			n.getRoundTrip = func(relay topology.NodeID) time.Duration {
+				if relay == 1 {
+					return 3 * roundTrip
+				}
+				return roundTrip
+			}
+			n.requestNode(20*time.Second, func(_, _ topology.NodeID) bool { return true })
+			require.Zero(t, n.detourCount.Load(), "roundTrip %v", roundTrip)
+			n.requestNode(maxDetourDelay+5*roundTrip, func(relay, _ topology.NodeID) bool { return relay != 1 })
+			require.NotZero(t, n.detourCount.Load(), "a broken path still gets one")
+		})
+	}
 }
 
 func TestDetourOutlastsALargeTransferButNotAFailure(t *testing.T) {

@@ -16,8 +16,6 @@ const (
 	reviewsPerTimeout = 4
 	// maxTimeoutDoublings bounds how often timeouts double with the attempt number.
 	maxTimeoutDoublings = 4
-	// maxOrphanTimeouts, times OrphanTimeout, bounds the time that a slow writer gets (C13).
-	maxOrphanTimeouts = 3
 )
 
 // attemptState is an undecided attempt that has versions, guards or Prepares on this shard.
@@ -106,6 +104,7 @@ func (a *Agent) trackAttempt(encoded *record.AttemptRef) *attemptState {
 
 // expectDuration extends the orphan timeout and the commit window of attempt to twice the duration that its writer expects (C13).
 func (a *Agent) expectDuration(attempt *attemptState, duration time.Duration) {
+	const maxOrphanTimeouts = 3
 	attempt.timeoutExtension = max(attempt.timeoutExtension, min(2*duration, maxOrphanTimeouts*a.config.OrphanTimeout)-a.config.OrphanTimeout)
 }
 

@@ -317,7 +317,9 @@ func (r *prepareRequest) executeKeys() {
 // getGuardExtension returns what the slowness that the writer reports adds to its guards (C13, C14).
 func (r *prepareRequest) getGuardExtension() time.Duration {
 	config := &r.agent.config
-	expectedDuration := min(3*time.Duration(r.body.ExpectedDurationMs)*time.Millisecond/2, maxOrphanTimeouts*config.OrphanTimeout)
+	// A higher ceiling than the usual one would cost every transaction at the next takeover (O1).
+	//mutation:C13.guardCeiling drop 2 of 2
+	expectedDuration := min(3*time.Duration(r.body.ExpectedDurationMs)*time.Millisecond/2, config.CeilingLookahead+r.agent.getCeilingExtension())
 	//mutation:C13.guard drop 1 of 2
 	return max(expectedDuration-config.GuardWindow, 2*time.Duration(r.body.BulkLatencyMs)*time.Millisecond)
 }

@@ -138,3 +138,39 @@ func TestGuardOfAnAttemptWithASlowNodeLastsLonger(t *testing.T) {
 		require.InDelta(t, h.agent.config.GuardWindow+extension, duration, float64(time.Millisecond))
 	}
 }
+
+func TestGuardOfASlowWriterLastsUpToTheUsualCeiling(t *testing.T) {
+	for durationMs, expected := range map[uint32]time.Duration{0: 400 * time.Millisecond, 600: 900 * time.Millisecond, 5000: time.Second} {
+		h := newHarness(nil)
+		t1.sendPrepare(requireAbsent("a"), func(request *message.PrepareRequest) { request.ExpectedDurationMs = durationMs }).run(h)
+		require.InDelta(t, expected, h.agent.clock.GetTimeUntil(h.lastReply.GetPrepareReply().MaxCommitTs), float64(time.Millisecond))
+	}
+}
+
+func TestSlowWriterOfAHotKeyGetsItsExpectedDuration(t *testing.T) {
+	for durationMs, expected := range map[uint32]time.Duration{0: 250 * time.Millisecond, 1000: 1250 * time.Millisecond} {
+		h := newHarness(nil)
+		for range 2 {
+			h.learnCommitLatency(time.Millisecond)
+		}
+		t1.sendPrepare(setField("a"), func(request *message.PrepareRequest) { request.ExpectedDurationMs = durationMs }).run(h)
+		h.advanceTime(expected - 200*time.Millisecond)
+		require.NotContains(t, h.events, "T1 aborted", durationMs)
+		h.advanceTime(400 * time.Millisecond)
+		require.Contains(t, h.events, "T1 aborted", durationMs)
+	}
+}
+
+func TestQueryTimeoutFollowsTheOwnStore(t *testing.T) {
+	for writeLatency, expected := range map[time.Duration]time.Duration{0: 100 * time.Millisecond, 100 * time.Millisecond: 600 * time.Millisecond} {
+		h := newHarness(nil)
+		h.holdsQueries = true
+		t1.sendPrepare(setField("a")).run(h)
+		h.agent.writeLatency = writeLatency
+		t2.sendMessage(t2.newPlainRead(0)).run(h)
+		h.advanceTime(expected - time.Millisecond)
+		require.Len(t, h.heldQueries, 1)
+		h.advanceTime(2 * time.Millisecond)
+		require.Len(t, h.heldQueries, 2)
+	}
+}

@@ -45,6 +45,7 @@ var readMutations = []mutation{
 	{name: "R4.slowReads", detector: "TestSlowReadExtendsHistoryOfSmallWrites", testPackage: agentPackage},
 	{name: "R4.largeHistory", detector: "TestSlowReadExtendsHistoryOfSmallWrites", testPackage: agentPackage},
 	{name: "R1.slowStatusShard", detector: "TestSlowStatusShardCountsAsUnreachableLater", testPackage: agentPackage},
+	{name: "R1.slowStoreQuery", detector: "TestQueryTimeoutFollowsTheOwnStore", testPackage: agentPackage},
 	{name: "R1.agentWait", detector: "TestWaitInAgentLengthensTimeoutsAtOnce", testPackage: writerPackage},
 	{name: "R1.acknowledgedQuery", detector: "TestStatusShardThatAcknowledgesQueryCountsAsUnreachableLater", testPackage: agentPackage},
 	{name: "R4.replacedBytes", detector: "TestSmallWriteOverLargeValueKeepsHistoryShort", testPackage: agentPackage},
