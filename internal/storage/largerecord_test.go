@@ -58,18 +58,20 @@ func BenchmarkLargeRecords(b *testing.B) {
 // A value of MaxValueBytes exceeds the chunk size, and the data that the rate allows between two resends.
 func TestLargestValueIsRebuilt(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
-	c := startCluster(t, 1, func(config *Config) { config.TickInterval = 200 * time.Millisecond })
-	operation := newCreation(kv.MaxValueBytes)
-	c.executeOnShard(0, operation)
-	batchCount := 0
-	c.waitUntil("the leader has truncated its log", func() bool {
-		batchCount++ // The number of segments that the keys fill depends on how the log writer batches them.
-		c.createKeys(0, fmt.Sprintf("key%d/", batchCount), 50)
-		return c.getStatus(1).Shards[0].FirstIndex > 2
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1, func(config *Config) { config.TickInterval = 200 * time.Millisecond })
+		operation := newCreation(kv.MaxValueBytes)
+		c.executeOnShard(0, operation)
+		batchCount := 0
+		c.waitUntil("the leader has truncated its log", func() bool {
+			batchCount++ // The number of segments that the keys fill depends on how the log writer batches them.
+			c.createKeys(0, fmt.Sprintf("key%d/", batchCount), 50)
+			return c.getStatus(1).Shards[0].FirstIndex > 2
+		})
+		c.crashNode(2)
+		c.startNode(2, newDisk())
+		c.waitUntilVoting(2)
+		c.requireEqualReplicas()
+		require.NotZero(t, c.getStatus(2).InstalledSnapshotCount)
 	})
-	c.crashNode(2)
-	c.startNode(2, newDisk())
-	c.waitUntilVoting(2)
-	c.requireEqualReplicas()
-	require.NotZero(t, c.getStatus(2).InstalledSnapshotCount)
 }
