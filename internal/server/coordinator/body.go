@@ -95,7 +95,12 @@ func (b *admittedBody) readSource(buffer []byte) (int, error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	if !isBetweenMessages || b.handler.budget.streamCount.Load() > int64(b.handler.options.MaxCalls/4) {
-		defer b.watchUpload()()
+		stopWatch := b.watchUpload()
+		defer func() {
+			if duration := stopWatch(); !isBetweenMessages {
+				b.upload.waitDuration += duration
+			}
+		}()
 	}
 	if b.reader.readBytes >= minMediumBytes {
 		timeLeft := b.upload.getTimeLeft(b.reader.readBytes)
@@ -115,7 +120,7 @@ func (b *admittedBody) readSource(buffer []byte) (int, error) {
 }
 
 // watchUpload applies the stall policy to one Read. The limiter of the connection counts too, because a proxy shares it among callers.
-func (b *admittedBody) watchUpload() (stop func()) {
+func (b *admittedBody) watchUpload() (stop func() time.Duration) {
 	limit, limiter := b.handler.budget, b.upload.limiter
 	isCapacityLow := func() bool { return limit.isLow() || limiter != nil && isExhausted(limiter) }
 	return httpserver.StallPolicy{Timeout: limit.uploadStallTimeout, IsCapacityLow: isCapacityLow}.WatchTransfer(b.abortUpload)

@@ -34,11 +34,13 @@ type upload struct {
 	share   bulk.Share
 	// deadline ends the transferTimeout. It is zero until the transfer starts.
 	deadline time.Time
+	// waitDuration is the time spent waiting for the sender. It excludes this process's own work and pauses.
+	waitDuration time.Duration
 }
 
 // getTimeLeft returns the time until an upload of which readBytes have arrived is stallTimeout behind minUploadRate.
 func (u *upload) getTimeLeft(readBytes int64) time.Duration {
-	return time.Until(u.deadline) - transferTimeout + stallTimeout + time.Duration(readBytes)*time.Second/minUploadRate
+	return stallTimeout + time.Duration(readBytes)*time.Second/minUploadRate - u.waitDuration
 }
 
 // admitUpload waits until a message of byteCount may be received: first for its connection, so that the queue of

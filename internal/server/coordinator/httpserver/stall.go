@@ -30,20 +30,24 @@ func (p StallPolicy) shouldAbort(checkCount int) bool {
 }
 
 // WatchTransfer calls abort once the transfer is stalled while capacity is low, unless stop was called before.
-func (p StallPolicy) WatchTransfer(abort func()) (stop func()) {
+// stop returns the duration of the transfer, in which a pause of this process counts as at most two checks.
+func (p StallPolicy) WatchTransfer(abort func()) (stop func() time.Duration) {
 	var isStopped atomic.Bool
+	var checkCount atomic.Int64
+	startTime := time.Now()
 	timer := time.AfterFunc(p.getCheckInterval(), func() {
-		for checkCount := 1; !isStopped.Load(); checkCount++ {
-			if p.shouldAbort(checkCount) {
+		for !isStopped.Load() {
+			if p.shouldAbort(int(checkCount.Add(1))) {
 				abort()
 				return
 			}
 			time.Sleep(p.getCheckInterval())
 		}
 	})
-	return func() {
+	return func() time.Duration {
 		isStopped.Store(true)
 		timer.Stop()
+		return min(time.Since(startTime), time.Duration(checkCount.Load()+1)*p.getCheckInterval())
 	}
 }
 
