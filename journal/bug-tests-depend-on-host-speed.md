@@ -71,3 +71,6 @@ Beside that run, the test then passed 6 of 6 times at that commit and at 398f057
 In a run of the quick tests, two tests of the coordinator had a request reset after 2 s without data: `TestStalledUploadsOfManyConnectionsReleaseTheBudget` and `TestOverloadIsRetryableAndExecutesNothing`.
 Two packages took over 30 minutes there, so `.ci/run` now lets a package run for 65 minutes with the detector, and for 50 without, before it counts as hung.
 `TestRollingUpgrade/etcd/faults=false` failed once with refused calls, at a load average of 100.
+
+Later, the upgrade test got [more of the host](bug-upgrade-variants-starve-each-other.md), and a [bug of the coordinator](bug-coordinator-pause-counts-as-slow-upload.md) reproduced one of its two failures.
+`TestLargestValueIsRebuilt` now has virtual time, so that copies of 32 MiB cannot outlast its election timeout of 2 s. That this caused its failure is inferred from the four terms.
