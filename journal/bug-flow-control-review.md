@@ -2,22 +2,19 @@
 
 State: open.
 
-Found by a model reviewing the flow control of 0.5.0. The first two are from simulations, and the others from reading. None was shown on real processes, or examined again in 0.5.1.
+Found by a model reviewing the flow control of 0.5.0. These are from reading. None was shown on real processes, or examined again in 0.5.1.
 
 | Effect | Suspected cause |
 |---|---|
-| 100 ms of queueing at shard 0 adds 42% of messages in the whole cluster. | Every ticket waits for that shard (`sequencer/link.go`). |
-| A dead aggregator is noticed after 0.33, 3.7 and 32 s, if it last reported 0, 53 and 165 ms of queueing. | Silence is counted in 32 requests, and the last backoff stays. |
 | Agents execute requests whose deadline has passed. | Only Reads carry a timeout, their copies repeat its first value, and the agent only echoes it. |
 | A throttled node delays large commits to healthy ones. | A commit takes [the common budget](bug-slow-node-blocks-large-commits.md) before it waits for admission. |
 | Closures starve during shedding: three operations at a share of a quarter succeed once in 64. | Each operation draws again (`writerhost/throttle.go`). |
 | Calls can stay exempt from shedding after an overload has begun. | `isLatencyBound` changes only every 48 call latencies. |
-| Unrelated aborts disable the required orders of N7. | Expired guards and other agents' orphan aborts count too (`agent/attempt.go`). |
 | After a reconnection or a new relay, both copies of a request can execute. | Duplicates are recognized by their return address (`agent/request.go`). |
 | Connections grow to clients times nodes. | Nothing closes an idle one, or bounds concurrent dials. |
 | A tuning value of `0s` selects the default, which voided an experiment. | It is documented, but not refused. |
 
-The review's other items have their own entries: [the throttle](bug-throttle-refuses-nearly-all.md), [a gradual slowdown](bug-gradual-slowdown-refuses-calls.md) and [a failed sync record](bug-store-continues-after-record-failure.md).
+The review's other items have their own entries: [the throttle](bug-throttle-refuses-nearly-all.md), [the tickets](bug-queueing-disables-tickets.md), [a gradual slowdown](bug-gradual-slowdown-refuses-calls.md) and [a failed sync record](bug-store-continues-after-record-failure.md).
 
 No fix has been tried yet.
 

@@ -7,6 +7,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func runSmallModel(t *testing.T, arguments string) *result {
@@ -36,4 +38,16 @@ func TestReadLatencyFollowsSlowdown(t *testing.T) {
 func TestTicketsLetSmallClientsReadInOneRound(t *testing.T) {
 	require.Greater(t, runSmallModel(t, "--shards 30 --clients 200").ReadRoundPercents[0], 95.0)
 	require.Less(t, runSmallModel(t, "--shards 30 --clients 200 --outage 1h").ReadRoundPercents[0], 60.0)
+}
+
+func TestRequiredOrdersContinueOnSlowAndStallingNodes(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	const common = "--rate 1000 --shards 200 --hot-key-factor 9.5 --demand-per-ticket 0 --cycle 4ms --hop 12ms --warm-up 1500ms --duration 1s "
+	normalCount := runSmallModel(t, common).PathCounts["N7 order required"]
+	require.Greater(t, normalCount, 100.0)
+	for _, fault := range []string{"--sequencer-queueing 100ms", "--stall 100ms"} {
+		measured := runSmallModel(t, common+fault)
+		require.Greater(t, measured.PathCounts["N7 order required"], 0.7*normalCount, fault)
+		require.Zero(t, measured.PausesPerCommit, fault)
+	}
 }
