@@ -40,9 +40,10 @@ func TestTicketsLetSmallClientsReadInOneRound(t *testing.T) {
 	require.Less(t, runSmallModel(t, "--shards 30 --clients 200 --outage 1h").ReadRoundPercents[0], 60.0)
 }
 
+// At this rate, the estimates of round 1 need the long warm-up.
 func TestRequiredOrdersContinueOnSlowAndStallingNodes(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
-	const common = "--rate 1000 --shards 200 --hot-key-factor 9.5 --demand-per-ticket 0 --cycle 4ms --hop 12ms --warm-up 1500ms --duration 1s "
+	const common = "--rate 1000 --shards 200 --hot-key-factor 9.5 --demand-per-ticket 0 --cycle 4ms --hop 12ms --warm-up 4s --duration 1s "
 	normalCount := runSmallModel(t, common).PathCounts["N7 order required"]
 	require.Greater(t, normalCount, 100.0)
 	for _, fault := range []string{"--sequencer-queueing 100ms", "--stall 100ms"} {
