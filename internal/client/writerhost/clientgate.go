@@ -20,6 +20,8 @@ const (
 	minBurstLimit = 4 * requestCost
 	// A window counts as saturated for saturationDuration after the replies have shown queues on most nodes.
 	saturationDuration = time.Second
+	// It then grows as at recoveryLoad at most, because those queues show only a round trip later.
+	recoveryLoad = 0.7
 	// Each reply removes 1/burstDecayCount of the excess over that.
 	burstDecayCount = 8
 )
@@ -56,6 +58,8 @@ func (c *clientGate) observeReply(sample writer.LatencySample, transitDelay, now
 		generalLoad := c.general.addQueueing(sample.Queueing)
 		if load = max(load, generalLoad); generalLoad >= float64(maxGrowingRatio)/unitRatio {
 			c.saturatedUntil.Store(int64(now + saturationDuration))
+		} else if c.isSaturated(now) {
+			load = max(load, recoveryLoad)
 		}
 	}
 	c.limitBurst(sample.ClientCount)

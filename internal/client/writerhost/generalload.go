@@ -8,7 +8,7 @@ import (
 // journal/admission-by-age.md has the measurements behind these values.
 const (
 	// The cluster is saturated while the median operation takes maxMedianLatency and the median reply reports maxMedianQueueing.
-	maxMedianLatency, maxMedianQueueing = 450 * time.Millisecond, 25 * time.Millisecond
+	maxMedianLatency, maxMedianQueueing = 550 * time.Millisecond, 25 * time.Millisecond
 	// Each sample changes a medianRatio by a factor of 1+1/medianStepDivisor, between minRatio and maxRatio.
 	medianStepDivisor             = 8
 	unitRatio, minRatio, maxRatio = 1 << 10, unitRatio / 2, unitRatio * 3 / 2
@@ -32,7 +32,8 @@ func (l *generalLoad) addQueueing(queueing time.Duration) (load float64) {
 	if queueingRatio == minRatio {
 		return 0
 	}
-	return float64(min(queueingRatio, max(l.latency.Load(), maxGrowingRatio))) / unitRatio
+	load = float64(min(queueingRatio, max(l.latency.Load(), maxGrowingRatio))) / unitRatio
+	return min(load, (1+load)/2)
 }
 
 // medianRatio is a running median, relative to a limit. It only reads at minRatio, because all CPUs share it. An update that is

@@ -49,6 +49,8 @@ type model struct {
 	nodes     []*process // By node ID minus 1.
 	clients   []*process
 	group     sync.WaitGroup
+	// activeClients make the calls of offerLoad.
+	activeClients []*process
 	// hasUniqueKeys makes offerLoad free of conflicts.
 	hasUniqueKeys bool
 	// Each of hotKeys is in one of hotKeyPeriod calls.
@@ -75,6 +77,8 @@ type process struct {
 
 	// messageCost is the time to handle one message. The process stalls for stallTime of each second.
 	messageCost, stallTime atomic.Int64
+	// stalledUntil is the time.Duration since origin at which a single stall ends.
+	stalledUntil atomic.Int64
 	// meanJitter is the mean of an exponentially distributed delay of each message that the process sends.
 	meanJitter atomic.Int64
 	// diskDelay is added to each store request.
@@ -123,6 +127,7 @@ func newModelWithServers(t *testing.T, nodeCount, clientCount, serverCount int) 
 		}}, Options{DefaultTimeout: modelCallTimeout})
 		require.NoError(t, err)
 	}
+	m.activeClients = m.clients
 	t.Cleanup(m.closeHosts)
 	return m
 }
@@ -165,7 +170,8 @@ func (p *process) postWork(latency time.Duration, work func()) {
 }
 
 func (p *process) getRemainingStall() time.Duration {
-	return max(0, time.Duration(p.stallTime.Load())-time.Since(p.origin)%time.Second)
+	now := time.Since(p.origin)
+	return max(0, time.Duration(p.stallTime.Load())-now%time.Second, time.Duration(p.stalledUntil.Load())-now)
 }
 
 func (p *process) sendMessage(address agent.Address, m *message.Message) {
@@ -318,7 +324,7 @@ func (m *model) offerLoad(rate int, duration time.Duration, target *process) (af
 	ranks := rand.NewZipf(random, 1.01, 20, uint64(len(m.nodes))*50_000)
 	for range rate * int(duration/time.Millisecond) / 1000 {
 		time.Sleep(time.Second / time.Duration(rate))
-		client, group, keys := m.clients[random.IntN(len(m.clients))], others, map[string]bool{}
+		client, group, keys := m.activeClients[random.IntN(len(m.activeClients))], others, map[string]bool{}
 		for len(keys) < modelKeysPerCall {
 			key := fmt.Sprint("key/", ranks.Uint64())
 			if m.hasUniqueKeys {

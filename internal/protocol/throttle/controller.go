@@ -33,8 +33,8 @@ const (
 	proportionalGain, integralGain = 0.3, 0.4
 	// Below half of the target, the fall of the level accelerates by releaseAcceleration levels per second each second.
 	releaseAcceleration = 2.5
-	// queueingSmoothing is the time over which a queue counts as growing or draining.
-	queueingSmoothing = 300 * time.Millisecond
+	// A queue drains if it is below drainingRatio times its mean over queueingSmoothing.
+	drainingRatio, queueingSmoothing = 0.97, 300 * time.Millisecond
 	// holdDuration is how long a Controller stays active at level 0.
 	holdDuration = 2 * time.Second
 )
@@ -73,15 +73,18 @@ func (c *Controller) Update(nodeID uint32, shard int, queueing, maxDelay, now ti
 		*c = Controller{sequence: c.sequence, updatedAt: c.updatedAt, delayedSince: c.updatedAt}
 	}
 	interval := min(now-c.updatedAt, maxInterval)
+	// A queue that drains needs no stricter limit. That would leave the node idle afterwards.
+	isDraining := float64(queueing) < drainingRatio*c.meanQueueing
+	c.meanQueueing += (float64(queueing) - c.meanQueueing) * min(float64(interval)/float64(queueingSmoothing), 1)
 	var level float64
 	if !c.isShedding {
-		c.updateDelay(queueing, interval, now)
+		c.updateDelay(queueing, isDraining, interval, now)
 		if level = convertDelay(c.delay); c.delay > maxDelay && queueing > targetQueueing {
 			c.startShedding(queueing, now)
 		}
 	}
 	if c.isShedding {
-		level = c.updateShedding(queueing, interval)
+		level = c.updateShedding(queueing, isDraining, interval)
 	}
 	if level > 0 {
 		c.throttledAt = now
@@ -90,8 +93,11 @@ func (c *Controller) Update(nodeID uint32, shard int, queueing, maxDelay, now ti
 	return newReport(nodeID, shard, c.sequence, level, c.isShedding), c.isActive
 }
 
-func (c *Controller) updateDelay(queueing, interval, now time.Duration) {
+func (c *Controller) updateDelay(queueing time.Duration, isDraining bool, interval, now time.Duration) {
 	slope := min(max(float64(queueing-targetQueueing)/float64(fullSlopeQueueing), minSlope), 1)
+	if isDraining {
+		slope = min(slope, 0)
+	}
 	if c.delay = max(c.delay+time.Duration(slope*float64(interval)), 0); c.delay == 0 {
 		c.delayedSince = now
 	}
@@ -101,20 +107,18 @@ func (c *Controller) updateDelay(queueing, interval, now time.Duration) {
 func (c *Controller) startShedding(queueing, now time.Duration) {
 	duration := now - c.delayedSince + detectionTime
 	overload := float64(duration+queueing-targetQueueing) / float64(max(duration-c.delay, 1))
-	c.isShedding, c.baseLevel, c.meanQueueing = true, min(max(math.Log2(overload), minInitialLevel), maxInitialLevel), float64(queueing)
+	c.isShedding, c.baseLevel = true, min(max(math.Log2(overload), minInitialLevel), maxInitialLevel)
 }
 
-func (c *Controller) updateShedding(queueing, interval time.Duration) (level float64) {
+func (c *Controller) updateShedding(queueing time.Duration, isDraining bool, interval time.Duration) (level float64) {
 	target := float64(targetQueueing) - min(c.baseLevel, 1)*float64(targetQueueing-sheddingQueueing)
 	excess := math.Log2(max(float64(queueing)/target, 0.25))
 	if c.idleDuration += interval; excess > -1 {
 		c.idleDuration = 0
 	}
-	// A long queue that drains needs no higher level. That would leave the node idle afterwards.
-	if excess < 1 || float64(queueing) >= c.meanQueueing {
+	if excess < 1 || !isDraining {
 		change := integralGain*min(excess, 2) - releaseAcceleration*max(c.idleDuration.Seconds()-0.7, 0)
 		c.baseLevel = min(max(c.baseLevel+change*interval.Seconds(), 0), maxLevel)
 	}
-	c.meanQueueing += (float64(queueing) - c.meanQueueing) * min(float64(interval)/float64(queueingSmoothing), 1)
 	return min(max(c.baseLevel+proportionalGain*excess, 0), maxLevel)
 }
