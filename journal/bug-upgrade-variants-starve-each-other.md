@@ -43,7 +43,7 @@ On four stolen cores, which is an eighth of what CI has on such a host. The runs
 
 | Variant without faults | Before | After |
 |---|---|---|
-| `TestRollingUpgrade/etcd` | Failed: over half of the calls in the first 45 s | No failed call |
+| `TestRollingUpgrade/etcd` | Failed: over half of the calls in the first 45 s | No failed call in two runs |
 | `TestRollingUpgradeWithinTheClusterVersion/etcd` | Failed: about half of the calls in the first 45 s | No failed call |
 | `TestRollingUpgradeWithinTheClusterVersion/bundled` | Not run | No failed call |
 | `TestRollingUpgradeWithinTheClusterVersion/postgres` | Not run | No failed call |
