@@ -18,6 +18,7 @@ const (
 	pathBeginExpired
 	pathFutureIDRefused
 	pathPrepareRefresh
+	pathUnreachableJump
 	pathConditionWaitedForVersion
 	pathGuardBlockedWrite
 	pathGuardOfExpiredAttempt
@@ -130,6 +131,7 @@ var pathNames = [pathCount]string{
 	pathBeginFoundCommitted:       "C1 retry found COMMITTED",
 	pathBeginExpired:              "C1 refused below idHorizon",
 	pathFutureIDRefused:           "C1 future ID refused",
+	pathUnreachableJump:           "C2 unreachable version moved the clock",
 	pathPrepareRefresh:            "C2 Prepare refreshed a version",
 	pathConditionWaitedForVersion: "C3 condition waited for a version",
 	pathGuardBlockedWrite:         "C3 guard blocked a write",

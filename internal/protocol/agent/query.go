@@ -240,18 +240,26 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 	}
 }
 
+// getSlowRoundTrip returns a round trip that hardly any query exceeds. A hot key waits for the slowest of hundreds of status shards.
+// Unanswered queries do not raise it. journal/slow-round-trips.md has the measurements.
+func (a *Agent) getSlowRoundTrip() time.Duration {
+	const slowRoundTripFactor = 10
+	return slowRoundTripFactor * a.queryRoundTrip
+}
+
 // isStatusUnreachable reports whether the status shard of attempt has been silent for so long that
 // waiting requests should fail, instead of filling the request table.
 func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
 	if !attempt.hasLateQuery() {
 		return false
 	}
-	minTimeout := (a.config.RequestTimeout + a.getTimeoutExtension()) / 4
+	minTimeout, maxTimeout := (a.config.RequestTimeout+a.getTimeoutExtension())/4, a.getRequestTimeout()*3/4
 	//mutation:R1.slowStatusShard replace attempt.queryQueue.lastRoundTrip => 0
-	timeout := min(max(roundTripsPerTimeout*attempt.queryQueue.lastRoundTrip, minTimeout), 3*minTimeout)
+	//mutation:R1.slowCluster replace a.getSlowRoundTrip() => 0
+	timeout := min(max(roundTripsPerTimeout*attempt.queryQueue.lastRoundTrip, a.getSlowRoundTrip(), minTimeout), maxTimeout)
 	//mutation:R1.acknowledgedQuery false
 	if attempt.queryQueue.inFlight[0].wasAcknowledged {
-		timeout = 3 * minTimeout
+		timeout = maxTimeout
 	}
 	return a.getTimeWithoutReply(attempt) >= timeout
 }

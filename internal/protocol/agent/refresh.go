@@ -151,20 +151,27 @@ func (r *keyRequest) waitForRefresh() bool {
 }
 
 // waitForUnreachableVersions skips the next versions of f whose status shards are unreachable, once the clock has reached their
-// maxCommitTs (C2). Moving the clock there aborts attempts on all shards, so a large cluster does that only for a distant one.
+// maxCommitTs (C2). Moving the clock there aborts attempts on all shards, so a large cluster does that only for a distant one,
+// and only if the silence far exceeds the usual round trips.
 // In a small cluster such versions are frequent, and a write that waited for one would often miss its own maxCommitTs.
 func (r *keyRequest) waitForUnreachableVersions(f *refresh) bool {
 	const maxRequestTimeouts, minWaitingShardCount = 2, statusOffloadShardCount
 	a := r.agent
 	for v := f.findAwaited(); v != nil && v.stored.MaxCommitTs != 0 && a.isStatusUnreachable(v.attempt); v = f.findAwaited() {
 		delay := a.clock.GetTimeUntil(v.stored.MaxCommitTs)
-		//mutation:C2.clockJump false 1 of 3
-		//mutation:C2.smallCluster true 3 of 3
-		if delay > 0 && delay <= maxRequestTimeouts*a.config.RequestTimeout && a.config.ShardCount >= minWaitingShardCount {
+		maxWait := maxRequestTimeouts * a.config.RequestTimeout
+		//mutation:C2.slowShard false
+		mayBeSlow := a.getTimeWithoutReply(v.attempt) < min(2*a.getSlowRoundTrip(), maxWait)
+		//mutation:C2.clockJump false 1 of 4
+		//mutation:C2.smallCluster true 4 of 4
+		if delay > 0 && (delay <= maxWait || mayBeSlow) && a.config.ShardCount >= minWaitingShardCount {
 			r.setBlocker(f.key, v.attempt)
 			r.hasWaited = true
 			a.wakeTaskAt(&r.task, a.now+min(delay, a.config.RetryInterval)) // Its writer may retract v.
 			return false
+		}
+		if delay > 0 {
+			a.countPath(pathUnreachableJump)
 		}
 		//mutation:C2.unreachable skip
 		a.clock.Observe(v.stored.MaxCommitTs)

@@ -190,12 +190,18 @@ func (a *Agent) createRequest(m *message.Message) *request {
 	}
 }
 
-// expireRequests fails the requests that are older than RequestTimeout, and returns the time at
+// getRequestTimeout allows for a slow store, or for two slow status queries. A request that times out repeats its work.
+func (a *Agent) getRequestTimeout() time.Duration {
+	//mutation:R1.slowRequest drop 2 of 2
+	return max(a.config.RequestTimeout+a.getTimeoutExtension(), 2*min(a.getSlowRoundTrip(), a.config.RequestTimeout))
+}
+
+// expireRequests fails the requests that are older than getRequestTimeout, and returns the time at
 // which the next one is.
 func (a *Agent) expireRequests() time.Duration {
 	for a.requestsByAge.length > 0 {
 		oldest := a.requestsByAge.getFirst()
-		if dueAt := oldest.arrivedAt + a.config.RequestTimeout + a.getTimeoutExtension(); dueAt > a.now {
+		if dueAt := oldest.arrivedAt + a.getRequestTimeout(); dueAt > a.now {
 			return dueAt
 		}
 		if oldest.isLockWait && a.now < oldest.lockDeadline || a.now < oldest.rewriteDeadline {
