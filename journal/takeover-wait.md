@@ -19,7 +19,7 @@ The run recorded no clock, so its jumps are inferred. The counter "O9 takeover m
 
 ## Measurements
 
-A copy of the scale model replaced random agents, with a gap of 0.1 s and no announcement. Options: `--rate 6000 --hot-key-factor 10 --shards 200 --clients 20 --hop 40ms --queueing 30ms --stall 150ms --stall-interval 3s`, 4 s, one seed.
+A copy of the scale model replaced random agents, with a gap of 0.1 s and no announcement. Options: `--rate 6000 --hot-key-factor 10 --shards 200 --clients 20 --hop 40ms --queueing 30ms --stall 150ms --stall-interval 3s`, 4 s, one seed, with a fixed limit of 4 s on the wait.
 Without takeovers the model has none of these symptoms, although a commit takes over a second. Paths are per 1,000 transactions.
 
 | Takeovers per second | Successor | Failed calls | O2 | C5 | G9 | R4 | Commit p50 / p99, ms |
@@ -40,7 +40,20 @@ Without takeovers the model has none of these symptoms, although a commit takes 
 | **It answers only Status requests (O9)** | Chosen. [ownership.md](../docs/internals/protocol/ownership.md) has the safety argument. |
 | It also serves reads | Not built. V3, N5 and the feeds would each need a new argument. |
 
-**Cost.** In a cluster of 160 shards or more, the keys of a shard are unavailable for up to 1 s longer after an unannounced takeover, and up to 4 s after one from a slow store. An election has already used part of that time.
-A small cluster still jumps, since the failure of one node affects most of its transactions anyway.
+## When to wait
+
+The first version waited in every cluster of 160 shards. On six local nodes with 160 shards, `bench --scenario kill` then had an outage of 0.95 s instead of 0.16 s, on a sixth of the shards (one run each, on shared cores).
+A jump costs the commits in progress one more attempt, which is little if they are fast. The model with `--rate 4000 --shards 1000`, no stalls, and two takeovers per second:
+
+| Hop, ms | Commit p99, ms: jump; wait | Read p99, ms: jump; wait | Aborted versions per 1,000 transactions: jump; wait |
+|---|---|---|---|
+| 1 | 46; 50 | 36; 46 | 4; 5 |
+| 3 | 177; 179 | 101; 117 | 4; 2 |
+| 7 | 283; 246 | 191; 204 | 21; 2 |
+| 15 | 436; 378 | 402; 404 | 37; 2 |
+
+So an agent waits for at most 40 round trips of its node's status queries, and only if a node has at most a 32nd of the shards.
+
+**Cost.** In such a cluster, the keys of a shard are unavailable for up to 1 s longer after an unannounced takeover, and up to 4 s after one from a slow store. An election has already used part of that time.
 
 **Two mistakes of the first version.** A pin request was checked against feeds that had not started, and ended its consumer (3 of 6,000 seeds). In the model, the first request after a takeover came from a writer whose clock was 0, and ended the wait.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	clusterversion "jubilee.example/jubilee/internal/base/version"
@@ -19,6 +20,8 @@ type Config struct {
 	Owner uint64
 	// TicketLink is shared by the agents of one process. nil disables tickets.
 	TicketLink *sequencer.Link
+	// NodeRoundTrip, unless it is nil, is shared by the agents of one process. It has the latest mean round trip of the status queries of any of them.
+	NodeRoundTrip *atomic.Int64
 	// VersionGate says which messages the Agent may send, and which records it may store.
 	VersionGate *clusterversion.Gate
 	// ReportRefusal is told when the store refuses a data record permanently. It must not block.

@@ -111,8 +111,8 @@ func (a *Agent) readShardForTakeover() {
 func (a *Agent) startServing(shard *record.Shard, version kv.Version) {
 	a.countPath(pathTakeover)
 	a.storedShard, a.proposedShard, a.shardVersion = shard, copyShard(shard), version
-	a.lastRequestAt, a.takeoverAt, a.isWaitingForClock = a.now, a.now, true
-	a.reviewTakeoverWait()
+	a.lastRequestAt = a.now
+	a.startTakeoverWait()
 }
 
 // copyShard returns a copy that shares the messages in shard, which are immutable.

@@ -240,6 +240,14 @@ func (a *Agent) markAttemptKeysChanged(attempt *attemptState) {
 	}
 }
 
+func (a *Agent) observeRoundTrip(roundTrip time.Duration) {
+	addLatencySample(&a.queryRoundTrip, roundTrip, a.config.RetryInterval/4)
+	// A store for each reply would be contended.
+	if shared, mean := a.config.NodeRoundTrip, int64(a.queryRoundTrip); shared != nil && max(mean-shared.Load(), shared.Load()-mean) > mean/4 {
+		shared.Store(mean)
+	}
+}
+
 // getSlowRoundTrip returns a round trip that hardly any query exceeds. A hot key waits for the slowest of hundreds of status shards.
 // Unanswered queries do not raise it. journal/slow-round-trips.md has the measurements.
 func (a *Agent) getSlowRoundTrip() time.Duration {
@@ -285,7 +293,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 		return
 	}
 	q.queue.lastRoundTrip, q.queue.isSuspected = a.now-q.sentAt, false
-	addLatencySample(&a.queryRoundTrip, q.queue.lastRoundTrip, a.config.RetryInterval/4)
+	a.observeRoundTrip(q.queue.lastRoundTrip)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {
 		if attempt.lastQuery == q {

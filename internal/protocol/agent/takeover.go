@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -19,8 +20,27 @@ type takeoverWait struct {
 	// startTs is above the ceilingTs of every earlier owner.
 	startTs           hlc.Timestamp
 	isWaitingForClock bool
+	waitEndsAt        time.Duration
 	// heldTasks count as runnable, so nothing wakes them before endTakeoverWait.
 	heldTasks []*task
+}
+
+// startTakeoverWait runs when the agent has taken its shard.
+func (a *Agent) startTakeoverWait() {
+	// A jump costs each commit in progress a second attempt, so its cost grows with the square of the latency.
+	// That of the wait grows with the square of its duration. They are equal at about this ratio.
+	const roundTripsPerWait = 40
+	if shared := a.config.NodeRoundTrip; shared != nil {
+		//mutation:O9.nodeRoundTrip skip
+		a.queryRoundTrip = time.Duration(shared.Load())
+	}
+	maxWait := min(cmp.Or(roundTripsPerWait*a.queryRoundTrip, never), a.config.MaxTakeoverWait)
+	//mutation:O9.fastCluster false
+	if a.queryRoundTrip != 0 && maxWait < a.config.GuardWindow {
+		maxWait = 0
+	}
+	a.isWaitingForClock, a.waitEndsAt = true, a.now+maxWait
+	a.reviewTakeoverWait()
 }
 
 // holdRequest reports whether r, which has not run yet, must wait for the clock.
@@ -36,14 +56,14 @@ func (a *Agent) holdRequest(r *request) bool {
 	return true
 }
 
-// reviewTakeoverWait ends the wait if the clock is near startTs, or if a held request would not see that within MaxTakeoverWait.
+// reviewTakeoverWait ends the wait if the clock is near startTs, or if a held request would not see that before waitEndsAt.
 // It returns the time at which it must run again.
 func (a *Agent) reviewTakeoverWait() time.Duration {
 	if !a.isWaitingForClock {
 		return never
 	}
 	reachedAt := a.now + hlc.SubtractTimestamps(a.startTs, a.clock.Read()) - a.config.GuardWindow/takeoverJumpDivisor
-	deadline := a.takeoverAt + a.config.MaxTakeoverWait
+	deadline := a.waitEndsAt
 	//mutation:O9.distantCeiling false
 	if len(a.heldTasks) > 0 && reachedAt > deadline { // The first request may have the old clock of an idle writer.
 		deadline = min(deadline, a.heldTasks[0].wokenAt+a.config.RetryInterval)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +14,15 @@ import (
 
 // newWaitingSuccessor returns a harness whose agent has just taken the shard, and the ceilingTs of its predecessor.
 func newWaitingSuccessor() (h *harness, ceilingTs hlc.Timestamp) {
-	h = newHarness(func(config *Config) { config.MaxTakeoverWait = 4 * time.Second })
+	return newSuccessorAfterRoundTrips(time.Second)
+}
+
+// newSuccessorAfterRoundTrips is newWaitingSuccessor on a node whose status queries have taken roundTrip.
+func newSuccessorAfterRoundTrips(roundTrip time.Duration) (h *harness, ceilingTs hlc.Timestamp) {
+	h = newHarness(func(config *Config) { config.MaxTakeoverWait, config.NodeRoundTrip = 4*time.Second, &atomic.Int64{} })
+	for range 100 {
+		h.agent.observeRoundTrip(roundTrip)
+	}
 	h.advanceTime(10 * time.Second)
 	t1.sendMessage(t1.newPlainRead(0)).run(h)
 	ceilingTs = h.agent.storedShard.CeilingTs
@@ -92,4 +101,21 @@ func TestWaitingSuccessorDoesNotReportFeedAsMissing(t *testing.T) {
 	t2.sendMessage(setClockBelow(&message.Message{Body: &message.Message_Snapshot{Snapshot: pin}}, ceilingTs, 800*time.Millisecond)).run(h)
 	h.advanceTime(time.Second)
 	require.Equal(t, []string{"T2 BLOCKED"}, h.events)
+}
+
+func TestTakeoverWaitFollowsRoundTripsOfNode(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]time.Duration{
+		0:                     775 * time.Millisecond,
+		5 * time.Millisecond:  0,
+		15 * time.Millisecond: 100 * time.Millisecond,
+		40 * time.Millisecond: 775 * time.Millisecond,
+	} {
+		h, ceilingTs := newSuccessorAfterRoundTrips(roundTrip)
+		sentAt := h.now
+		t2.sendMessage(setClockBelow(t2.newPrepare(setField("a")), ceilingTs, 800*time.Millisecond)).run(h)
+		for len(h.events) == 0 {
+			h.advanceTime(time.Millisecond)
+		}
+		require.InDelta(t, expected, h.now-sentAt, float64(2*time.Millisecond), roundTrip)
+	}
 }
