@@ -17,8 +17,8 @@ const (
 	minDiskBytesPerSecond = 16 << 20
 	// Above maxSyncServiceTime, minSlowDiskBytesPerSecond does. That bounds the queue which an even slower disk can hide.
 	maxSyncServiceTime, minSlowDiskBytesPerSecond = 250 * time.Millisecond, 256 << 10
-	// maxLinkServiceTime bounds the queue that a saturated link can hide before its send window is full.
-	maxLinkServiceTime = 400 * time.Millisecond
+	// maxLinkServiceTime bounds the queue that a saturated link can hide until it counts as saturated.
+	maxLinkServiceTime = 250 * time.Millisecond
 	// processorWaitFactor is the number of times that a sync or a round trip waits for the processors of each node.
 	processorWaitFactor = 2
 	// diskReadLifetime is how long the service time of a disk read applies after its end.
@@ -140,8 +140,9 @@ func (n *Node) GetServiceTimes(shard int) delay.ServiceTimes {
 	// A disk read or a sync first waits for half of the one that is in progress.
 	inc := quorum.incarnation
 	times := delay.ServiceTimes{Load: inc.getDiskReadServiceTime() * 3 / 2, IsComplete: true}
-	var checkBuffer, writeBuffer [8]time.Duration
+	var checkBuffer, syncBuffer, writeBuffer [8]time.Duration
 	checkTimes, writeTimes := append(checkBuffer[:0], 0), append(writeBuffer[:0], inc.getSyncServiceTime()*3/2)
+	syncTimes := append(syncBuffer[:0], writeTimes[0])
 	for _, peer := range quorum.peers {
 		var linkTime time.Duration
 		if peerWait := time.Duration(peer.processorWait.Load()); peerWait == 0 {
@@ -149,11 +150,15 @@ func (n *Node) GetServiceTimes(shard int) delay.ServiceTimes {
 		} else {
 			linkTime = min(inc.processorTimer.excludeWait(peer.roundTrip.GetMinimum()-processorWaitFactor*peerWait), maxLinkServiceTime)
 		}
-		checkTimes, writeTimes = append(checkTimes, linkTime), append(writeTimes, linkTime+time.Duration(peer.syncTime.Load())*3/2)
+		syncTime := time.Duration(peer.syncTime.Load()) * 3 / 2
+		checkTimes, syncTimes, writeTimes = append(checkTimes, linkTime), append(syncTimes, syncTime), append(writeTimes, linkTime+syncTime)
 	}
 	slices.Sort(checkTimes)
+	slices.Sort(syncTimes)
 	slices.Sort(writeTimes)
-	times.Check, times.Write = times.Load+checkTimes[quorum.requiredCount], times.Load+writeTimes[quorum.requiredCount]
+	index := quorum.requiredCount
+	times.Check, times.Write = times.Load, times.Load+syncTimes[index]
+	times.RemoteCheck, times.RemoteWrite = checkTimes[index], writeTimes[index]-syncTimes[index]
 	return times
 }
 

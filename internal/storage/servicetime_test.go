@@ -47,8 +47,8 @@ func TestLinkTimeFollowsTheRoundTripOfTheFastestQuorum(t *testing.T) {
 			time.Sleep(electionTimeout)
 			times := c.getNode(1).GetServiceTimes(0)
 			require.True(t, times.IsComplete)
-			require.InDelta(t, expected, times.Check, float64(testTick/10))
-			require.InDelta(t, expected, times.Write, float64(testTick/10))
+			require.InDelta(t, expected, times.RemoteCheck, float64(testTick/10))
+			require.InDelta(t, expected, times.RemoteWrite, float64(testTick/10))
 		}
 		roundTrips[2].Store(int64(4 * testTick))
 		requireLinkTime("one slow link", 0)
@@ -72,15 +72,15 @@ func TestLinkTimeExcludesTheWaitForProcessors(t *testing.T) {
 	peer.roundTrip.AddSample(100*time.Millisecond, 0)
 	require.Equal(t, delay.ServiceTimes{}, node.GetServiceTimes(0), "the peer runs an earlier release")
 	peer.processorWait.Store(int64(20 * time.Millisecond))
-	require.Equal(t, 60*time.Millisecond, node.GetServiceTimes(0).Check)
+	require.Equal(t, 60*time.Millisecond, node.GetServiceTimes(0).RemoteCheck)
 	inc.processorTimer.addTickDelay(time.Second)
-	require.Equal(t, 60*time.Millisecond, node.GetServiceTimes(0).Check, "a stall")
+	require.Equal(t, 60*time.Millisecond, node.GetServiceTimes(0).RemoteCheck, "a stall")
 	for range len(inc.processorTimer.tickDelays) {
 		inc.processorTimer.addTickDelay(25 * time.Millisecond)
 	}
-	require.Equal(t, 10*time.Millisecond, node.GetServiceTimes(0).Check)
+	require.Equal(t, 10*time.Millisecond, node.GetServiceTimes(0).RemoteCheck)
 	peer.roundTrip.AddSample(time.Minute, time.Minute)
-	require.Equal(t, maxLinkServiceTime, node.GetServiceTimes(0).Check)
+	require.Equal(t, maxLinkServiceTime, node.GetServiceTimes(0).RemoteCheck)
 }
 
 func TestOnlyARecentPartialBatchOfDiskReadsShowsAServiceTime(t *testing.T) {

@@ -15,10 +15,10 @@ const minimumPeriod = 40 * time.Millisecond
 type ServiceTimes struct {
 	// Load is that of relaxed reads, Check that of linearizable reads, and Write that of a batch with a write.
 	Load, Check, Write time.Duration
+	// These are added to them. They were spent in a link or an outside server, so they include any queue there.
+	RemoteLoad, RemoteCheck, RemoteWrite time.Duration
 	// IsComplete means that the store has timed all that these requests wait for, apart from queues.
 	IsComplete bool
-	// MayIncludeQueue means that the times were measured outside the server, and so include any wait in it.
-	MayIncludeQueue bool
 }
 
 // RecentMinimum holds the least sample of the one to two minimumPeriod up to the latest. So it follows a resource that becomes

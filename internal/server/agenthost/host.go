@@ -33,6 +33,7 @@ type Host struct {
 	budget        budget
 	clients       clientCounter
 	throttles     []*serverThrottle // By shard modulo their number.
+	remoteStates  []remoteState     // By shard modulo their number.
 	reportTable   *throttle.Table
 	loadBudget    *agent.LoadBudget
 	ticketLink    *sequencer.Link
@@ -51,6 +52,7 @@ func New(config Config) *Host {
 	h.loadBudget = agent.NewLoadBudget(pool.GetQuota(memory.Loads))
 	h.ticketLink = sequencer.NewLink(sequencer.NewConfig(config.ShardCount), rand.Uint64())
 	h.reportTable = throttle.NewTable(config.NodeID, max(config.StoreServerCount, 1))
+	h.remoteStates = make([]remoteState, max(config.StoreServerCount, 1))
 	for range max(config.StoreServerCount, 1) {
 		h.throttles = append(h.throttles, newServerThrottle(h))
 		h.bulkQueues = append(h.bulkQueues, newBulkQueue(h))

@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"sync/atomic"
 	"time"
 
 	"jubilee.example/jubilee/internal/base/delay"
@@ -22,8 +23,8 @@ const (
 // maxQueueing is above the report at which clients start the least share of their calls.
 const maxQueueing = 350 * time.Millisecond
 
-// A slower server keeps its latency, but that of a saturated one grows. From an excess of maxHiddenQueueing, service times that may
-// include a queue are ignored, until the excess has stayed below minRemainingQueueing for saturationTimeout.
+// A slower link or server keeps its latency, but that of a saturated one grows. Once its times account for an excess of maxHiddenQueueing,
+// they are ignored, until that has stayed below minRemainingQueueing for saturationTimeout.
 const maxHiddenQueueing, minRemainingQueueing, saturationTimeout = 350 * time.Millisecond, 20 * time.Millisecond, 10 * time.Second
 
 // queueingMeter measures the standing queueing of one shard, which each reply reports to its client. It times the agent's store requests:
@@ -33,17 +34,21 @@ type queueingMeter [kindCount]kindMeter
 type kindMeter struct {
 	base delay.Base
 	delay.Meter
-	// excessMeter and saturatedUntil apply only to service times that may include a queue.
-	excessMeter    delay.Meter
-	saturatedUntil time.Duration
+	// remoteMeter has the part of the excess that the remote service time accounts for.
+	remoteMeter delay.Meter
 }
 
-func (m *kindMeter) detectSaturation(excess, now time.Duration) (isSaturated bool) {
-	m.excessMeter.AddSample(excess, now)
-	if recent := m.excessMeter.GetDelay(now); recent >= maxHiddenQueueing || recent >= minRemainingQueueing && now < m.saturatedUntil {
-		m.saturatedUntil = now + saturationTimeout
+// remoteState is shared by the shards of one server of the store, so that a new leader knows it. It is safe for concurrent use.
+type remoteState struct{ saturatedUntil atomic.Int64 }
+
+func (r *remoteState) isSaturated(now time.Duration) bool {
+	return int64(now) < r.saturatedUntil.Load()
+}
+
+func (r *remoteState) observeExcess(remoteExcess, now time.Duration) {
+	if remoteExcess >= maxHiddenQueueing || remoteExcess >= minRemainingQueueing && r.isSaturated(now) {
+		r.saturatedUntil.Store(int64(now + saturationTimeout))
 	}
-	return now < m.saturatedUntil
 }
 
 // addTaskWait takes the result of GetTaskWait. Store results do not wait behind those tasks, so they do not show a saturated agent.
@@ -68,21 +73,24 @@ func getKind(batch kv.Batch) int {
 	return kind
 }
 
-// addLatency counts what exceeds both twice the latency without a queue and twice the service time. Only if the store cannot
-// measure all of that does a lasting latency become normal.
-func (q *queueingMeter) addLatency(kind int, latency time.Duration, times delay.ServiceTimes, requestCount int, now time.Duration) {
+// addLatency counts what exceeds both twice the latency without a queue and twice the service time. A lasting latency becomes
+// normal only if the store cannot measure all of that, or its remote times are ignored.
+func (q *queueingMeter) addLatency(kind int, latency time.Duration, times delay.ServiceTimes, remote *remoteState, requestCount int, now time.Duration) {
 	m := &q[kind]
 	var excess time.Duration
-	if times.IsComplete {
+	if times.IsComplete && !remote.isSaturated(now) {
 		excess = m.base.MeasureExcess(latency, requestCount)
 	} else {
 		excess = m.base.MeasureDelay(latency, requestCount, maxQueueing, now)
 	}
-	serviceTime := [...]time.Duration{loadKind: times.Load, checkKind: times.Check, writeKind: times.Write}[kind]
-	if times.MayIncludeQueue && m.detectSaturation(excess, now) {
-		serviceTime = 0
+	localTime := [...]time.Duration{loadKind: times.Load, checkKind: times.Check, writeKind: times.Write}[kind]
+	remoteTime := [...]time.Duration{loadKind: times.RemoteLoad, checkKind: times.RemoteCheck, writeKind: times.RemoteWrite}[kind]
+	excess = min(excess, max(latency-2*localTime, 0))
+	m.remoteMeter.AddSample(min(excess, 2*remoteTime), now)
+	if remote.observeExcess(m.remoteMeter.GetDelay(now), now); !remote.isSaturated(now) {
+		excess = min(excess, max(latency-2*(localTime+remoteTime), 0))
 	}
-	m.AddSample(min(excess, max(latency-2*serviceTime, 0)), now)
+	m.AddSample(excess, now)
 }
 
 func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {

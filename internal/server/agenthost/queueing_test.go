@@ -15,12 +15,13 @@ func TestQueueingIsTheExcessOfTheSlowestKindOfStoreRequest(t *testing.T) {
 	write := kv.Batch{Operations: []kv.Operation{{Kind: kv.CompareAndSwap}, {Kind: kv.Get}}, HasFinalGet: true}
 	check := kv.Batch{Operations: write.Operations[1:], HasFinalGet: true}
 	var meter queueingMeter
+	var remote remoteState
 	now := time.Hour
 	addLatencies := func(writeLatency time.Duration) time.Duration {
 		for range 10 {
 			now += 50 * time.Millisecond
-			meter.addLatency(getKind(write), writeLatency, delay.ServiceTimes{}, 100, now)
-			meter.addLatency(getKind(check), time.Millisecond, delay.ServiceTimes{}, 100, now)
+			meter.addLatency(getKind(write), writeLatency, delay.ServiceTimes{}, &remote, 100, now)
+			meter.addLatency(getKind(check), time.Millisecond, delay.ServiceTimes{}, &remote, 100, now)
 		}
 		return meter.getQueueing(now)
 	}
@@ -39,15 +40,16 @@ func TestMeasuredServiceTimeIsNoQueueingAndAQueueNeverBecomesNormal(t *testing.T
 	const interval = 10 * time.Millisecond
 	for _, kind := range []int{loadKind, checkKind, writeKind} {
 		var meter queueingMeter
+		var remote remoteState
 		now, times := time.Hour, delay.ServiceTimes{IsComplete: true}
 		serviceTime := [...]*time.Duration{loadKind: &times.Load, checkKind: &times.Check, writeKind: &times.Write}[kind]
 		for ; *serviceTime < 200*time.Millisecond; now += interval {
 			*serviceTime += time.Millisecond
-			meter.addLatency(kind, *serviceTime*3/2, times, 100, now)
+			meter.addLatency(kind, *serviceTime*3/2, times, &remote, 100, now)
 			require.Zero(t, meter.getQueueing(now), "kind %d, service time %s", kind, *serviceTime)
 		}
 		for startedAt := now; now < startedAt+time.Minute; now += interval {
-			if meter.addLatency(kind, 700*time.Millisecond, times, 100, now); now > startedAt+time.Second {
+			if meter.addLatency(kind, 700*time.Millisecond, times, &remote, 100, now); now > startedAt+time.Second {
 				require.Equal(t, 300*time.Millisecond, meter.getQueueing(now), "kind %d, after %s", kind, now-startedAt)
 			}
 		}
@@ -64,14 +66,15 @@ func TestRepliesReportTheWaitOfRunnableTasks(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 }
 
-func TestQueueInAnOutsideServerIsReportedOnceItKeepsGrowing(t *testing.T) {
+func TestQueueInALinkOrServerIsReportedOnceItKeepsGrowing(t *testing.T) {
 	var meter queueingMeter
+	var remote remoteState
 	now, latency := time.Hour, time.Millisecond
 	// changeLatency moves latency to target by 1 ms per sample, and returns the queueing at duration.
 	changeLatency := func(target, duration time.Duration) time.Duration {
 		for endsAt := now + duration; now < endsAt; now += 2 * time.Millisecond {
 			latency += min(max(target-latency, -time.Millisecond), time.Millisecond)
-			meter.addLatency(checkKind, latency, delay.ServiceTimes{Check: latency, MayIncludeQueue: true}, 100, now)
+			meter.addLatency(checkKind, latency, delay.ServiceTimes{RemoteCheck: latency, IsComplete: true}, &remote, 100, now)
 		}
 		return meter.getQueueing(now)
 	}

@@ -198,7 +198,8 @@ func bindToAgent[Result any](s *supervisor, kind int, done func(Result, error)) 
 	return func(result Result, err error) {
 		s.postCall(func() {
 			if kind != unmeasuredKind && err == nil {
-				s.meter.addLatency(kind, s.elapsed-submittedAt, s.host.config.GetServiceTimes(s.shard), int(s.host.budget.messageCount.Load()), s.elapsed)
+				times, remote := s.host.config.GetServiceTimes(s.shard), &s.host.remoteStates[s.shard%len(s.host.remoteStates)]
+				s.meter.addLatency(kind, s.elapsed-submittedAt, times, remote, int(s.host.budget.messageCount.Load()), s.elapsed)
 			}
 			if s.agent != nil && s.replacementCount == replacementCount {
 				done(result, err)

@@ -16,7 +16,7 @@ func (n *Node) getServiceTimes(shard int) delay.ServiceTimes {
 	if timer, isTimer := n.config.External.Store.(callTimer); isTimer {
 		read, write := timer.GetCallDurations(shard)
 		// A write may wait for a free worker, and may be followed by the increment of its batch counter.
-		return delay.ServiceTimes{Load: read, Check: read, Write: max(read, write) * 3 / 2, MayIncludeQueue: true}
+		return delay.ServiceTimes{RemoteLoad: read, RemoteCheck: read, RemoteWrite: max(read, write) * 3 / 2}
 	}
 	if store := n.store.Load(); store != nil {
 		return store.GetServiceTimes(shard)
