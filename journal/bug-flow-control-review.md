@@ -6,15 +6,12 @@ Found by a model reviewing the flow control of 0.5.0. These are from reading. No
 
 | Effect | Suspected cause |
 |---|---|
-| Agents execute requests whose deadline has passed. | Only Reads carry a timeout, their copies repeat its first value, and the agent only echoes it. |
 | A throttled node delays large commits to healthy ones. | A commit takes [the common budget](bug-slow-node-blocks-large-commits.md) before it waits for admission. |
 | Closures starve during shedding: three operations at a share of a quarter succeed once in 64. | Each operation draws again (`writerhost/throttle.go`). |
 | Calls can stay exempt from shedding after an overload has begun. | `isLatencyBound` changes only every 48 call latencies. |
-| After a reconnection or a new relay, both copies of a request can execute. | Duplicates are recognized by their return address (`agent/request.go`). |
 | Connections grow to clients times nodes. | Nothing closes an idle one, or bounds concurrent dials. |
-| A tuning value of `0s` selects the default, which voided an experiment. | It is documented, but not refused. |
 
-The review's other items have their own entries: [the throttle](bug-throttle-refuses-nearly-all.md), [the tickets](bug-queueing-disables-tickets.md), [a gradual slowdown](bug-gradual-slowdown-refuses-calls.md) and [a failed sync record](bug-store-continues-after-record-failure.md).
+The review's other items have their own entries: [the throttle](bug-throttle-refuses-nearly-all.md), [the tickets](bug-queueing-disables-tickets.md), [expired requests](bug-agents-execute-expired-requests.md), [copies](bug-copy-on-new-path-executes-twice.md), [tuning](bug-zero-tuning-value-selects-default.md), [a gradual slowdown](bug-gradual-slowdown-refuses-calls.md) and [a failed sync record](bug-store-continues-after-record-failure.md).
 
 No fix has been tried yet.
 
