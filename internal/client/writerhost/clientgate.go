@@ -42,8 +42,8 @@ type clientGate struct {
 	isCrowded atomic.Bool
 }
 
-// observeReply adds a reply that was in transit for transitDelay longer than is normal for its node.
-func (c *clientGate) observeReply(sample writer.LatencySample, transitDelay, now time.Duration) {
+// observeReply adds a reply of source that was in transit for transitDelay longer than is normal.
+func (c *clientGate) observeReply(source *nodeGate, sample writer.LatencySample, transitDelay, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if sample.Latency > 0 {
@@ -55,7 +55,7 @@ func (c *clientGate) observeReply(sample writer.LatencySample, transitDelay, now
 	}
 	load := float64(c.meter.GetDelay(now)) / float64(clientTarget)
 	if sample.ClientCount >= throttle.MinClientCount { // The window of each node bounds the queues of fewer.
-		generalLoad := c.general.addQueueing(sample.Queueing)
+		generalLoad := c.general.addQueueing(source, sample.Queueing)
 		if load = max(load, generalLoad); generalLoad >= float64(maxGrowingRatio)/unitRatio {
 			c.saturatedUntil.Store(int64(now + saturationDuration))
 		} else if c.isSaturated(now) {

@@ -18,16 +18,24 @@ const (
 
 // generalLoad detects a cluster whose nodes are all saturated although none reports a long queue. Most of the time of a call is
 // then in sockets, relays and waits for other shards. The latency alone could be that of a slow link or disk, which reports no
-// queueing. Medians ignore single nodes. It is safe for concurrent use.
-type generalLoad struct{ latency, queueing medianRatio }
+// queueing. Medians ignore single nodes. Only addQueueing needs a lock.
+type generalLoad struct {
+	latency, queueing medianRatio
+	// queuedNode has sent the latest high sample of queueing. Its next ones do not count, since a small client may get several in a row.
+	queuedNode *nodeGate
+}
 
 func (l *generalLoad) addLatency(latency time.Duration, severityFactor float64) {
 	l.latency.addSample(time.Duration(float64(latency)*severityFactor), maxMedianLatency)
 }
 
 // addQueueing returns the load for a window. The queueing alone, which rises sooner, only slows its growth.
-func (l *generalLoad) addQueueing(queueing time.Duration) (load float64) {
-	l.queueing.addSample(queueing, maxMedianQueueing)
+func (l *generalLoad) addQueueing(source *nodeGate, queueing time.Duration) (load float64) {
+	if isHigh := queueing > maxMedianQueueing/2; !isHigh || source != l.queuedNode {
+		if l.queueing.addSample(queueing, maxMedianQueueing); isHigh {
+			l.queuedNode = source
+		}
+	}
 	queueingRatio := l.queueing.Load()
 	if queueingRatio == minRatio {
 		return 0

@@ -16,7 +16,7 @@ const (
 	// A window of initialLimit settles at the queueing denseTarget, and one of minLimit at sparseTarget. Each doubling in between
 	// lowers the target by the same step, so all clients that want more than their share get the same window.
 	denseTarget, sparseTarget = 40 * time.Millisecond, 112 * time.Millisecond
-	// A window above initialLimit also shrinks when its replies are late by denseReplyDelay. So many requests
+	// A window above initialLimit also shrinks when its replies are delayed in transit by denseReplyDelay. So many requests
 	// can queue in one connection, where the node does not see them, and their replies average out the noise.
 	denseReplyDelay = 50 * time.Millisecond
 	// The windows and the admitted share keep the delay of the replies below maxReplyDelay.
@@ -85,11 +85,11 @@ func (n *nodeGate) ObserveReply(sample writer.LatencySample, now time.Duration) 
 	}
 	load := n.computeLoad(sample, now)
 	if n.usedCost.Load() > initialLimit {
-		load = max(load, float64(replyDelay)/float64(denseReplyDelay))
+		load = max(load, float64(transitDelay)/float64(denseReplyDelay))
 	}
 	n.countReply(sample.RequestBytes, load, now)
 	n.mutex.Unlock()
-	n.client.observeReply(reported, transitDelay, now)
+	n.client.observeReply(n, reported, transitDelay, now)
 }
 
 func (n *nodeGate) computeLoad(sample writer.LatencySample, now time.Duration) float64 {
