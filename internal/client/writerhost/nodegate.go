@@ -40,7 +40,6 @@ type nodeGate struct {
 	client *clientGate
 	// These are time.Durations. queueing is the latest report, and transitTime is the least of transitTimes.
 	queueing, reportedAt, transitTime atomic.Int64
-	credits                           creditBucket
 	throttle                          throttle.Follower
 
 	// transitBase is for latencies without their service time.

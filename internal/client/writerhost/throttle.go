@@ -84,7 +84,6 @@ func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards 
 	for hasWaited := false; ; hasWaited = true {
 		now := h.getElapsed()
 		limit := h.combineLimits(shards, now)
-		lacksCredits := !hasWaited && !state.isAdmitted && !h.takeCredits(shards, now)
 		if limit.Limit == (throttle.Limit{}) || h.isClosed.Load() {
 			return now, nil
 		}
@@ -94,7 +93,7 @@ func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards 
 		// When shedding replaces a delay, the calls that have waited must not start all at once.
 		isBacklog, remaining := hasWaited && limit.Delay == 0 && !state.isAdmitted, state.arrivedAt+limit.Delay-now
 		isOverdue := limit.Delay > bulk.GetQueueTimeout(deadline-state.arrivedAt) || h.shedder.waitingCount.Load() >= h.shedder.waitingBound
-		if isBacklog || lacksCredits || limit.node == nil && state.isRefusedBy(limit.Limit) || remaining > 0 && isOverdue {
+		if isBacklog || state.isRefusedBy(limit.Limit) || remaining > 0 && isOverdue {
 			if limit.node != nil {
 				limit.node.recordRefusal(now)
 			}
