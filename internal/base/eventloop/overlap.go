@@ -4,17 +4,26 @@ import "time"
 
 // This file lets the cycles of a process with spare cores overlap. journal/overlapping-cycles.md has the measurements.
 
-// maxInputWait bounds the work of the driver's cycle times the utilization, which estimates the wait of new input. Shorter
-// cycles stay on one thread, because an overlap moves the data of each request between cores.
-const maxInputWait = 500 * time.Microsecond
+const (
+	// maxDriverBusyTime bounds the work for which new input waits. Shorter cycles stay on one thread, because an overlap
+	// moves the data of each request between cores.
+	maxDriverBusyTime = 400 * time.Microsecond
+	// Cycles overlap only above minOverlapUtilization. An admission interval makes them long at any
+	// utilization, and little input arrives during them, so minPacedOverlapUtilization then applies.
+	minOverlapUtilization, minPacedOverlapUtilization = 0.5, 0.9
+)
 
-// tryReplaceDriver precedes the run of next. If that would exceed maxInputWait, another worker becomes the driver, and shares
+// tryReplaceDriver precedes the run of next. If that would exceed maxDriverBusyTime, another worker becomes the driver, and shares
 // the queued tasks. The caller finishes its cycle, and then decrements overlappingCycleCount.
 func (l *Loop) tryReplaceDriver(cycle uint64, next *Task) bool {
 	if cycle == 0 || cycle != l.driverCycle || l.overlappingCycleCount >= l.spareCoreCount || l.latency.hasSecondDriver {
 		return false
 	}
-	if float64(l.pacing.busyTime+next.meanDuration)*l.pacing.utilization <= float64(maxInputWait) {
+	minUtilization := minOverlapUtilization
+	if l.admission.getInterval() > 0 {
+		minUtilization = minPacedOverlapUtilization
+	}
+	if l.pacing.utilization <= minUtilization || l.pacing.busyTime+next.meanDuration <= maxDriverBusyTime {
 		return false
 	}
 	l.driverCycle = 0
