@@ -13,6 +13,8 @@ const (
 	minSendShare, maxSendShare = 0.04, 0.09
 	maxWritePeriod             = 10 * time.Millisecond
 	sendShareSmoothing         = 500 * time.Millisecond
+	// It also needs a utilization in this range. Below it, the machine has the time for the packets, and a wait would only add latency.
+	minBusyShare, maxBusyShare = 0.55, 0.85
 	// The write period grows further, to maxSaturationFactor times that, while the utilization grows through this range.
 	// A saturated loop delays requests far more than the packets that it then saves.
 	minSaturation, maxSaturation = 0.75, 0.95
@@ -42,13 +44,16 @@ func (p *packetPacing) endCycle(elapsed, busyTime time.Duration) time.Duration {
 	p.sendTime = 0
 	var period time.Duration
 	if p.isSmallMachine && p.descriptorCount >= minPacedDescriptorCount {
-		period = time.Duration(min(max(p.sendShare-minSendShare, 0)/(maxSendShare-minSendShare), 1) * float64(maxWritePeriod))
+		period = time.Duration(normalizeShare(p.sendShare, minSendShare, maxSendShare) * normalizeShare(p.busyShare, minBusyShare, maxBusyShare) * float64(maxWritePeriod))
 	}
-	saturation := min(max(p.busyShare-minSaturation, 0)/(maxSaturation-minSaturation), 1)
+	saturation := normalizeShare(p.busyShare, minSaturation, maxSaturation)
 	p.period.Store(int64(float64(period) * (1 + (maxSaturationFactor-1)*saturation)))
 	return period / cyclesPerWritePeriod
 }
 
+// normalizeShare returns 0 up to low, and grows linearly to 1 at high.
+func normalizeShare(share, low, high float64) float64 { return min(max(share-low, 0)/(high-low), 1) }
+
 // GetWritePeriod returns the time that should pass between two packets on one connection, in either direction.
-// It is zero unless packets take much of a small machine's time.
+// It is zero unless a small machine is busy, and packets take much of its time.
 func (l *Loop) GetWritePeriod() time.Duration { return time.Duration(l.pacing.packets.period.Load()) }

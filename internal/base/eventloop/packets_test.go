@@ -23,8 +23,9 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 			runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
 				loop.mutex.Lock()
 				loop.pacing.packets.isSmallMachine, loop.pacing.packets.descriptorCount = test.isSmallMachine, test.descriptorCount
+				loop.tuning.MaxCycleInterval = time.Microsecond
 				loop.mutex.Unlock()
-				task := loop.NewTask(test.stage, func() { time.Sleep(100 * time.Microsecond) })
+				task := loop.NewTask(test.stage, func() { time.Sleep(360 * time.Microsecond) })
 				measureUtilization := func(gap time.Duration) float64 {
 					busyTime := loop.GetStatistics().BusyTime
 					for range 2 * time.Second / gap {
@@ -33,10 +34,10 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 					}
 					return (loop.GetStatistics().BusyTime - busyTime).Seconds() / 2
 				}
-				require.Equal(t, test.isPaced, measureUtilization(400*time.Microsecond) < 0.1, "the load alone is 0.25")
+				require.Equal(t, test.isPaced, measureUtilization(400*time.Microsecond) < 0.75, "the load alone is 0.9")
 				require.Equal(t, test.isPaced, loop.GetWritePeriod() > 0)
-				require.InDelta(t, 0.01, measureUtilization(10*time.Millisecond), 0.001)
-				require.Zero(t, loop.GetWritePeriod())
+				require.InDelta(t, 0.36, measureUtilization(time.Millisecond), 0.001)
+				require.Zero(t, loop.GetWritePeriod(), "a loop with slack delays no packet")
 			})
 		})
 	}
@@ -44,7 +45,7 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 
 func TestWritePeriodGrowsWithSaturation(t *testing.T) {
 	for busyTime, expected := range map[time.Duration]time.Duration{
-		6 * time.Millisecond: maxWritePeriod, 8500 * time.Microsecond: 17500 * time.Microsecond, 12 * time.Millisecond: 25 * time.Millisecond,
+		7 * time.Millisecond: maxWritePeriod / 2, 8500 * time.Microsecond: 17500 * time.Microsecond, 12 * time.Millisecond: 25 * time.Millisecond,
 	} {
 		pacing := packetPacing{isSmallMachine: true, descriptorCount: minPacedDescriptorCount}
 		var interval time.Duration
@@ -53,6 +54,6 @@ func TestWritePeriodGrowsWithSaturation(t *testing.T) {
 			interval = pacing.endCycle(10*time.Millisecond, busyTime)
 		}
 		require.InEpsilon(t, expected, time.Duration(pacing.period.Load()), 0.01, "busyTime %s", busyTime)
-		require.Equal(t, maxWritePeriod/cyclesPerWritePeriod, interval, "replication keeps its interval")
+		require.InEpsilon(t, min(expected, maxWritePeriod)/cyclesPerWritePeriod, interval, 0.001, "replication keeps its interval")
 	}
 }
