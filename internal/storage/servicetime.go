@@ -66,11 +66,14 @@ func (t *syncTimer) addSync(duration time.Duration, updates []raftlog.Update) {
 		t.shortestDuration.Store(int64(duration))
 	}
 	t.totalDuration.Add(int64(duration))
-	var byteSeconds time.Duration
+	sizeBytes := 0
 	for index := range updates {
-		byteSeconds += time.Duration(getEntriesBytes(updates[index].Entries)) * time.Second
+		sizeBytes += getEntriesBytes(updates[index].Entries)
 	}
-	latest := max(min(duration-byteSeconds/minDiskBytesPerSecond, maxSyncServiceTime), duration-byteSeconds/minSlowDiskBytesPerSecond, 0)
+	excludeTransfer := func(bytesPerSecond int) time.Duration {
+		return duration - time.Duration(sizeBytes)*time.Second/time.Duration(bytesPerSecond)
+	}
+	latest := max(min(excludeTransfer(minDiskBytesPerSecond), maxSyncServiceTime), excludeTransfer(minSlowDiskBytesPerSecond), 0)
 	t.serviceTime.Store(int64(max(latest, (2*latest+t.previous)/3)))
 	t.previous = latest
 }
