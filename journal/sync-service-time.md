@@ -1,5 +1,7 @@
 # A slow sync is not a queue
 
+[Service times](service-times.md) has replaced this design.
+
 ## Problem
 
 A shard [reports](reported-queueing.md) the excess of its store latency over twice the normal one. When all syncs slowed from 1 to 50 ms, six nodes at half their peak refused 57 to 62% of the calls
