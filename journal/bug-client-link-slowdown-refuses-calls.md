@@ -9,4 +9,4 @@ One step, and a rise over 0.5 s with 16 clients, refused none.
 
 **Attempt.** That test replaced a wait of several seconds, which had refused 2,189 calls. Idea: count the delay in transit only as far as the client's processors or the nodes report a wait.
 
-**Test.** None shows it.
+**Test.** `TestReproduction/limits/client-link-slowdown-refuses-calls` is expected to fail.

@@ -6,7 +6,6 @@ Found by a model reviewing the flow control of 0.5.0. These are from reading. No
 
 | Effect | Suspected cause |
 |---|---|
-| A throttled node delays large commits to healthy ones. | A commit takes [the common budget](bug-slow-node-blocks-large-commits.md) before it waits for admission. |
 | Closures starve during shedding: three operations at a share of a quarter succeed once in 64. | Each operation draws again (`writerhost/throttle.go`). |
 | Calls can stay exempt from shedding after an overload has begun. | `isLatencyBound` changes only every 48 call latencies. |
 | Connections grow to clients times nodes. | Nothing closes an idle one, or bounds concurrent dials. |
