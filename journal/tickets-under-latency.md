@@ -48,7 +48,7 @@ With `--min-timeout 500ms --duration 5s`, and failed calls of 25,000 as the last
 In the hot setting, 100 ms at the sequencer's node cost 45.2 messages and 134,970 paused writes per second with the old code, and 27.4 and none with the constant period. Without a fault, it has 22.7.
 
 **The constant period has most of the gain in messages.** The later changes remove the remaining pauses, and shorten most tails. **They raise the median commit,** by up to 85%, because contended commits now wait for slow tickets.
-I kept that: a wait uses no processor, and pauses and refreshes do. I did not measure these changes one by one.
+I kept that: a wait uses no processor, and pauses and refreshes do.
 
 | Change | Reason |
 |---|---|
@@ -58,6 +58,19 @@ I kept that: a wait uses no processor, and pauses and refreshes do. I did not me
 | A sample of a ticket's age counts up to two periods above the current bound. | A lead that a stall raises comes too late for it, and delays every commit. |
 | An aggregator asks only for its nodes' lead. | Its own age is part of theirs, and kept the lead high after they had left it. |
 | A node has a fixed second aggregator. | The old rotation dialed another node every 80 ms on all nodes while the sequencer stalled. |
+
+Four of them by themselves, at a5cbe02c, in the four runs of the second table. Cells are messages; required orders; missed orders; median commit.
+
+| Without | 300 ms; 1 | 300 ms; 2 | 100 ms; 1 | 100 ms; 2 |
+|---|---|---|---|---|
+| Nothing | 20.3; 11,080; 2; 295 | 19.3; 11,252; 29; 290 | 17.7; 11,246; 7; 487 | 18.5; 9,165; 246; 456 |
+| The limit on an age's sample | 21.1; 3,869; 181; 575 | 20.9; 3,869; 350; 400 | 18.0; 5,551; 406; 431 | 18.7; 1,202; 321; 342 |
+| Probes, and the turn after 80 ms | 20.6; 10,887; 15; 299 | 20.0; 10,369; 34; 335 | 17.8; 11,391; 36; 486 | 18.6; 8,534; 339; 471 |
+| The short pause | The same | The same | 17.7; 6,144; 10; 423 | 18.5; 7,282; 247; 425 |
+| The longer delay for N7 | 20.3; 10,068; 2; 297 | 19.3; 9,462; 38; 288 | 17.6; 4,660; 1; 436 | 18.3; 1,399; 49; 344 |
+
+The limit on a sample gains most, which I had not expected. **The longer delay is the doubtful change:** here it keeps N7 on, but saves no messages. In the hot setting with the last column's stalls, it gave 28.4 messages and 553/2,497 instead of 29.2 and 608/2,672,
+and with 150 ms at the sequencer no difference. It is kept for a slow sequencer beside fast rounds, as in the first table. `MaxContendedDelayPercent` 0 removes it.
 
 **What failed.**
 
