@@ -32,8 +32,11 @@ Wrong guesses: etcd's apply loop was only 9% busy. With `GOMAXPROCS` of 1, 2 and
 ## Fix
 
 - Each variant without faults runs alone. The three with faults, which permit failed calls, then run together. The step takes about 4 minutes longer.
-- `.ci/upgrade` puts the files of all nodes and servers in memory, where only etcd's were. With the first change alone, the bundled store failed on stolen cores with 828 refused calls
-  while `strace` delayed each sync by 20 ms. The tracer's own delays are part of that. Each `feed read` then seems to have taken about a minute, which was not traced.
+
+eaf02aa5 also put the files of all nodes and servers in memory, where only etcd's were. With the first change alone, the bundled store had failed on stolen cores with 828 refused calls
+while `strace` delayed each sync by 20 ms. The tracer's own delays are part of that. Each `feed read` then seems to have taken about a minute.
+The review undid that change: the bundled store and PostgreSQL had passed on the disk in the failed CI run, and the upgrade would no longer have covered the log's direct writes.
+The table below includes runs with it.
 
 Rates, timeouts of calls, faults and assertions are unchanged.
 

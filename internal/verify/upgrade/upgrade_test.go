@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -39,7 +40,7 @@ func TestRollingUpgradeWithinTheClusterVersion(t *testing.T) {
 // variant gets less than about 2 cores. The parallel variants start after the last of them.
 func runVariants(t *testing.T, releaseDirectory string, runUpgrade func(*operator)) {
 	for storeName, startServer := range map[string]func(*testing.T, ...string) *storeserver.Server{
-		"bundled": nil, "postgres": storeserver.StartPostgres, "etcd": storeserver.StartEtcd,
+		"bundled": nil, "postgres": storeserver.StartPostgres, "etcd": startEtcdInMemory,
 	} {
 		for _, hasFaults := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/faults=%t", storeName, hasFaults), func(t *testing.T) {
@@ -63,6 +64,13 @@ func TestNewClusterIsFinalized(t *testing.T) {
 	defer local.Close()
 	output := (&cluster{t: t}).requireCommand(testbinary.GetPath(t), "status", "--config", local.ConfigPath)
 	require.Regexp(t, `cluster version +5\n`, output)
+}
+
+// startEtcdInMemory keeps the disk's sync time from limiting etcd to less than the offered rate.
+func startEtcdInMemory(t *testing.T, flags ...string) *storeserver.Server {
+	directory := filepath.Join("/dev/shm", "jubilee-etcd-"+rand.Text())
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return storeserver.StartEtcd(t, append(flags, "--data-dir", directory)...)
 }
 
 func formatStoreURL(t *testing.T, server *storeserver.Server) string {
