@@ -49,7 +49,7 @@ type ownership struct {
 func (a *Agent) ExpectHandover() (delay time.Duration) {
 	a.updateTime()
 	if ceilingTs := a.proposedShard.GetCeilingTs(); ceilingTs > a.clock.Read() {
-		delay = a.clock.GetTimeUntil(ceilingTs) - a.getCeilingExtension()
+		delay = a.clock.GetTimeUntil(ceilingTs) - a.getHandoverExtension()
 	}
 	a.handoverEndsAt = a.now + max(delay, a.config.CeilingLookahead) + a.config.CeilingLookahead/2
 	return max(delay-2*a.config.CeilingLookahead/handoverLookaheadDivisor, 0)
@@ -188,11 +188,20 @@ func (o *ownership) getTimeoutExtension() time.Duration {
 // getCeilingExtension covers the extension of the guards. It is more if the store is so slow that the clock would pass a ceiling
 // before the next is stored. A proposal waits for the write in flight, is written, and must last until the next is stored.
 func (o *ownership) getCeilingExtension() time.Duration {
+	//mutation:O2.slowHandover false
+	if o.now < o.handoverEndsAt {
+		return o.getHandoverExtension()
+	}
 	writeDuration := o.getShardWriteDuration()
 	if writeDuration < o.config.CeilingLookahead/3 {
 		return o.getTimeoutExtension()
 	}
 	return o.getTimeoutExtension() + min(3*writeDuration, maxCeilingExtension*o.config.CeilingLookahead)
+}
+
+// getHandoverExtension replaces getCeilingExtension before a handover, whose own writes take about that long.
+func (o *ownership) getHandoverExtension() time.Duration {
+	return min(o.getTimeoutExtension(), 2*o.getShardWriteDuration())
 }
 
 // maintainCeiling keeps the ceiling of a busy shard above the guards that it will grant. It returns

@@ -29,14 +29,14 @@ type takeoverWait struct {
 func (a *Agent) startTakeoverWait() {
 	// A jump costs each commit in progress a second attempt, so its cost grows with the square of the latency.
 	// That of the wait grows with the square of its duration. They are equal at about this ratio.
-	const roundTripsPerWait = 40
+	const roundTripsPerWait = 64
 	if shared := a.config.NodeRoundTrip; shared != nil {
 		//mutation:O9.nodeRoundTrip skip
 		a.queryRoundTrip = time.Duration(shared.Load())
 	}
 	maxWait := min(cmp.Or(roundTripsPerWait*a.queryRoundTrip, never), a.config.MaxTakeoverWait)
 	//mutation:O9.fastCluster false
-	if a.queryRoundTrip != 0 && maxWait < a.config.GuardWindow {
+	if a.queryRoundTrip != 0 && maxWait < a.config.CeilingLookahead {
 		maxWait = 0
 	}
 	a.isWaitingForClock, a.waitEndsAt = true, a.now+maxWait

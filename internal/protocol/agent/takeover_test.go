@@ -10,6 +10,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
 )
 
 // newWaitingSuccessor returns a harness whose agent has just taken the shard, and the ceilingTs of its predecessor.
@@ -105,17 +106,34 @@ func TestWaitingSuccessorDoesNotReportFeedAsMissing(t *testing.T) {
 
 func TestTakeoverWaitFollowsRoundTripsOfNode(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]time.Duration{
-		0:                     775 * time.Millisecond,
-		5 * time.Millisecond:  0,
-		15 * time.Millisecond: 100 * time.Millisecond,
-		40 * time.Millisecond: 775 * time.Millisecond,
+		0:                     1975 * time.Millisecond,
+		10 * time.Millisecond: 0,
+		25 * time.Millisecond: 100 * time.Millisecond,
+		50 * time.Millisecond: 1975 * time.Millisecond,
 	} {
 		h, ceilingTs := newSuccessorAfterRoundTrips(roundTrip)
 		sentAt := h.now
-		t2.sendMessage(setClockBelow(t2.newPrepare(setField("a")), ceilingTs, 800*time.Millisecond)).run(h)
+		t2.sendMessage(setClockBelow(t2.newPrepare(setField("a")), ceilingTs, 2*time.Second)).run(h)
 		for len(h.events) == 0 {
 			h.advanceTime(time.Millisecond)
 		}
+		require.Equal(t, []string{"T2 prepared"}, h.events, roundTrip)
 		require.InDelta(t, expected, h.now-sentAt, float64(2*time.Millisecond), roundTrip)
 	}
+}
+
+func TestCeilingOfSlowStoreApproachesClockBeforeHandover(t *testing.T) {
+	const writeDuration = 500 * time.Millisecond
+	h := newHarness(nil)
+	h.interceptBatch = func(batch kv.Batch, done func([]kv.Result, error)) bool {
+		h.agent.scheduleAfter(writeDuration, func() { h.store.Submit(0, batch, deferCompletion(h, done)) })
+		return true
+	}
+	getLookahead := func() time.Duration {
+		return hlc.SubtractTimestamps(h.agent.proposedShard.CeilingTs, h.agent.clock.Read())
+	}
+	h.advanceTime(4 * time.Second)
+	require.Greater(t, getLookahead(), 3*time.Second)
+	h.advanceTime(h.agent.ExpectHandover() + 200*time.Millisecond)
+	require.Less(t, getLookahead(), 2*writeDuration+100*time.Millisecond)
 }

@@ -41,6 +41,7 @@ var ownershipMutations = []mutation{
 	{name: "O9.feedSnapshot", detector: "TestWaitingSuccessorDoesNotReportFeedAsMissing", testPackage: agentPackage},
 	{name: "O9.nodeRoundTrip", detector: "TestTakeoverWaitFollowsRoundTripsOfNode", testPackage: agentPackage},
 	{name: "O9.fastCluster", detector: "TestTakeoverWaitFollowsRoundTripsOfNode", testPackage: agentPackage},
+	{name: "O2.slowHandover", detector: "TestCeilingOfSlowStoreApproachesClockBeforeHandover", testPackage: agentPackage},
 	{name: "O1.epoch", detector: "all"},
 	{name: "O2.read", detector: "TestRaceReadWaitsForCeiling"},
 	{name: "O2.guard", detector: "TestRaceGuardWaitsForCeiling"},
