@@ -52,7 +52,23 @@ A jump costs the commits in progress one more attempt, which is little if they a
 | 7 | 283; 246 | 191; 204 | 21; 2 |
 | 15 | 436; 378 | 402; 404 | 37; 2 |
 
-So an agent waits for at most 40 round trips of its node's status queries, and only if a node has at most a 32nd of the shards.
+So an agent waits for at most 64 round trips of its node's status queries, and only if a node has at most a 32nd of the shards. With 40, gaps of 2.5 s still jumped at round trips of 50 ms.
+
+## Handovers off a slow store
+
+An announced handover kept all that a slow store adds to the ceiling: 3.1 s at writes of 0.5 s. It now keeps two writes, and the handover waits for the rest while the old agent still serves.
+In the model, a shard's store became slow 2.5 s before its announcement, 1.5 times per second (`--hop 25ms --queueing 10ms --rate 9000 --hot-key-factor 5 --shards 400`; two seeds).
+
+| Write, s | Each row adds | Sum of the jumps, s | Requests per transaction | Failed calls, % | Commit p99, ms |
+|---|---|---|---|---|---|
+| 0.4 | | 19; 13 | 13.4; 10.6 | 0.29; 0.02 | 4,263; 2,200 |
+| | The wait | 0; 0 | 11.3; 10.5 | 0.14; 0.07 | 3,911; 2,926 |
+| | The lower ceiling | 0; 0 | 10.6; 10.4 | 0; 0 | 1,711; 1,105 |
+| 0.8 | | 27; 19 | 13.8; 10.8 | 0.31; 0.17 | 4,086; 2,956 |
+| | The wait | 23; 18 | 13.2; 10.8 | 0.22; 0.19 | 3,829; 2,999 |
+| | The lower ceiling | 0; 0 | 11.4; 10.9 | **1.13**; 0.16 | **4,532**; 2,386 |
+
+The worse run was not examined. Its slow shards keep their leader for up to 2 s longer.
 
 **Cost.** In such a cluster, the keys of a shard are unavailable for up to 1 s longer after an unannounced takeover, and up to 4 s after one from a slow store. An election has already used part of that time.
 

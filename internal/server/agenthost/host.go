@@ -37,6 +37,7 @@ type Host struct {
 	reportTable   *throttle.Table
 	loadBudget    *agent.LoadBudget
 	ticketLink    *sequencer.Link
+	roundTrip     atomic.Int64 // See agent.Config.NodeRoundTrip.
 	reservedBytes atomic.Int64 // The sum over bulkQueues.
 
 	assignmentMutex sync.Mutex // Serializes StartAgent and StopAgent.

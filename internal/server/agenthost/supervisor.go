@@ -23,6 +23,9 @@ const (
 // On a host with many shards, the idle ones collect less often. journal/quiescent-shards.md has the measurements.
 const agentsPerSkippedCollection, maxSkippedCollections = 32, 9
 
+// With fewer hosts, the shards of a failed one are in too many transactions to wait for the clock (O9).
+const minHostsForTakeoverWait = 32
+
 const noDeadline = time.Duration(math.MaxInt64)
 
 // supervisor holds the successive agents of one shard between StartAgent and StopAgent, and is their
@@ -64,6 +67,9 @@ func (s *supervisor) createAgent() {
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
 	agentConfig.MaxSkippedCollections = min(config.ExpectedAgentCount/agentsPerSkippedCollection, maxSkippedCollections)
 	agentConfig.LoadBudget, agentConfig.TicketLink = s.host.loadBudget, s.host.ticketLink
+	if agentConfig.NodeRoundTrip = &s.host.roundTrip; config.ShardCount < minHostsForTakeoverWait*config.ExpectedAgentCount {
+		agentConfig.MaxTakeoverWait = 0
+	}
 	agentConfig.ReportRefusal = func(err error) { config.Logger.Error("store refused a record", "shard_id", s.shard, "error", err) }
 	s.agent = config.NewAgent(agentConfig, s)
 }
