@@ -204,26 +204,13 @@ func (o *ownership) getHandoverExtension() time.Duration {
 	return min(o.getTimeoutExtension(), 2*o.getShardWriteDuration())
 }
 
-// getCeilingMargin returns the time for which one write of the ceiling lasts.
-func (o *ownership) getCeilingMargin() time.Duration {
-	return max(o.config.CeilingLookahead-o.config.GuardWindow, 0) / 2
-}
-
-// coverNextGuards raises the ceiling ahead of further guards that last for window. Each would otherwise wait for its own write of it.
-func (o *ownership) coverNextGuards(window time.Duration) {
-	endTs, margin := o.clock.Read()+hlc.ConvertDuration(window), hlc.ConvertDuration(o.getCeilingMargin())
-	if o.now >= o.handoverEndsAt && window <= o.config.CeilingLookahead+o.getCeilingExtension() && endTs+margin/2 > o.proposedShard.CeilingTs {
-		o.proposeCeiling(endTs + margin)
-	}
-}
-
 // maintainCeiling keeps the ceiling of a busy shard above the guards that it will grant. It returns
 // the time at which it must run again.
 func (a *Agent) maintainCeiling() time.Duration {
 	if a.now-a.lastRequestAt > activeCeilingLookaheads*a.config.CeilingLookahead {
 		return never
 	}
-	margin := a.getCeilingMargin()
+	margin := max(a.config.CeilingLookahead-a.config.GuardWindow, 0) / 2
 	a.proposeCeiling(a.clock.Read() + hlc.ConvertDuration(a.scaleLookahead(a.config.CeilingLookahead-margin)+a.getCeilingExtension()))
 	return a.now + max(margin/2, a.config.RetryInterval)
 }

@@ -284,9 +284,6 @@ func (r *prepareRequest) executeKeys() {
 		if !key.conditionFootprint.IsEmpty() {
 			r.maxCommitTs = guardEndTs
 			key.addGuard(r.maxCommitTs)
-			if r.body.ExpectedDurationMs != 0 {
-				a.coverNextGuards(a.config.GuardWindow + r.getGuardExtension())
-			}
 			r.originTs = key.findOriginTs(max(r.originTs, r.getKnownTs())) // V4
 		}
 		if len(key.write.Operations) == 0 {
