@@ -23,6 +23,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-tokens-and-retention.md](review-of-tokens-and-retention.md) | Review of tokens with unknown commits, full stores and the service time |
 | [review-of-watch-and-session-fixes.md](review-of-watch-and-session-fixes.md) | Review of the fixes of watches, sessions and closures |
 | [service-times.md](service-times.md) | Queueing without a guessed normal latency |
+| [slow-round-trips.md](slow-round-trips.md) | Slow status shards counted as unreachable |
 | [takeover-wait.md](takeover-wait.md) | Takeovers moved all clocks, and now wait for them in a large cluster |
 | [tickets-under-latency.md](tickets-under-latency.md) | Tickets and synchronized rounds under queueing and stalls |
 | [time-at-full-size.md](time-at-full-size.md) | Where the time goes on 400 machines, with [the generated tables](time-at-full-size-8c5bf000.md) |
