@@ -34,7 +34,7 @@ Real processes on three cores of a busy host, one run each unless stated. Three 
 | The same to 200 ms in 0.5 s; to 150 ms in 5 s with 16 clients | Three quarters for over 60 s | 0; 0 |
 | To PostgreSQL, 0 to 120 ms in 2 s, at 400/s | About 75% until the end of the run | 0 |
 | To etcd, 0 to 100 ms in 2 s, at 300/s | Not run | 0 |
-| From the client, to 200 ms in 2 s | 2,189 calls | 0 with the change of `delay.Base` alone; [242](bug-client-link-slowdown-refuses-calls.md) with the later admission |
+| From the client, to 200 ms in 2 s | 2,189 calls | 0 with the change of `delay.Base` alone; [242](bug-client-link-slowdown-refuses-calls.md) in 1 of 6 runs with the later admission |
 | The same in one step; in 0.5 s with 16 clients | Not run | 0; 0. Some calls waited for 2 s. |
 
 | Real overload | Before: done per second; commit p50 in ms | Now |

@@ -19,7 +19,7 @@ var reproductions = []reproduction{
 	{"slow-typescript-closure-starves", "history/slow-typescript-closure-starves", modeOnRequest, "FAULT: expected all"},
 	{"slow-typescript-closure-starves", "connectors/typescript-slow-closure-starves", modeOnRequest, "commits; got"},
 	{"typescript-snapshot-never-completes", "user/typescript-snapshot-never-completes", modeOnRequest, "FAULT: expected one complete snapshot"},
-	{"client-link-slowdown-refuses-calls", "limits/client-link-slowdown-refuses-calls", modeExclusive, "FAULT: in the 10 s after the slowdown"},
+	{"client-link-slowdown-refuses-calls", "limits/client-link-slowdown-refuses-calls", modeExclusive, "FAULT: during the slowdowns"},
 	{"slow-syncs-refuse-load", "stress/slow-disks-refuse-load", modeExclusive, "20 to 45 s after the slowdown:"},
 	{"cut-shard-stalls-list-writes", "limits/cut-shard-stalls-list-writes", modeExclusive, "FAULT: healthy writes during the cut"},
 	{"slow-watch-client-blocks-coordinator", "changes/slow-watch-client-blocks-coordinator", modeOnRequest, "FAULT: expected no refusal"},

@@ -1,5 +1,5 @@
 // One client offers 600 calls/s, far below the capacity. A proxy raises its round trip to the nodes from 2 ms
-// to 200 ms within 2 s, and keeps it there. The bandwidth has no limit. With --control, the round trip rises in one step.
+// to 300 ms within 3 s, six times, since not every rise shows the fault. The bandwidth has no limit. With --control, the round trip rises in one step.
 package main
 
 import (
@@ -25,15 +25,20 @@ func main() {
 	if counts := observePhase("before", 1, 5*time.Second, load)[0]; counts.getFailureCount() > 0 {
 		exitProgram(exitSetupError, "setup error: calls failed before the slowdown")
 	}
-	finalRoundTrip, stepCount := time.Duration(getSetting("ROUND_TRIP_MS", 200))*time.Millisecond, getSetting("RAMP_MS", 2000)/10
+	finalRoundTrip, stepCount := time.Duration(getSetting("ROUND_TRIP_MS", 300))*time.Millisecond, getSetting("RAMP_MS", 3000)/10
 	if *isControl {
 		stepCount = 1
 	}
-	for step := 1; step <= stepCount; step++ {
-		setRoundTrip(2*time.Millisecond + (finalRoundTrip-2*time.Millisecond)*time.Duration(step)/time.Duration(stepCount))
-		time.Sleep(10 * time.Millisecond)
+	var counts Counts
+	for range 6 {
+		for step := 1; step <= stepCount; step++ {
+			setRoundTrip(2*time.Millisecond + (finalRoundTrip-2*time.Millisecond)*time.Duration(step)/time.Duration(stepCount))
+			time.Sleep(10 * time.Millisecond)
+		}
+		counts.addCounts(observePhase("slow", 1, 4*time.Second, load)[0])
+		setRoundTrip(2 * time.Millisecond)
+		time.Sleep(2 * time.Second)
 	}
-	counts := observePhase("slow", 2, 5*time.Second, load)[0]
-	exitWithResult(1000*counts.getFailureCount() > counts.getCallCount(), "in the 10 s after the slowdown: expected at most 0.1%% of the calls to fail, got %d of %d",
+	exitWithResult(1000*counts.getFailureCount() > counts.getCallCount(), "during the slowdowns: expected at most 0.1%% of the calls to fail, got %d of %d",
 		counts.getFailureCount(), counts.getCallCount())
 }
