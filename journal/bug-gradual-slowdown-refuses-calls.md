@@ -9,7 +9,7 @@ After the same rise in one step, none of 17,948 calls was refused from second 30
 
 **Fix.** Nodes [measure the round trips of their quorums and the calls of an outside store](service-times.md), and subtract them. No call was refused in any variant between nodes, or to PostgreSQL and etcd.
 
-**Cost.** [A saturated link](bug-saturated-link-times-out.md) or server is noticed later. Above a round trip of about 300 ms, or beside nodes of 0.5.0, the latency must still be learned. [A client's link](bug-client-link-slowdown-refuses-calls.md) can cause refusals for a second.
+**Cost.** [A saturated link](bug-saturated-link-times-out.md) or server is noticed later. Above a round trip of about 300 ms, or beside nodes of 0.5.0, the latency must still be learned. [A client's link](bug-client-link-slowdown-refuses-calls.md) can cause refusals for a few seconds.
 
 **Tests.** `TestLinkTimeFollowsTheRoundTripOfTheFastestQuorum`, `TestMeasuredServiceTimeIsNoQueueingAndAQueueNeverBecomesNormal`, `TestQueueInALinkOrServerIsReportedOnceItKeepsGrowing`,
 `TestCallDurationsDoNotGrowWithTheBacklog`, `TestGradualSlowdownBecomesNormalAsFastAsASuddenOne` and `TestLatencyIsNormalIfFewerRequestsDoNotLowerIt`.
