@@ -9,7 +9,7 @@ A cluster that starts with 50 ms serves that rate. The script permits 1%, so it 
 
 **Attempt.** Nodes now subtract [the latest sync](service-times.md), less their measured wait for a processor. With three nodes on two cores at 3,000/s, 14 calls were refused from 5 to 10 s after the slowdown, against 1,391 before.
 But 1.4% failed in all, against 10.2%, and the commit p99 was 4.7 s in both builds. That is one run each, and the script, which needs 8 cores, was not run.
-A client with over 1,024 requests to one node also still counts a slower sync as a delay of its replies (`writerhost/nodegate.go`).
+A client with over 1,024 requests to one node also no longer counts a slower sync as a delay of its replies. Those runs preceded that change.
 
 **Test.** `TestReproduction/stress/slow-disks-refuse-load` is expected to fail.
 The figures are of 0.5.0. The script needs an idle machine, and has not run on 0.5.1.

@@ -51,8 +51,8 @@ func TestManyClientsRaiseTheTargetOnlyInALargeCluster(t *testing.T) {
 func TestOnlyALargeWindowFollowsItsOwnReplies(t *testing.T) {
 	for requestCount, expectedChange := range map[int64]float64{64: 1, 2000: -0.9} {
 		n := newFullGate(requestCount)
-		n.readBase.MeasureDelay(time.Millisecond, 1, maxReplyDelay, 0)
-		n.readBase.MeasureDelay(100*time.Millisecond, 64, maxReplyDelay, time.Second/2) // The queue grows gradually.
+		n.transitBase.MeasureDelay(time.Millisecond, 1, maxReplyDelay, 0)
+		n.transitBase.MeasureDelay(100*time.Millisecond, 64, maxReplyDelay, time.Second/2) // The queue grows gradually.
 		n.ObserveReply(writer.LatencySample{Latency: time.Second}, time.Second)
 		require.InDelta(t, expectedChange, float64(n.limit.Load())/requestCost-float64(requestCount), 0.001)
 	}
