@@ -27,13 +27,13 @@ var mechanisms = []mechanism{
 	{"relayedReplyInClient", "client/router/client.go", "c.deliverReplies(relayed)"},
 	{"relayedReplyInAgent", "server/node/relay.go", "h.node.agents.Deliver(0, replies)"},
 	{"cycleInterval", "base/eventloop/loop.go", "l.waitForEvent(remaining, false)"},
-	{"detachedTask", "base/eventloop/loop.go", "l.runStages(stages[index+1:])"},
+	{"detachedTask", "base/eventloop/loop.go", "l.runStages(remainingStages, 0)"},
 	{"announcedPeriod", "network/transport/period.go", "queuedBytes := len(*c.queue)"},
 	{"sharedReadRound", "storage/pipeline.go", "r.startReadRound(l.proposals[proposalCount].index)"},
 	{"knownTicket", "protocol/agent/readtickets.go", "r.agent.countPath(pathKnownTicketReported)"},
 	{"missedKey", "storage/engine/load.go", "defer l.files.releaseFiles()"},
 	{"delayedAppend", "storage/lazyfollower.go", "r.partition.lazyLeaders.addLeader(r)"},
-	{"admissionInterval", "base/eventloop/admission.go", "return followUpStages"},
+	{"admissionInterval", "base/eventloop/overlap.go", "return followUpStages"},
 }
 
 // isCovered reports whether a coverage profile has an executed block that contains the statement.
