@@ -73,3 +73,25 @@ The worse run was not examined. Its slow shards keep their leader for up to 2 s 
 **Cost.** In such a cluster, the keys of a shard are unavailable for up to 1 s longer after an unannounced takeover, and up to 4 s after one from a slow store. An election has already used part of that time.
 
 **Two mistakes of the first version.** A pin request was checked against feeds that had not started, and ended its consumer (3 of 6,000 seeds). In the model, the first request after a takeover came from a writer whose clock was 0, and ended the wait.
+
+With the wait forced on four local nodes with 160 shards, 40 s of `bench --faults kill,kill-all,pause,cut-shard,partition --feed-consumers 1` had no violation in 16,625 transactions.
+
+## The curve
+
+These changes and [the longer timeouts](slow-round-trips.md) together, with the options of the first table, one unannounced takeover per second, and two seeds. Hops of 7 ms have no stalls.
+
+| Hop, queueing, ms | Commit p50, ms | Requests per transaction: before | After | Failed calls, %: before | After | Commit p99, ms: before | After |
+|---|---|---|---|---|---|---|---|
+| 7, 0 | 130 | 9.3; 9.4 | 9.3; 9.4 | 0; 0 | 0; 0 | 177; 191 | **224**; 189 |
+| 20, 10 | 550 | 11.0; 10.4 | 10.4; 10.1 | 0; 0 | 0; 0 | 2,465; 1,489 | 1,418; 1,064 |
+| 40, 30 | 1,200 | 12.3; 11.5 | 11.3; 11.6 | 0.67; 0.14 | 0.13; 0.08 | 3,607; 3,594 | 2,628; 3,441 |
+| 60, 50 | 1,800 | 13.2; 11.9 | 12.4; 11.7 | 15.8; 5.0 | 11.7; 2.8 | 4,639; 4,637 | 3,961; 4,159 |
+
+The cost still grows by a quarter, mostly from ReadAt and status queries: slower commits leave more undecided versions.
+
+## Not kept, and not done
+
+- **A ceiling ahead of long guards** (50e87167, reverted). The guard of a slow writer (C13) waits for its own write of the ceiling, which O2 counts 230 times per 1,000 transactions. Raising it earlier left 12, but saved only 0.5% of the CASes and no latency.
+- **Leases (Q4).** The model runs no closures, so their 20 expiries per node and second were not examined.
+- **The first seconds of a node.** Its mean round trip starts at 0 and needs about 30 queries, so an early takeover still jumps.
+- A run on machines.
