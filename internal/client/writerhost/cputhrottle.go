@@ -60,8 +60,11 @@ func measureSchedulingWait() time.Duration {
 	return time.Since(<-closedAt)
 }
 
+// isBusy reports whether enough operations are running to saturate the CPUs.
+func (t *cpuThrottle) isBusy() bool { return t != nil && t.isMonitoring.Load() }
+
 func (t *cpuThrottle) getLimit() throttle.Limit {
-	if t == nil || !t.isMonitoring.Load() {
+	if !t.isBusy() {
 		return throttle.Limit{}
 	}
 	return t.follower.GetLimit(time.Since(t.origin))

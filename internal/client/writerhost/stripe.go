@@ -79,6 +79,12 @@ func (s *stripe) cancelOperation(operation writer.Operation, cause error) {
 	s.writer.Cancel(operation, cause)
 }
 
+func (s *stripe) refuseConflicting(operation writer.Operation) {
+	s.mutex.Lock()
+	defer s.unlockWriter()
+	s.writer.RefuseConflicting(operation, errConflictShed)
+}
+
 func (s *stripe) resumeOperation(operation writer.Operation, refusal error) {
 	s.mutex.Lock()
 	defer s.unlockWriter()

@@ -96,6 +96,8 @@ func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards 
 		if isBacklog || state.isRefusedBy(limit.Limit) || remaining > 0 && isOverdue {
 			if limit.node != nil {
 				limit.node.recordRefusal(now)
+			} else {
+				h.gate.recordRefusal(now)
 			}
 			if limit.RefusedShare > 0 && h.gate.isSaturated(now) {
 				h.shedder.extendShedding(deadline-state.arrivedAt, now)
