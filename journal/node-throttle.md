@@ -1,6 +1,6 @@
 # A saturated node computes its admitted share, and other nodes spread it
 
-This replaces the client's admitted share of [reported queueing](reported-queueing.md). [request-path.md](../docs/internals/request-path.md#the-throttle-of-a-node) describes the result.
+[A later design](admission-by-age.md) replaced its controller and the repeated draws. This replaces the client's admitted share of [reported queueing](reported-queueing.md). [request-path.md](../docs/internals/request-path.md#the-throttle-of-a-node) describes the result.
 Latencies are p50/p99 in ms.
 
 ## Problem
