@@ -28,6 +28,9 @@ The three kept changes were measured only together (6c985657).
 
 The cold start needs 9,000 handshakes on one CPU, so it stays slow there. On 42 nodes with 20 cores, 400 clients started without a failure in both builds.
 
+With the new flow control of clients and the deadlines of agents too (eaf02aa5), the script passed five times in succession: 1,256 to 1,593 calls/s in the last 15 s of the overload,
+of a measured 959 to 1,214, no failure from 10 s after it, and no failed connection between nodes. In each run, 32 to 5,508 calls still failed without a refusal.
+
 ## Relays
 
 A relay's timeout ended at 250 ms, below the round trips of an overload. It now doubles when the replaced relay answers after all.
@@ -38,6 +41,19 @@ Handshakes were a wrong suspect at full size: [400 nodes](time-at-full-size.md) 
 
 When a zone stopped, a client had a failure only for the nodes to which it was connected, so requests for the others waited for a timeout. A cell now fails with its relay and standby.
 With 18 nodes and 100 clients, the p99 of the worst second of three restarts fell from 356, 390 and 368 ms to 175, 165 and 230 ms.
+
+## Zone restarts
+
+On an idle 32-core machine, two builds ran side by side on 16 cores each: 42 nodes with two cores per zone, 400 clients in one process, forced relays, and a peak of about 8,000 calls/s. Cells have the failed calls of each run.
+
+| Case | 8c5bf000 | With only the changes of this entry | With the other changes up to cc66cf2e | Up to eaf02aa5, with the new flow control |
+|---|---|---|---|---|
+| Restart of each zone, then one frozen and restarted; 2,500/s | 0 | | 0 | |
+| The same at 4,000/s | 7 | | 0 | |
+| The restarts of an upgrade from 0.4.0 at 2,500/s, of about 60,000 calls | 8; 6,002; 157 | 60; 27; 35 | 7,448 | 20,427; 14,002; 8,925 |
+
+The upgrade saturates these nodes in every build, with a p99 of 2 to 5 s, so it remains [open](bug-brief-peak-not-held.md). In the last column, nearly all failures were refusals that named no node.
+One of those runs also refused 6,869 calls before the first restart, while the other build on that machine failed 24. The commit that causes the refusals was not determined.
 
 ## Slow nodes
 
