@@ -12,6 +12,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | Entry | Subject |
 |---|---|
 | [admission-by-age.md](admission-by-age.md) | Flow control that refuses the excess of many clients |
+| [busy-peers.md](busy-peers.md) | Liveness, handshakes, relays and slow nodes under overload |
 | [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
 | [costs-of-0.5.1.md](costs-of-0.5.1.md) | What the fixes cost the main job |
 | [history-check-of-0.5.1.md](history-check-of-0.5.1.md) | History check after the last fixes |

@@ -7,6 +7,6 @@ At 99,000/s, a zone's loss and return failed 0.8%, a cut-off shard 1% of the cal
 
 **Suspected cause.** The VMs were short of CPU, and [an overload by many clients sustains itself](bug-thousand-clients-collapse.md). Half of the nodes then ask not to relay, and connections accumulate.
 
-No fix has been tried since those runs.
+[Slow nodes, relays and idle connections](busy-peers.md) have new rules, which have not run on 400 nodes. That entry also has an upgrade that fails on one machine.
 
 **Test.** None shows it.

@@ -11,7 +11,7 @@ Found by a model reviewing the changes to tests between 0.4.0 and 0.5.0. It ran 
 | `TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers` | b3153d03 made it wait for the fault to end. | [The refusals meanwhile](bug-slow-uploads-refuse-other-calls.md), which have an expected failure again. |
 | `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | Since 923faeb7, one installed round satisfies it. | The replica does not vote until the writes slow down. |
 | `TestRollingUpgrade` | Eased by e53fa73d, 3f5a45d2 and a8092812, after 3,754 of 8,995 and 46 of 4,473 calls had failed. | The host was blamed without a control. An upgrade of 400 machines then failed 19%. |
-| `TestBacklogOfAFailoverMovesNoLeader` | Since 8998089d it permits two moves. | A few needless moves of leaders. |
+| `TestBacklogOfAFailoverMovesNoLeader` | 8998089d permitted two moves. | Nothing: its first form is back. |
 | `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` | 0c5c9546 raised its stalls from 13 to 34% of the time, and doubled its limit. | Periodic stalls between heartbeats stay undetected. |
 | `TestBurstIsNotRefused` | 246ac759 gave it virtual time, after one refusal with the race detector. | A backlog of CPU work. That refusal was never explained. |
 | The oracle of the profile `references` | It accepts any later key once a closure has followed an index. | Two of the six reports that led to this [were never traced](review-of-backups-and-references.md). |
