@@ -15,6 +15,9 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [busy-peers.md](busy-peers.md) | Liveness, handshakes, relays and slow nodes under overload |
 | [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
 | [costs-of-0.5.1.md](costs-of-0.5.1.md) | What the fixes cost the main job |
+| [cpu-at-full-size.md](cpu-at-full-size.md) | What stands in the way of a lower CPU cost |
+| [overlapping-cycles.md](overlapping-cycles.md) | When cycles overlap, and the latency below the peak |
+| [write-period.md](write-period.md) | The write period follows the load; hedged Raft messages |
 | [history-check-of-0.5.1.md](history-check-of-0.5.1.md) | History check after the last fixes |
 | [review-of-backup-and-operator-fixes.md](review-of-backup-and-operator-fixes.md) | Review of the fixes of backups, PostgreSQL's standby wait and revocations |
 | [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |

@@ -38,5 +38,7 @@ It needs at most two cores and 48 connections: [eight-core nodes lost](small-cli
 | **10 ms** | 178/411 | 103/308 | 1.15 | 0.49 |
 | 20 ms | 229/562 | 131/402 | 1.07 | 0.46 |
 
+The period now also [needs a busy loop](write-period.md).
+
 So the rule frees a sixth of the VM for up to a tenth more latency.
 [On 400 machines](400-nodes-with-1000-clients.md) the period was at its maximum, and 1,000 clients still took a node to 5,800 writes per second.
