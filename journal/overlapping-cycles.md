@@ -52,7 +52,7 @@ It replaces the second threshold, the interval between overlapping cycles within
 | 250 µs | 1,739; 1,807; 1,809 at 12/21-22 | 2,488; 2,579; 2,507 at 20/43-47 | 2,755; 2,738; 2,627 |
 
 5896f9f2 divided a limit of 500 µs by the utilization, to need no threshold. **That was worse:** 2,269 and 2,421 per core at 21-23/48-57 against 2,870 and 2,935 at 24-25/57-66, and a median of 13 to 14 ms
-instead of 10 to 11 at 16,000/s. An overlap raises the utilization, which then lowers the limit. A later commit restored the fixed limit.
+instead of 10 to 11 at 16,000/s. An overlap raises the utilization, which then lowers the limit. 1830f125 restored the fixed limit.
 
 ## Result
 

@@ -41,8 +41,20 @@ At 900/s, four of the rules have no period. Their range, 24 to 34 ms, shows the 
 The period starts at a utilization of 55%. From 85% on nothing changes. At half of the full rate that saves a fifth or more of the latency, and **it takes 4 to 10 points of the VM's idle time**.
 Without any period the latency is about the same, but the loop is 86% busy at the full rate instead of 71%, which leaves little for a slow host.
 
-**The growth to 25 ms is undecided, and stays.** At 42,000/s it saved 3% of the median node's writes, and commits took 404 ms instead of 282. But it also completed 4% more, and the refusals varied more between seconds than between rules.
-[It was added](relays-under-stress.md) for `commits` at saturation, which these runs did not include. The new rule has not run on 400 machines.
+The new rule has not run on 400 machines.
+
+## The growth to 25 ms stays
+
+The table above suggested that it slows a saturated node. So a third run on 42 nodes alternated only that rule, every 12 s, with 32 to 36 seconds per cell. Both variants start at 55%.
+
+| Load | Longest period | Done per second | Failed per second | Commit p50/p99 | Writes per second; the median node's period, ms |
+|---|---|---|---|---|---|
+| `commits`, 31,500/s | **25 ms** | 28,533 | 2,425 | 317/1,014 | 4,003; 12.6 |
+| | 10 ms | 28,910 | 3,126 | 290/854 | 4,128; 8.2 |
+| `boards`, 45,000/s | **25 ms** | 44,652 | 137 | 293/757 | 5,296; 13.5 |
+| | 10 ms | 43,788 | 2,481 | 278/687 | 5,456; 9.3 |
+
+It adds 5 to 9% to the median, and saves 3% of the writes. The rate is the same, and no more calls fail. So it is no cause of the collapse at this size.
 
 ## Hedged Raft messages are harmless
 
