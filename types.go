@@ -172,7 +172,7 @@ const (
 	OutcomeCommitted
 	// OutcomeAborted means that the ID never commits.
 	OutcomeAborted
-	// OutcomeExpired means that the ID is older than the retention period. It may have committed.
+	// OutcomeExpired means that the ID is older than the retention period, or than an accepted loss of writes. It may have committed.
 	OutcomeExpired
 )
 
@@ -186,6 +186,7 @@ func (o Outcome) String() string {
 // OutcomeResult is the result of [Session.Settle] and [Session.GetOutcome].
 type OutcomeResult struct {
 	Outcome Outcome
-	// Version is that of [CommitResult], if the ID is committed.
+	// Version is that of [CommitResult], if the ID is committed. With OutcomeExpired, it is set
+	// only for a commit from before an accepted loss, whose writes may be missing.
 	Version Version
 }

@@ -12,5 +12,5 @@ A model listed the manual's caveats under default settings. These have no journa
 | Pages and key scans are no snapshot. | Each is a separate read. A closure reads all pages of an item in one snapshot. A snapshot across calls would be a new feature. |
 | The session keeps only 4,096 reported aborts. | They only add IDs to the error of a retry, which fails without them too. |
 | After `accept-loss`, a removal can be lost while the card survives. | The operator has declared that the only copies are gone, and no record says which keys a lost write had. |
-| Its ID then still settles as committed. | **Open, not attempted.** `accept-loss` could expire all earlier IDs on every shard, as a restore does. That would also hide the outcomes of intact transactions. |
+| Its ID then still settles as committed. | [Fixed later](bug-lost-id-settles-as-committed.md). |
 | Running clients read without their own lost commit after `accept-loss --store`. | [Fixed later](bug-same-id-restore-keeps-sessions.md), unless [the shard that answered the session last is intact](bug-token-misses-loss-of-other-shard.md). |

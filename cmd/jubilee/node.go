@@ -275,6 +275,11 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 		if err != nil {
 			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
 		}
+		if c.DiscardWrites {
+			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
+				return fmt.Errorf("shards %v were started empty; %w", shards, err)
+			}
+		}
 		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were started empty, and all shards serve", len(shards))+formatChangedShards(shards))
 	})
 }
@@ -284,13 +289,21 @@ type nodeAcceptLossCommand struct {
 	waitFlags
 	listenHostFlag
 	NewAddress map[topology.NodeID]string `placeholder:"ID=HOST[:PORT]" help:"Address at which a node now runs. It is stored as by set-address once the shards serve. Repeatable."`
-	IDs        []topology.NodeID          `arg:"" optional:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them. With --store, IDs of the agent nodes whose processes have ended."`
+	IDs        []topology.NodeID          `arg:"" optional:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them. With --store, IDs of the agent nodes whose processes have ended. With none and --discard-writes, only the earlier transaction IDs expire."`
 	Store      bool                       `env:"-" help:"Let halted agent nodes serve what their outside store holds now."`
 }
 
 func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error {
 	if c.Store {
 		return c.acceptStoreLoss(ctx, env)
+	}
+	if len(c.IDs) == 0 && len(c.NewAddress) == 0 && c.DiscardWrites {
+		return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
+				return err
+			}
+			return env.printResult(map[string]any{"shards": []int{}}, "no shard was resumed, and all earlier transaction IDs have expired")
+		})
 	}
 	if len(c.IDs) == 0 {
 		return withExitCode(exitUsage, errors.New("expected the IDs of storage nodes, or --store"))
@@ -315,6 +328,11 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 		for _, request := range requests {
 			if err := setNodeAddress(ctx, client, request); err != nil {
 				return fmt.Errorf("set the address of node %d, after resuming %d shards: %w", request.Id, len(shards), err)
+			}
+		}
+		if c.DiscardWrites {
+			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
+				return fmt.Errorf("shards %v were resumed; %w", shards, err)
 			}
 		}
 		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were resumed without the data of nodes %v", len(shards), c.IDs)+formatChangedShards(shards))

@@ -44,7 +44,7 @@ func (c *settleCommand) Run(ctx context.Context, env *environment) error {
 			return withExitCode(exitOutcomeUnknown, fmt.Errorf("settle transaction %s: %w", id, err))
 		}
 		result := settleResult{TransactionID: id, Outcome: outcome.Outcome.String(), SessionToken: session.GetToken()}
-		if outcome.Outcome == jubilee.OutcomeCommitted {
+		if outcome.Version != 0 {
 			result.Version = outcome.Version.String()
 		}
 		if err := env.printResult(result, result.Outcome); err != nil {

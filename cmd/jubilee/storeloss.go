@@ -22,9 +22,12 @@ func (c *nodeAcceptLossCommand) acceptStoreLoss(ctx context.Context, env *enviro
 		if err := client.AcceptStoreLoss(ctx, c.IDs); err != nil {
 			return fmt.Errorf("accept the loss of the store: %w", err)
 		}
-		isServing, text := cluster.Store.Kind != topology.StoreCustom, "The loss was accepted. Restart the agents, in any order.\n"
+		isServing, text := cluster.Store.Kind != topology.StoreCustom, "The loss was accepted. Restart the agents, in any order, and then run "+expireIDsCommand+".\n"
 		if isServing {
 			if err := client.WaitUntilReady(ctx); err != nil {
+				return fmt.Errorf("the loss was accepted; %w; once all shards serve, run %s", err, expireIDsCommand)
+			}
+			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
 				return fmt.Errorf("the loss was accepted; %w", err)
 			}
 			text = "The loss was accepted, and all shards serve.\n"

@@ -122,7 +122,7 @@ func copyShard(shard *record.Shard) *record.Shard {
 		Epoch: shard.Epoch, Owner: shard.Owner, CeilingTs: shard.CeilingTs, IdHorizonMs: shard.IdHorizonMs, ResolvedState: shard.ResolvedState,
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
-		FeedState: shard.FeedState, PastOwners: shard.PastOwners,
+		FeedState: shard.FeedState, PastOwners: shard.PastOwners, LossHorizonMs: shard.LossHorizonMs, LossTs: shard.LossTs,
 	}
 }
 

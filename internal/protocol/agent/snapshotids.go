@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/google/uuid"
+	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -128,10 +129,11 @@ func (r *idRestore) storeRecord(decided *record.DecidedId) bool {
 	return false
 }
 
-// idExpiry raises importHorizon (S10). It waits until that expires no commit in progress.
+// idExpiry raises importHorizon (S10), and after a loss lossHorizon and lossTs too (S14). It waits until that expires no commit in progress.
 type idExpiry struct {
 	request
-	horizonMs int64
+	horizonMs, lossHorizonMs int64
+	lossTs                   hlc.Timestamp
 }
 
 func (r *idExpiry) releaseResources() {}
@@ -141,8 +143,10 @@ func (r *idExpiry) makeProgress() {
 	case r.mayExpireLiveCommit():
 		r.hasWaited = true
 		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval)
-	case a.storedShard.ImportHorizonMs < r.horizonMs:
-		a.proposedShard.ImportHorizonMs, a.isShardDirty = max(a.proposedShard.ImportHorizonMs, r.horizonMs), true
+	case a.storedShard.ImportHorizonMs < r.horizonMs || a.storedShard.LossHorizonMs < r.lossHorizonMs || a.storedShard.LossTs < r.lossTs:
+		shard := a.proposedShard
+		shard.ImportHorizonMs, a.isShardDirty = max(shard.ImportHorizonMs, r.horizonMs), true
+		shard.LossHorizonMs, shard.LossTs = max(shard.LossHorizonMs, r.lossHorizonMs), max(shard.LossTs, r.lossTs)
 		a.shardWaiters = append(a.shardWaiters, &r.task)
 	case a.waitForOwnershipCheck(&r.task):
 		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
@@ -169,6 +173,19 @@ func (r *idExpiry) mayExpireLiveCommit() bool {
 // mayBeImported reports whether the ID of a loaded status is undecided here, and an import may have brought its writes (S10).
 func (a *Agent) mayBeImported(status *statusState) bool {
 	return status.isUndecidedBelow(a.storedShard.ImportHorizonMs)
+}
+
+// applyLossHorizon returns the outcome of id for an application, after an ownership check. It is EXPIRED if an accepted
+// loss may have discarded the writes of id, or an earlier status record (S14).
+func (a *Agent) applyLossHorizon(id record.ID, outcome *message.Outcome) *message.Outcome {
+	//mutation:S14.idTime false
+	isIDBeforeLoss := id.GetTimeMs() < a.storedShard.LossHorizonMs
+	//mutation:S14.commitTs false
+	isCommitBeforeLoss := outcome.CommitTs != 0 && outcome.CommitTs <= a.storedShard.LossTs
+	if !isIDBeforeLoss && !isCommitBeforeLoss {
+		return outcome
+	}
+	return &message.Outcome{State: message.Outcome_EXPIRED, ExpiredCommitTs: outcome.CommitTs, ClusterTimeMs: a.getIDTimeMs()}
 }
 
 func (s *statusState) isUndecidedBelow(horizonMs int64) bool {

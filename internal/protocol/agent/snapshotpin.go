@@ -38,6 +38,11 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		r := &idExpiry{horizonMs: body.IdHorizonMs}
 		r.handler = r
 		return &r.request
+	case message.SnapshotRequest_EXPIRE_OUTCOMES:
+		//mutation:S14.importHorizon after r.horizonMs = 0
+		r := &idExpiry{horizonMs: body.IdHorizonMs, lossHorizonMs: body.IdHorizonMs, lossTs: body.SnapshotTs}
+		r.handler = r
+		return &r.request
 	case message.SnapshotRequest_PURGE:
 		r := &purgeRequest{purgeTs: body.SnapshotTs}
 		r.handler = r

@@ -327,6 +327,8 @@ const (
 	SnapshotRequest_UPDATE_FEEDS SnapshotRequest_Action = 14
 	// Stores each of `items` whose key has none, while the restore of id_horizon_ms has the shard closed (S12).
 	SnapshotRequest_RESTORE_ITEMS SnapshotRequest_Action = 15
+	// EXPIRE_IDS, and also expires the outcomes of the IDs below id_horizon_ms and of the commits at or below snapshot_ts (S14).
+	SnapshotRequest_EXPIRE_OUTCOMES SnapshotRequest_Action = 16
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -348,24 +350,26 @@ var (
 		13: "PURGE",
 		14: "UPDATE_FEEDS",
 		15: "RESTORE_ITEMS",
+		16: "EXPIRE_OUTCOMES",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
-		"PROBE":          0,
-		"PIN":            1,
-		"SCAN":           2,
-		"RELEASE":        3,
-		"RENEW":          4,
-		"BEGIN_RESTORE":  5,
-		"END_RESTORE":    6,
-		"SCAN_IDS":       7,
-		"RESTORE_IDS":    8,
-		"ADVANCE":        9,
-		"END_BARRIER":    10,
-		"EXPIRE_IDS":     11,
-		"AWAIT_OUTCOMES": 12,
-		"PURGE":          13,
-		"UPDATE_FEEDS":   14,
-		"RESTORE_ITEMS":  15,
+		"PROBE":           0,
+		"PIN":             1,
+		"SCAN":            2,
+		"RELEASE":         3,
+		"RENEW":           4,
+		"BEGIN_RESTORE":   5,
+		"END_RESTORE":     6,
+		"SCAN_IDS":        7,
+		"RESTORE_IDS":     8,
+		"ADVANCE":         9,
+		"END_BARRIER":     10,
+		"EXPIRE_IDS":      11,
+		"AWAIT_OUTCOMES":  12,
+		"PURGE":           13,
+		"UPDATE_FEEDS":    14,
+		"RESTORE_ITEMS":   15,
+		"EXPIRE_OUTCOMES": 16,
 	}
 )
 
@@ -3064,8 +3068,10 @@ type Outcome struct {
 	CommitsAboveTs uint64 `protobuf:"fixed64,13,opt,name=commits_above_ts,json=commitsAboveTs,proto3" json:"commits_above_ts,omitempty"`
 	// With ABORTED: this agent has not aborted the attempt for a missed order (N7). It affects only progress.
 	HasOtherAbortCause bool `protobuf:"varint,14,opt,name=has_other_abort_cause,json=hasOtherAbortCause,proto3" json:"has_other_abort_cause,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With EXPIRED: the ID has committed at this timestamp, but an accepted loss may have discarded its writes (S14).
+	ExpiredCommitTs uint64 `protobuf:"fixed64,50,opt,name=expired_commit_ts,json=expiredCommitTs,proto3" json:"expired_commit_ts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -3166,6 +3172,13 @@ func (x *Outcome) GetHasOtherAbortCause() bool {
 		return x.HasOtherAbortCause
 	}
 	return false
+}
+
+func (x *Outcome) GetExpiredCommitTs() uint64 {
+	if x != nil {
+		return x.ExpiredCommitTs
+	}
+	return 0
 }
 
 // StatusReply has one outcome per query, in order.
@@ -5027,7 +5040,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x13CapacityReservation\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\rR\tsizeBytes\"\x87\x04\n" +
+	"size_bytes\x18\x02 \x01(\rR\tsizeBytes\"\xb3\x04\n" +
 	"\aOutcome\x127\n" +
 	"\x05state\x18\x01 \x01(\x0e2!.jubilee.message.v1.Outcome.StateR\x05state\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x06R\bcommitTs\x12\x16\n" +
@@ -5038,7 +5051,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x10may_be_recreated\x18\a \x01(\bR\x0emayBeRecreated\x12E\n" +
 	"\rticket_bounds\x18\f \x01(\v2 .jubilee.message.v1.TicketBoundsR\fticketBounds\x12(\n" +
 	"\x10commits_above_ts\x18\r \x01(\x06R\x0ecommitsAboveTs\x121\n" +
-	"\x15has_other_abort_cause\x18\x0e \x01(\bR\x12hasOtherAbortCause\"?\n" +
+	"\x15has_other_abort_cause\x18\x0e \x01(\bR\x12hasOtherAbortCause\x12*\n" +
+	"\x11expired_commit_ts\x182 \x01(\x06R\x0fexpiredCommitTs\"?\n" +
 	"\x05State\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
@@ -5144,7 +5158,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fKeyScanReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
 	"\x0euncertain_keys\x18\x02 \x03(\tR\runcertainKeys\x12(\n" +
-	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xf9\x06\n" +
+	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\x8e\a\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -5164,7 +5178,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x1e \x01(\tR\tkeyPrefix\x12!\n" +
-	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\"\xf3\x01\n" +
+	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\"\x88\x02\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -5183,7 +5197,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x0eAWAIT_OUTCOMES\x10\f\x12\t\n" +
 	"\x05PURGE\x10\r\x12\x10\n" +
 	"\fUPDATE_FEEDS\x10\x0e\x12\x11\n" +
-	"\rRESTORE_ITEMS\x10\x0f\"\xad\x03\n" +
+	"\rRESTORE_ITEMS\x10\x0f\x12\x13\n" +
+	"\x0fEXPIRE_OUTCOMES\x10\x10\"\xad\x03\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +

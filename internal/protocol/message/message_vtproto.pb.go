@@ -2783,6 +2783,14 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiredCommitTs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpiredCommitTs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.HasOtherAbortCause {
 		i--
 		if m.HasOtherAbortCause {
@@ -5704,6 +5712,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.HasOtherAbortCause {
 		n += 2
+	}
+	if m.ExpiredCommitTs != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12024,6 +12035,16 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOtherAbortCause = bool(v != 0)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredCommitTs", wireType)
+			}
+			m.ExpiredCommitTs = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiredCommitTs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1049,7 +1049,11 @@ type Shard struct {
 	// Absent until a feed is created (F1).
 	FeedState *FeedState `protobuf:"bytes,30,opt,name=feed_state,json=feedState,proto3" json:"feed_state,omitempty"`
 	// The latest owners before this one, oldest first, if the shard has a feed (F13). An agent of release 0.5.0 drops them.
-	PastOwners    []*PastOwner `protobuf:"bytes,31,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
+	PastOwners []*PastOwner `protobuf:"bytes,31,rep,name=past_owners,json=pastOwners,proto3" json:"past_owners,omitempty"`
+	// IDs whose time is below loss_horizon_ms, and commits at or below loss_ts, may precede an accepted loss (S14).
+	// An agent of release 0.5.0 drops both.
+	LossHorizonMs int64  `protobuf:"varint,40,opt,name=loss_horizon_ms,json=lossHorizonMs,proto3" json:"loss_horizon_ms,omitempty"`
+	LossTs        uint64 `protobuf:"fixed64,41,opt,name=loss_ts,json=lossTs,proto3" json:"loss_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1198,20 @@ func (x *Shard) GetPastOwners() []*PastOwner {
 		return x.PastOwners
 	}
 	return nil
+}
+
+func (x *Shard) GetLossHorizonMs() int64 {
+	if x != nil {
+		return x.LossHorizonMs
+	}
+	return 0
+}
+
+func (x *Shard) GetLossTs() uint64 {
+	if x != nil {
+		return x.LossTs
+	}
+	return 0
 }
 
 // PastOwner is an agent, and the ceiling that its successor has found.
@@ -2224,7 +2242,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\x92\x06\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\xd3\x06\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -2248,7 +2266,9 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"feed_state\x18\x1e \x01(\v2\x1c.jubilee.record.v1.FeedStateR\tfeedState\x12=\n" +
 	"\vpast_owners\x18\x1f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
-	"pastOwnersJ\x04\b\x0f\x10\x10R\n" +
+	"pastOwners\x12&\n" +
+	"\x0floss_horizon_ms\x18( \x01(\x03R\rlossHorizonMs\x12\x17\n" +
+	"\aloss_ts\x18) \x01(\x06R\x06lossTsJ\x04\b\x0f\x10\x10R\n" +
 	"history_id\"@\n" +
 	"\tPastOwner\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1d\n" +

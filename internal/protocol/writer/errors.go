@@ -161,7 +161,7 @@ type IDRangeError struct {
 }
 
 func (e *IDRangeError) Error() string {
-	relation := "older than the retention period or the last restore"
+	relation := "older than the retention period or the last restore or accepted loss"
 	if e.IsFromFuture {
 		relation = "in the future"
 	}

@@ -40,6 +40,7 @@ func (q *OutcomeQuery) handleReply(_ *request, reply *message.Message) {
 		q.session.reportAbort(q.id)
 	} else if q.Result.State == message.Outcome_EXPIRED {
 		q.session.reportExpiry(q.id)
+		q.Result.CommitTs = getOutcome(reply).ExpiredCommitTs
 	}
 	q.finishTask()
 }

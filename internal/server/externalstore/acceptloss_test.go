@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -66,11 +67,16 @@ func restoreShards(t *testing.T, store kv.Store, backup []kv.ScanResult) {
 			require.NoError(t, err)
 			require.False(t, results[0].Mismatch)
 		}
+		versions := map[string]kv.Version{}
 		for _, entry := range page.Entries {
-			executeOperation(kv.Operation{Kind: kv.CompareAndDelete, Key: entry.Key, ExpectedVersion: entry.Version})
+			versions[entry.Key] = entry.Version
 		}
-		for _, entry := range backup[shard].Entries {
-			executeOperation(kv.Operation{Kind: kv.CompareAndSwap, Key: entry.Key, Value: entry.Value})
+		for _, entry := range backup[shard].Entries { // The adapter refuses a store whose lease is absent, even briefly.
+			executeOperation(kv.Operation{Kind: kv.CompareAndSwap, Key: entry.Key, Value: entry.Value, ExpectedVersion: versions[entry.Key]})
+			delete(versions, entry.Key)
+		}
+		for key, version := range versions {
+			executeOperation(kv.Operation{Kind: kv.CompareAndDelete, Key: key, ExpectedVersion: version})
 		}
 	}
 }
@@ -88,7 +94,8 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 		var backup []kv.ScanResult
 		c.accessStore(func(store kv.Store) { backup = scanShards(t, store) })
 		for range 2 {
-			runOnCluster(0, "put", "card/1", "lost", "--timeout=1m")
+			lostID := uuid.Must(uuid.NewV7()).String()
+			runOnCluster(0, "put", "card/1", "lost", "--timeout=1m", "--transaction-id", lostID)
 			c.accessStore(func(store kv.Store) { restoreShards(t, store, backup) })
 			c.waitForHalt()
 			for _, node := range c.StorageNodes {
@@ -108,6 +115,7 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 			runOnCluster(0, "status", "--check")
 			require.Contains(t, runOnCluster(0, "get", "card/1", "--timeout=1m"), "restored")
 			require.Contains(t, runOnCluster(exitUsage, "put", "card/1", "refused", "--timeout=1m"), "has lost a part of the session's history")
+			require.Contains(t, runOnCluster(3, "settle", lostID, "--timeout=1m"), "expired")
 		}
 	})
 }

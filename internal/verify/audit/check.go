@@ -42,13 +42,14 @@ func checkHistory(h *history, idRetention time.Duration) []violation {
 		bodiesByID[t.ID] = append(bodiesByID[t.ID], t)
 	}
 	for _, c := range h.calls {
-		k.checkCall(c, idRetention)
+		k.checkCall(c)
 		if c.ID != "" {
 			callsByID[c.ID] = append(callsByID[c.ID], c)
 		}
 	}
 	for id, calls := range callsByID {
 		k.checkOutcomes(bodiesByID[id], calls)
+		k.checkExpiries(calls, h.lossAcceptances, idRetention)
 	}
 	if k.lacksFinalReads {
 		k.inferPredecessorCommits(h.transactions, callsByID)
@@ -77,7 +78,7 @@ func (k *checker) markCommitted(number sequence, evidence *call) {
 }
 
 // checkCall checks what one call shows by itself.
-func (k *checker) checkCall(c *call, idRetention time.Duration) {
+func (k *checker) checkCall(c *call) {
 	if c.Result == resultInvalid {
 		k.addViolation("invalid-reply", "%s", formatJSON(c))
 	}
@@ -86,11 +87,6 @@ func (k *checker) checkCall(c *call, idRetention time.Duration) {
 	}
 	if containsStoredValue(c.Message) {
 		k.addViolation("disclosure", "the error of call %d contains a stored value", c.Number)
-	}
-	if c.Result == resultExpired {
-		if age := c.EndTime.Sub(time.Unix(uuid.MustParse(c.ID).Time().UnixTime())); age < idRetention-expiryTolerance {
-			k.addViolation("early-expiry", "the ID is %s old: %s", age, formatJSON(c))
-		}
 	}
 	if c.Result == resultCommitted && c.Transaction != 0 {
 		k.markCommitted(c.Transaction, c)
@@ -112,6 +108,23 @@ func (k *checker) checkCall(c *call, idRetention time.Duration) {
 	}
 	k.checkAccounts(c)
 	k.checkBoard(c)
+}
+
+// checkExpiries checks the calls of one ID. It may expire within idRetention only after the start of an acceptance,
+// if its time or its first call precedes the end of that acceptance.
+func (k *checker) checkExpiries(calls []*call, acceptances []lossAcceptance, idRetention time.Duration) {
+	for _, c := range calls {
+		if c.Result != resultExpired {
+			continue
+		}
+		idTime := time.Unix(uuid.MustParse(c.ID).Time().UnixTime())
+		isBeforeLoss := slices.ContainsFunc(acceptances, func(a lossAcceptance) bool {
+			return a.start < c.End && (idTime.Before(a.endTime) || slices.ContainsFunc(calls, func(other *call) bool { return other.Start < a.end }))
+		})
+		if age := c.EndTime.Sub(idTime); age < idRetention-expiryTolerance && !isBeforeLoss {
+			k.addViolation("early-expiry", "the ID is %s old: %s", age, formatJSON(c))
+		}
+	}
 }
 
 // checkOutcomes checks that the replies about one ID agree with each other and with the reads.

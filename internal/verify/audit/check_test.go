@@ -137,6 +137,10 @@ var anomalies = []struct {
 		abort := b.addReply(x, resultAborted)
 		b.addReply(x, resultUndecided).Start = abort.End + 1
 	}},
+	{"new ID expired before an accepted loss", "early-expiry", func(b *historyBuilder, x, _ *transaction) {
+		b.addReply(x, resultExpired)
+		b.addLossAcceptance(b.getNextSequence())
+	}},
 	{"new ID expired", "early-expiry", func(b *historyBuilder, x, _ *transaction) { b.addReply(x, resultExpired) }},
 	{"write on another key", "unwritten-member", func(b *historyBuilder, x, _ *transaction) { b.addRead(newSetRead("b", x)) }},
 	{"two branches", "forked-set", func(b *historyBuilder, x, _ *transaction) {

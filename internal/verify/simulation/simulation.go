@@ -150,8 +150,13 @@ func (s *simulation) loadShardRecord(shard int) *record.Shard {
 	return decodeValue[record.Shard](s, s.store.getValue(shard, record.ShardKey))
 }
 
-// mayBeExpired reports whether id is older than the retention period at the fastest cluster time, or than the restore.
+// mayBeExpired reports whether id is older than the retention period at the fastest cluster time, or than the restore or an accepted loss.
 func (s *simulation) mayBeExpired(id record.ID) bool {
+	shard := id.GetShard(s.shardCount)
+	stored, status := s.loadShardRecord(shard), decodeValue[record.Status](s, s.store.getValue(shard, record.GetStatusKey(id)))
+	if id.GetTimeMs() < stored.LossHorizonMs || status.CommitTs != 0 && status.CommitTs <= stored.LossTs {
+		return true
+	}
 	return id.GetTimeMs() < max(s.restoreTimeMs, s.getWallTimeMs()+(s.maxClusterTimeError-s.agentConfig.IDRetention).Milliseconds())
 }
 
