@@ -25,13 +25,13 @@ const (
 // processThrottle is shared by all Hosts with network connections, since they share the CPUs.
 var processThrottle = newCPUThrottle(cores.GetCount(), measureSchedulingWait)
 
-// cpuThrottle throttles the calls of a process by the time that its goroutines wait for a CPU. No node can report that queue, and a
-// client with few calls cannot tell it from a slow link. It is safe for concurrent use. A nil cpuThrottle admits all calls.
+// cpuThrottle throttles the calls of a process with dozens of clients by the time that its goroutines wait for a CPU. No node can report that
+// queue, and each client has too few calls for its clientGate to tell it from a slow link. It is safe for concurrent use. A nil cpuThrottle admits all calls.
 type cpuThrottle struct {
-	origin       time.Time
-	coreCount    int64
-	measureWait  func() time.Duration
-	runningCount atomic.Int64
+	origin                  time.Time
+	coreCount               int64
+	measureWait             func() time.Duration
+	runningCount, hostCount atomic.Int64
 	// isMonitoring is set while a goroutine runs monitorLoad, which owns controller.
 	isMonitoring atomic.Bool
 	controller   throttle.Controller
@@ -70,7 +70,14 @@ func (t *cpuThrottle) getLimit() throttle.Limit {
 	return t.follower.GetLimit(time.Since(t.origin))
 }
 
-// addOperations takes the change of the number of admitted operations.
+// addHosts takes the change of the number of open Hosts.
+func (t *cpuThrottle) addHosts(count int64) {
+	if t != nil {
+		t.hostCount.Add(count)
+	}
+}
+
+// addOperations takes the change of the number of admitted operations that are not parked.
 func (t *cpuThrottle) addOperations(count int64) {
 	if t != nil && t.getMaxQueueing(t.runningCount.Add(count)) > throttle.TriggerQueueing && !t.isMonitoring.Load() && !t.isMonitoring.Swap(true) {
 		go t.monitorLoad()
@@ -78,6 +85,9 @@ func (t *cpuThrottle) addOperations(count int64) {
 }
 
 func (t *cpuThrottle) getMaxQueueing(runningCount int64) time.Duration {
+	if t.hostCount.Load() < throttle.MinClientCount {
+		return 0
+	}
 	return time.Duration(runningCount) * maxQueueingPerOperation / time.Duration(t.coreCount)
 }
 

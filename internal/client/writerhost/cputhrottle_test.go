@@ -13,19 +13,21 @@ import (
 func TestOnlyManyOperationsThatWaitForTheCPUsAreThrottled(t *testing.T) {
 	const coreCount = 2
 	for name, test := range map[string]struct {
-		operationCount    int64
-		schedulingWait    time.Duration
-		isExpectedRefused bool
+		hostCount, operationCount int64
+		schedulingWait            time.Duration
+		isExpectedRefused         bool
 	}{
-		"saturated by the calls":       {1000, 50 * time.Millisecond, true},
-		"saturated by the application": {100, time.Second, false},
-		"slow cluster":                 {100_000, 5 * time.Millisecond, false},
+		"saturated by the calls":       {100, 1000, 50 * time.Millisecond, true},
+		"saturated by the application": {100, 100, time.Second, false},
+		"slow cluster":                 {100, 100_000, 5 * time.Millisecond, false},
+		"one client":                   {1, 1000, time.Second, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cpus := newCPUThrottle(coreCount, func() time.Duration {
 				time.Sleep(probeInterval + test.schedulingWait)
 				return test.schedulingWait
 			})
+			cpus.addHosts(test.hostCount)
 			cpus.addOperations(test.operationCount)
 			time.Sleep(700 * time.Millisecond)
 			limit := cpus.getLimit()

@@ -8,7 +8,7 @@ import (
 // journal/admission-by-age.md has the measurements behind these values.
 const (
 	// The cluster is saturated while the median operation takes maxMedianLatency and the median reply reports maxMedianQueueing.
-	maxMedianLatency, maxMedianQueueing = 550 * time.Millisecond, 25 * time.Millisecond
+	maxMedianLatency, maxMedianQueueing = 900 * time.Millisecond, 25 * time.Millisecond
 	// Each sample changes a medianRatio by a factor of 1+1/medianStepDivisor, between minRatio and maxRatio.
 	medianStepDivisor             = 8
 	unitRatio, minRatio, maxRatio = 1 << 10, unitRatio / 2, unitRatio * 3 / 2
@@ -25,8 +25,10 @@ type generalLoad struct {
 	queuedNode *nodeGate
 }
 
+// addLatency applies severityFactor fully only at its maximum. A lower latency costs throughput, so a few refusals would otherwise sustain themselves.
 func (l *generalLoad) addLatency(latency time.Duration, severityFactor float64) {
-	l.latency.addSample(time.Duration(float64(latency)*severityFactor), maxMedianLatency)
+	factor := 1 + (severityFactor-1)*(severityFactor-1)/(maxSeverity-1)
+	l.latency.addSample(time.Duration(float64(latency)*factor), maxMedianLatency)
 }
 
 // addQueueing returns the load for a window. The queueing alone, which rises sooner, only slows its growth.

@@ -13,7 +13,7 @@ func TestOnlySlowOperationsAndQueuesOnMostNodesShrinkTheWindow(t *testing.T) {
 		queuedNodeCount int
 		expectedLoad    float64
 	}{
-		"general overload": {time.Second, 3, 1.25},
+		"general overload": {2 * time.Second, 3, 1.25},
 		"large batches":    {maxMedianLatency / 2, 3, 0.9},
 		"slow links":       {time.Second, 0, 0},
 		"one slow node":    {time.Second, 1, 0},

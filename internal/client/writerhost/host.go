@@ -148,6 +148,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	if client, isClient := h.router.(*router.Client); isClient {
 		h.loop, config.LossDetector.OnLossy = client.GetLoop(), client.ObserveLoss
 		h.cpuThrottle = processThrottle
+		h.cpuThrottle.addHosts(1)
 	}
 	if options.TracerProvider != nil {
 		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")
@@ -165,6 +166,7 @@ func (h *Host) Close() error {
 	if h.isClosed.Swap(true) {
 		return nil
 	}
+	h.cpuThrottle.addHosts(-1)
 	h.stopWatcher()
 	h.watcher.Wait()
 	h.gate.admitAll()

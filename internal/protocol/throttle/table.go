@@ -10,7 +10,7 @@ import (
 const (
 	// A node forwards a report for forwardDuration, unless a newer one replaces it. That exceeds the cycles of an overloaded node.
 	forwardDuration = 800 * time.Millisecond
-	// A small client seldom gets a reply of one node, so the nodes of ForwarderCount shards also carry its reports.
+	// ForwarderCount is the number of shards whose nodes also carry the reports of a node. A small client seldom gets a reply of that one.
 	ForwarderCount = 8
 	// An overload is general if at least minGeneralCount other nodes report it. Shedding then starts at generalMaxDelay.
 	minGeneralCount, generalMaxDelay = 2, 500 * time.Millisecond
