@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/watch"
 )
 
 // recordingObserver is a PeerObserver.
@@ -156,4 +157,14 @@ func TestRefusedCommitSendsNothingAndKeepsItsID(t *testing.T) {
 		require.NotErrorIs(t, commit.Err, ErrOutcomeUnknown)
 		require.Equal(t, isGenerated, errors.Is(commit.Err, ErrNotCommitted))
 	}
+}
+
+func TestRequestsOfWatchesAndFeedsAreNotInTheWindow(t *testing.T) {
+	h := newHarness(t)
+	observer := h.observeShard(0)
+	h.writer.Start(&FeedCall{Request: &message.Message{Body: &message.Message_Feed{Feed: &message.FeedRequest{}}}}, Call{Deadline: Never})
+	h.writer.AddRegistration(&watch.NewWatcher(newSelections(0), testShardCount, func() {}).Registrations[0])
+	h.startRead(0)
+	h.expectMessages("Feed 0", "Watch 0", "Read 0")
+	require.Equal(t, 1, observer.requestCount)
 }
