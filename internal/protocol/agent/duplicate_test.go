@@ -55,3 +55,12 @@ func TestOtherRequestWithTheSameIDGetsItsOwnReply(t *testing.T) {
 		h.requireCleanup(t)
 	}
 }
+
+func TestOtherPrepareWithTheSameIDGetsItsOwnReply(t *testing.T) {
+	h := newHarness(nil)
+	t1.sendRead(message.KeyRead_EXCLUSIVE).run(h)
+	sendVia(t2, t2.newPrepare(setField("a"))).run(h)
+	sendVia(t5, t5.newPrepare(setField("b"))).run(h)
+	require.Equal(t, 2, h.agent.requests.length)
+	h.requireCleanup(t)
+}

@@ -137,3 +137,11 @@ func TestCeilingOfSlowStoreApproachesClockBeforeHandover(t *testing.T) {
 	h.advanceTime(h.agent.ExpectHandover() + 200*time.Millisecond)
 	require.Less(t, getLookahead(), 2*writeDuration+100*time.Millisecond)
 }
+
+func TestWriteOfShardRecordEndsTakeoverWait(t *testing.T) {
+	h, ceilingTs := newWaitingSuccessor()
+	require.Less(t, h.agent.clock.Read(), ceilingTs)
+	h.agent.isShardDirty = true
+	h.runUntilIdle()
+	require.Greater(t, h.agent.clock.Read(), ceilingTs)
+}

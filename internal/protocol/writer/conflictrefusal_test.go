@@ -42,3 +42,13 @@ func TestOnlyAConflictingCommitThatCannotCommitIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// Another copy of the waiting Prepare may have voted, so the attempt can commit without its writer (C11).
+func TestDelegatedAttemptIsNotRefused(t *testing.T) {
+	h := newHarness(t)
+	commit, round := h.startSuggestedCommit(TransactionOptions{}, 0)
+	h.replyFailure(round[2], &message.Failure{Reason: message.Failure_IN_PROGRESS, Key: findKey(1), IsLockWait: true})
+	h.writer.RefuseConflicting(commit, ErrOverloaded)
+	require.False(t, commit.isDone)
+	h.expectMessages()
+}
