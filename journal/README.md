@@ -100,6 +100,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-five-replicas-and-feeds.md](review-of-five-replicas-and-feeds.md) | Review and history check of five replicas, feeds and the changes beside them |
 | [review-of-hot-keys-and-relays.md](review-of-hot-keys-and-relays.md) | Review of the last changes to hot keys, relays and leaders |
 | [review-of-tickets-and-watches.md](review-of-tickets-and-watches.md) | Review of tickets, hot keys and watches |
+| [review-of-expiry-takeovers-and-tickets.md](review-of-expiry-takeovers-and-tickets.md) | Review of expired requests, the takeover wait and tickets |
 | [rolling-upgrades.md](rolling-upgrades.md) | Rolling upgrades: fence every node, then permit new formats |
 | [selective-recovery.md](selective-recovery.md) | Recovering some keys from a backup |
 | [service-credentials.md](service-credentials.md) | Service credentials |
