@@ -94,4 +94,7 @@ The cost still grows by a quarter, mostly from ReadAt and status queries: slower
 - **A ceiling ahead of long guards** (50e87167, reverted). The guard of a slow writer (C13) waits for its own write of the ceiling, which O2 counts 230 times per 1,000 transactions. Raising it earlier left 12, but saved only 0.5% of the CASes and no latency.
 - **Leases (Q4).** The model runs no closures, so their 20 expiries per node and second were not examined.
 - **The first seconds of a node.** Its mean round trip starts at 0 and needs about 30 queries, so an early takeover still jumps.
-- A run on machines.
+- **A node without any status query** counts as slow, and waits. A model that tested 42 nodes with 6 ms commits found that one kill then delays commits by up to 0.79 to 0.89 s instead of 0.31 s, with no failure. It is kept, since a restarted node of a slow cluster looks the same.
+- A run on 400 machines.
+
+That review also found that a handover planned during the wait took its delay from a clock of 0, and so used the cluster's age. `TestHandoverDelayOfAWaitingSuccessorExcludesTheAgeOfTheCluster` fails without the fix.

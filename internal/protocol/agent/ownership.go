@@ -48,8 +48,9 @@ type ownership struct {
 // that hardly moves the clocks.
 func (a *Agent) ExpectHandover() (delay time.Duration) {
 	a.updateTime()
-	if ceilingTs := a.proposedShard.GetCeilingTs(); ceilingTs > a.clock.Read() {
-		delay = a.clock.GetTimeUntil(ceilingTs) - a.getHandoverExtension()
+	// During the takeover wait, the clock may still be 0 (O9).
+	if ceilingTs, currentTs := a.proposedShard.GetCeilingTs(), max(a.clock.Read(), a.startTs); ceilingTs > currentTs {
+		delay = hlc.SubtractTimestamps(ceilingTs, currentTs) - a.getHandoverExtension()
 	}
 	a.handoverEndsAt = a.now + max(delay, a.config.CeilingLookahead) + a.config.CeilingLookahead/2
 	return max(delay-2*a.config.CeilingLookahead/handoverLookaheadDivisor, 0)

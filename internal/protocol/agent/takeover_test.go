@@ -145,3 +145,9 @@ func TestWriteOfShardRecordEndsTakeoverWait(t *testing.T) {
 	h.runUntilIdle()
 	require.Greater(t, h.agent.clock.Read(), ceilingTs)
 }
+
+func TestHandoverDelayOfAWaitingSuccessorExcludesTheAgeOfTheCluster(t *testing.T) {
+	h, _ := newWaitingSuccessor()
+	require.True(t, h.agent.isWaitingForClock)
+	require.LessOrEqual(t, h.agent.ExpectHandover(), 2*h.agent.config.CeilingLookahead)
+}
