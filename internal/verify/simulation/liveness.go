@@ -108,8 +108,10 @@ func (s *simulation) loadDataRecord(key string) *record.Data {
 }
 
 // checkProgress requires a transaction that reads and writes all available keys to commit.
+// Once one has taken longer than the simulated IDRetention and has expired, the next ones get IDs that expire later.
 func (s *simulation) checkProgress(kind string) {
 	isRunning, isDone, description := false, false, "the transaction is still running"
+	var idTimeOffset time.Duration
 	s.waitUntilClear(kind, func() string {
 		if isDone {
 			return ""
@@ -122,8 +124,12 @@ func (s *simulation) checkProgress(kind string) {
 			return ""
 		}
 		isRunning = true
-		s.startProbe(keys, func(commit *writer.Commit) {
+		startedAt := s.now
+		s.startProbeWithOffset(keys, idTimeOffset, func(commit *writer.Commit) {
 			isRunning, isDone = false, commit.Err == nil
+			if errors.Is(commit.Err, writer.ErrIDOutOfRange) && s.now-startedAt > s.agentConfig.IDRetention {
+				idTimeOffset = probeIDTimeOffset
+			}
 			if isDone {
 				s.countPath("liveness: " + kind)
 			} else {
