@@ -24,6 +24,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |
 | [review-of-feed-order.md](review-of-feed-order.md) | Review of the feeds' atomic units |
 | [review-of-liveness-and-admission.md](review-of-liveness-and-admission.md) | Review of liveness, service times and the admission of calls |
+| [review-of-feeds-under-flow-control.md](review-of-feeds-under-flow-control.md) | Review of feeds, watches and backups under the new flow control |
 | [review-of-recovery-fixes.md](review-of-recovery-fixes.md) | Review of durable sync records, disk claims and the chunk log |
 | [review-of-regression-fixes.md](review-of-regression-fixes.md) | Review of the fixes for what those reviews found |
 | [review-of-tokens-and-retention.md](review-of-tokens-and-retention.md) | Review of tokens with unknown commits, full stores and the service time |
