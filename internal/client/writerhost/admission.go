@@ -77,6 +77,10 @@ func (s *shedder) extendShedding(timeout, now time.Duration) {
 // there starts shedding only if the queue grows: a few callers of slow nodes wait as long.
 func (s *shedder) tryShed(target *gate, expectedWait, timeout time.Duration, isOverloaded bool, now time.Duration) bool {
 	maxWait, isShedding := getSheddingThreshold(timeout), s.isShedding(timeout, now)
+	if target.isSaturated(now) && !target.IsCongested(now) && s.severity.getFactor() == 1 {
+		// The window still grows, and few calls are refused. A small window is also full by chance, or while a node restarts.
+		maxWait, isShedding = 2*maxWait, false
+	}
 	if isShedding {
 		maxWait = time.Duration(float64(sheddingWait) / s.severity.getFactor())
 	}

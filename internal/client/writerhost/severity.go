@@ -9,6 +9,8 @@ import (
 const (
 	// severityInterval is the least time over which the share of refused calls is measured.
 	severityInterval = 250 * time.Millisecond
+	// A small client extends it to minSeverityCallCount calls, by up to half of sheddingDuration.
+	minSeverityCallCount = 8
 	// The factor is 1 up to mildRefusedShare, and then rises by severityGain times the further share, up to maxSeverity.
 	mildRefusedShare, severityGain, maxSeverity = 0.1, 10, 5
 )
@@ -30,9 +32,8 @@ func (s *severity) countCall(isRefused bool, now time.Duration) {
 	} else if s.refusedShare.Load() == 0 && s.refusalCount.Load() == 0 {
 		return
 	}
-	s.callCount.Add(1)
-	end := s.intervalEnd.Load()
-	if int64(now) < end || !s.intervalEnd.CompareAndSwap(end, int64(now+severityInterval)) {
+	callCount, end := s.callCount.Add(1), s.intervalEnd.Load()
+	if int64(now) < end || callCount < minSeverityCallCount && int64(now) < end+int64(sheddingDuration/2) || !s.intervalEnd.CompareAndSwap(end, int64(now+severityInterval)) {
 		return
 	}
 	share := (s.getRefusedShare() + float64(s.refusalCount.Swap(0))/float64(max(s.callCount.Swap(0), 1))) / 2
