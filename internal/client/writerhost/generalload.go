@@ -25,10 +25,9 @@ type generalLoad struct {
 	queuedNode *nodeGate
 }
 
-// addLatency applies severityFactor fully only at its maximum. A lower latency costs throughput, so a few refusals would otherwise sustain themselves.
-func (l *generalLoad) addLatency(latency time.Duration, severityFactor float64) {
-	factor := 1 + (severityFactor-1)*(severityFactor-1)/(maxSeverity-1)
-	l.latency.addSample(time.Duration(float64(latency)*factor), maxMedianLatency)
+// addLatency ignores the severity. A lower latency costs a cluster that depends on large batches most of its throughput, so refusals would sustain themselves.
+func (l *generalLoad) addLatency(latency time.Duration) {
+	l.latency.addSample(latency, maxMedianLatency)
 }
 
 // addQueueing returns the load for a window. The queueing alone, which rises sooner, only slows its growth.

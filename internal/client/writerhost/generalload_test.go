@@ -26,7 +26,7 @@ func TestOnlySlowOperationsAndQueuesOnMostNodesShrinkTheWindow(t *testing.T) {
 			if nodeIndex < test.queuedNodeCount {
 				queueing = time.Second
 			}
-			general.addLatency(test.latency, 1)
+			general.addLatency(test.latency)
 			load = max(load, general.addQueueing(&nodes[nodeIndex], queueing))
 		}
 		require.InDelta(t, test.expectedLoad, load, 0.01, name)
