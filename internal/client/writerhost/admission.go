@@ -130,9 +130,14 @@ func (h *Host) reserveCapacity(ctx context.Context, state *admissionState, reser
 
 func (h *Host) passGates(ctx context.Context, isAdmitted bool, reserved []*node, shards []int, arrivedAt, timeout, now time.Duration) ([]*node, error) {
 	full, fullIndex, requestCount, longestWait := &h.gate.gate, -1, len(shards), h.gate.estimateCallWait(len(shards), isAdmitted)
-	for index, shard := range shards {
+	for _, shard := range shards {
 		found, _ := h.findNode(shard)
 		reserved = append(reserved, found)
+	}
+	if longestWait >= 0 && h.gate.isFilledByAnother(reserved) {
+		longestWait = -1
+	}
+	for index, found := range reserved {
 		if wait := found.estimateCallWait(1, isAdmitted); wait > longestWait {
 			full, fullIndex, requestCount, longestWait = &found.gate, index, 1, wait
 		}

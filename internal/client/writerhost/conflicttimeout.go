@@ -24,7 +24,7 @@ func (h *Host) isRefusingGenerally(now time.Duration) bool {
 
 // mayBeOverloaded also covers the time before the first refusal.
 func (h *Host) mayBeOverloaded(now time.Duration) bool {
-	return h.gate.isSaturated(now) || h.cpuThrottle.isBusy() || h.isRefusingGenerally(now)
+	return h.gate.isSaturated(now) || h.isRefusingGenerally(now)
 }
 
 func (c *Call) startConflictTimeout() <-chan time.Time {

@@ -75,7 +75,6 @@ type Host struct {
 	cluster       Cluster
 	router        router.Router
 	loop          *eventloop.Loop // That of a router.Client, or nil.
-	cpuThrottle   *cpuThrottle    // processThrottle, or nil without a loop.
 	polling       pollingPolicy
 	concurrency   concurrencyMeter
 	origin        time.Time
@@ -147,8 +146,6 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	}
 	if client, isClient := h.router.(*router.Client); isClient {
 		h.loop, config.LossDetector.OnLossy = client.GetLoop(), client.ObserveLoss
-		h.cpuThrottle = processThrottle
-		h.cpuThrottle.addHosts(1)
 	}
 	if options.TracerProvider != nil {
 		h.tracer = options.TracerProvider.Tracer("jubilee.example/jubilee")
@@ -166,7 +163,6 @@ func (h *Host) Close() error {
 	if h.isClosed.Swap(true) {
 		return nil
 	}
-	h.cpuThrottle.addHosts(-1)
 	h.stopWatcher()
 	h.watcher.Wait()
 	h.gate.admitAll()

@@ -49,8 +49,9 @@ type nodeGate struct {
 }
 
 func (n *nodeGate) AddRequest(byteCount int) {
-	n.usedCost.Add(getCost(byteCount))
-	n.client.usedCost.Add(getCost(byteCount))
+	if 2*n.usedCost.Add(getCost(byteCount)) > n.client.usedCost.Add(getCost(byteCount)) && n.client.dominantNode.Load() != n {
+		n.client.dominantNode.Store(n)
+	}
 }
 
 func (n *nodeGate) RemoveRequest(byteCount int) {

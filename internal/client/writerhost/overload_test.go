@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -106,5 +107,29 @@ func TestFixedNumberOfCallersIsOnlyDelayed(t *testing.T) {
 		m.group.Wait()
 		t.Log(calls)
 		assert.Equal(t, 1.0, calls.getDoneShare())
+	})
+}
+
+func TestSlowNodeDoesNotFillTheWindowOfASmallClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 3, 40)
+		m.hasUniqueKeys = true
+		m.offerLoad(500, time.Second, nil)
+		m.group.Wait()
+		m.nodes[0].diskDelay.Store(int64(time.Second))
+		healthy := &callGroup{}
+		for index := range 600 {
+			time.Sleep(time.Millisecond)
+			key, startTime := fmt.Sprint("card/", index), time.Now()
+			m.group.Go(func() {
+				err := m.clients[0].runCall(map[string]bool{key: true}, false)
+				if m.getLeader(record.GetKeyShard(key, m.placement.GetShardCount())) != 1 {
+					healthy.addResult(time.Since(startTime), err)
+				}
+			})
+		}
+		m.group.Wait()
+		t.Log(healthy)
+		healthy.requireUnaffected(t)
 	})
 }

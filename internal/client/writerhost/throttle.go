@@ -2,7 +2,6 @@ package writerhost
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -54,13 +53,12 @@ func (s *admissionState) isRefusedBy(limit throttle.Limit) bool {
 // combinedLimit is the strictest limit of the throttles of an operation.
 type combinedLimit struct {
 	throttle.Limit
-	// node and shard name the cause in an error. node is nil for the CPUs of this process.
+	// node and shard name the cause in an error.
 	node  *node
 	shard int
 }
 
 func (h *Host) combineLimits(shards []int, now time.Duration) (combined combinedLimit) {
-	combined.Limit = h.cpuThrottle.getLimit()
 	for _, shard := range shards {
 		found, _ := h.findNode(shard)
 		limit := found.throttle.GetLimit(now)
@@ -72,14 +70,7 @@ func (h *Host) combineLimits(shards []int, now time.Duration) (combined combined
 	return combined
 }
 
-func (l *combinedLimit) wrapError(err error) error {
-	if l.node == nil {
-		return fmt.Errorf("the CPUs of the client's process are saturated: %w", err)
-	}
-	return l.node.wrapError(l.shard, err)
-}
-
-// passThrottles refuses a call, or returns when it is as old as the throttles of this process and of the nodes of shards demand.
+// passThrottles refuses a call, or returns when it is as old as the throttles of the nodes of shards demand.
 func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards []int, deadline time.Duration) (passedAt time.Duration, err error) {
 	for hasWaited := false; ; hasWaited = true {
 		now := h.getElapsed()
@@ -94,15 +85,11 @@ func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards 
 		isBacklog, remaining := hasWaited && limit.Delay == 0 && !state.isAdmitted, state.arrivedAt+limit.Delay-now
 		isOverdue := limit.Delay > bulk.GetQueueTimeout(deadline-state.arrivedAt) || h.shedder.waitingCount.Load() >= h.shedder.waitingBound
 		if isBacklog || state.isRefusedBy(limit.Limit) || remaining > 0 && isOverdue {
-			if limit.node != nil {
-				limit.node.recordRefusal(now)
-			} else {
-				h.gate.recordRefusal(now)
-			}
+			limit.node.recordRefusal(now)
 			if limit.RefusedShare > 0 && h.gate.isSaturated(now) {
 				h.shedder.extendShedding(deadline-state.arrivedAt, now)
 			}
-			return now, limit.wrapError(errShed)
+			return now, limit.node.wrapError(limit.shard, errShed)
 		} else if remaining <= 0 {
 			return now, nil
 		}
@@ -110,7 +97,7 @@ func (h *Host) passThrottles(ctx context.Context, state *admissionState, shards 
 		// A delay falls more slowly than time passes, so it cannot end within half of remaining.
 		err = wait.ForDuration(ctx, min(remaining, remaining/2+throttle.Period))
 		if h.shedder.waitingCount.Add(-1); err != nil {
-			return now, limit.wrapError(getWaitError(ctx))
+			return now, limit.node.wrapError(limit.shard, getWaitError(ctx))
 		}
 	}
 }

@@ -39,7 +39,7 @@ const (
 	holdDuration = 2 * time.Second
 )
 
-// Controller computes the reports of one node or process. The zero value is inactive.
+// Controller computes the reports of one node. The zero value is inactive.
 //
 // At first it moves the queue to the clients, in arrival order: every new call waits for the same delay, which grows while the
 // queueing is above the target. So the delay measures the backlog. If that becomes long, the Controller sheds: a share of the

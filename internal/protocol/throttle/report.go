@@ -1,6 +1,6 @@
 // Package throttle delays or refuses the new calls that would use a saturated node. The node's Controller computes
 // a Report from its queueing, replies of several nodes carry it to the clients, and each client's Follower applies it.
-// So it holds a queue however few requests each client sends. The CPUs of a client's process have a Controller too.
+// So it holds a queue however few requests each client sends.
 package throttle
 
 import (
