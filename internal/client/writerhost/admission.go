@@ -101,9 +101,9 @@ func (h *Host) isOverloaded(target *gate, now time.Duration) bool {
 		(now-time.Duration(target.congestedSince.Load()) > maxBriefCongestion || h.nodes.summarizeLoad(now).hasManyCongested)
 }
 
-// isSheddingAtGate reports whether a call with timeout is refused at once if the client's window is full.
+// isSheddingAtGate reports whether a call with timeout is refused at once if a window is full, in a general overload.
 func (h *Host) isSheddingAtGate(timeout, now time.Duration) bool {
-	return h.gate.isSaturated(now) && h.shedder.isShedding(timeout, now)
+	return h.shedder.isShedding(timeout, now) && (h.gate.isSaturated(now) || h.isOverloadGeneral(now))
 }
 
 // isOverloadGeneral reports whether most nodes, or the client itself, have recently refused calls. A few slow nodes of a large cluster
@@ -144,7 +144,8 @@ func (h *Host) passGates(ctx context.Context, isAdmitted bool, reserved []*node,
 	}
 	if longestWait >= 0 {
 		err, cost := errShed, int64(requestCount)*requestCost
-		if h.shedder.tryShed(full, longestWait, timeout, h.isOverloaded(full, now), now) {
+		isExcess := !isAdmitted && h.combineLimits(shards, now).RefusedShare > 0 // isThrottleBacklog would refuse it later.
+		if isExcess || h.shedder.tryShed(full, longestWait, timeout, h.isOverloaded(full, now), now) {
 			full.recordRefusal(now)
 			full.evictOldCalls(getTimeoutClass(timeout))
 		} else {
