@@ -48,7 +48,12 @@ A report keeps its format. Without the shedding flag, its level encodes the dela
 ## What failed
 
 - **Wrong guess: the throttle alone suffices.** It held the steady state, but the onset collapsed for 6 s or more. Only a window acts without a report.
-- **`runtime.Gosched` does not measure a starved process.** It showed 0 to 16 ms while 10,000 to 20,000 operations were in progress. The goroutines wait for the network poller, so the probe uses a pipe.
+- **A throttle of the process's CPUs refused loads below the capacity** (22a18312, deleted in 3cff8f07). It ran a node's controller on the time that input waits for the Go scheduler, and at first [ended the collapse of 1,005 clients](bug-thousand-clients-collapse.md).
+  But that wait need not come from the calls. A model testing a busy application found 50 to 63% of 600 calls/s refused. With 300 clients on a slow host, it refused half of the calls during restarts, where 8c5bf000 failed 1 to 6%.
+- **Low targets for the latency refused calls during restarts,** which a model testing upgrades found. The first target was 450 ms, divided by the severity. Nodes that share few cores need large batches, so it is now 900 ms, and fixed.
+  The tables above were measured with the lower ones. A window that still grows now waits twice as long before it refuses.
+- One slow node filled the small window of a client, and delayed its other calls by up to 0.95 s, which a model testing the network found. Those now pass, and took at most 42 ms.
+- **`runtime.Gosched` does not measure a starved process.** It showed 0 to 16 ms while 10,000 to 20,000 operations were in progress. The goroutines wait for the network poller, so that probe used a pipe.
 - **Two queues in series hide the demand from each other.** With node windows of two requests, the throttle's delay had no effect, and refusals came after 3.75 s. Those windows now keep 32 requests,
   a window's backlog is refused when a throttle sheds, and a client that refuses at its own window ignores delays.
 - A single long report first counted as a general overload, and then several in a row of one node did. Both refused up to 15 of about 9,000 calls that avoided it.
@@ -57,8 +62,9 @@ A report keeps its format. Without the shedding flag, its level encodes the dela
 ## Limits
 
 - **Calls wait at the onset,** since a stall looks the same. The first refusals come after about 1.3 s at twice the capacity, and 5 s at 1.2 times. The p99 of those seconds is 1 to 3 s.
-- **The p99 of admitted calls is often above five times normal.** In the model it is 300 to 700 against 35. With 1,000 real clients it was 430 to 810 against 130 to 180.
-- A real overload is refused although each machine is below its capacity on average, if stalls make the median call take over 0.55 s. In the model, stalls of up to 0.6 s every 3 s at 60% load refused 5 to 16%, against 8% before.
+- **The p99 of admitted calls is above five times normal.** In the model it is about 340 with 16 clients, and 900 to 1,300 with 200, against 35 to 50. Some refusals follow a wait of 0.3 to 0.9 s.
+- Among dozens of clients, a burst of one takes several round trips: 100 reads of a node that was 400 ms away took up to 2 s.
+- Calls can be refused although each machine is below its capacity on average, if long stalls are frequent. In the model, with a target of 450 ms, stalls of up to 0.6 s every 3 s at 60% load refused 5 to 16%, against 8% before.
   Without any flow control such runs partly collapsed. With stalls of up to 0.4 s, or fewer, 7 of 7 settings from 50 to 95% load refused nothing in their last runs.
 - The thresholds of the medians come from one run on 400 machines, and have not been tried there.
-- The throttle of the CPUs, the windows and their shedding remain separate mechanisms. Deleted were the repeated draws, the delay of retries, the client's rule for many throttled nodes and the exemption of latency-bound callers.
+- The throttle, the windows and their shedding remain separate mechanisms. Deleted were the repeated draws, the delay of retries, the client's rule for many throttled nodes and the exemption of latency-bound callers.

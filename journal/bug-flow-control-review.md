@@ -1,8 +1,8 @@
 # Weaknesses of the flow control, from a review
 
-State: open.
+State: fixed.
 
-Found by a model reviewing the flow control of 0.5.0. These are from reading. None was shown on real processes, or examined again in 0.5.1.
+Found by a model reviewing the flow control of 0.5.0. These are from reading. None was shown on real processes.
 
 | Effect | Suspected cause |
 |---|---|
@@ -12,6 +12,6 @@ Found by a model reviewing the flow control of 0.5.0. These are from reading. No
 
 The review's other items have their own entries: [the throttle](bug-throttle-refuses-nearly-all.md), [the tickets](bug-queueing-disables-tickets.md), [expired requests](bug-agents-execute-expired-requests.md), [copies](bug-copy-on-new-path-executes-twice.md), [tuning](bug-zero-tuning-value-selects-default.md), [a gradual slowdown](bug-gradual-slowdown-refuses-calls.md) and [a failed sync record](bug-store-continues-after-record-failure.md).
 
-No fix has been tried yet.
+**Fix.** A call [has one rank](admission-by-age.md), and latency-bound callers are no longer exempt: the throttle only delays them, since their backlog is bounded. Clients of large clusters close idle connections, and concurrent handshakes are bounded.
 
-**Test.** None shows them.
+**Tests.** `TestAllOperationsOfACallShareOneRank`, `TestAdmittedCallPassesTheQueueOfAFullWindow` and `TestFixedNumberOfCallersIsOnlyDelayed`.

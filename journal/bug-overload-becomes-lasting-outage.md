@@ -1,6 +1,6 @@
 # An overload by many clients becomes a lasting outage
 
-State: open.
+State: fixed.
 
 Found by a model testing overload, memory and scale. Nine nodes on one CPU and 1,000 clients got about three times their capacity for 30 s. In its last 15 s, 2, 0 and 10 calls/s completed, of a measured 960 to 1,497.
 From 10 to 40 s later, at half of that rate, 11,628 of 11,886, 9,909 of 17,849 and 2,190 of 23,623 calls failed. The same overload from 30 clients left no failure. In the first two runs the clients' CPUs were saturated too.

@@ -5,9 +5,20 @@ State: open.
 Found by a model measuring overload on one machine of 32 cores. 42 nodes and 1,005 clients got 17,000, 34,000 and 17,000 transactions/s, for 15 s each. The worst 3 s completed 1, 4 and 23% of 17,000/s, and 50, 30 and 21% of the calls failed without a refusal.
 At most 49 calls were refused. The commit p50 was 2.8 to 4.2 s from 5 s after the overload, and about 0.1 s at half of each rate. The clients share the nodes' cores.
 
-**Suspected cause.** Work whose deadline has passed is still executed, and calls are admitted late and more than once. Tickets and synchronized rounds add messages when the nodes are slowest.
+**Cause.** In 0.5.0, expired work was still executed, and calls were admitted late and more than once. [That is fixed](admission-by-age.md).
+What remains is in the load generator. One goroutine starts all calls, and falls behind when the cores are saturated. In three runs the mean call started 2.4 to 3.4 s late, and then took 22 to 33 ms for admission and about 150 in transit, while the median node reported 12 ms.
+The cluster completes up to 30,000/s until that delay reaches the timeout. From then on, calls arrive with no time left. The library sees neither that queue nor a reason to refuse.
 
-**Tried.** An experiment capped the backoff of tickets, and gave ordinary reads no synchronized rounds. The worst 3 s were then 1, 34 and 37%, so that does not suffice. No other fix has been tried yet.
+**Tried.** Three runs each, on 32 cores. The hosts of the last three rows withheld more time.
 
-**Test.** `TestReproduction/overload/many-clients-collapse` is expected to fail.
-The figures are of 0.5.0. The script needs an idle machine, and has not run on 0.5.1.
+| Build | Worst 3 s, of 17,000/s | Failed without a refusal | Commit p50 before; afterwards |
+|---|---|---|---|
+| Capped backoff of tickets, and no synchronized rounds for ordinary reads | 1, 34, 37% | 29, 17, 18% | 160, 125, 140; 2,994, 2,638, 2,505 |
+| fe796f31, with a throttle of the process's CPUs | 67, 58, 65% | 0.1, 0.1, 0.2% | 560, 126, 120; 233, 124, 122 |
+| A later build without that throttle | 2, 2, 3% | 39, 26, 21% | 2,306, 177, 118; 3,455, 2,329, 2,612 |
+| With it, and with higher targets for the latency | 0, 1, 3% | 43, 26, 22% | 809, 209, 168; 4,760, 4,399, 2,886 |
+| The same, with the generator on its own thread | 1, 1, 3% | 41, 37, 28% | 1,525, 299, 261; 4,162, 4,070, 3,662 |
+
+That throttle was deleted, because it refused loads below the capacity. Untried: a generator with several goroutines, and refusing calls that have less time left than the recent ones took.
+
+**Test.** `TestReproduction/overload/many-clients-collapse` is expected to fail. It needs an idle machine.

@@ -32,4 +32,4 @@ My first guess, that the rounds must wait for the throttle, gained nothing. The 
 **Cost.** While round trips exceed 33 ms, a lost report is repeated later, and from 333 ms on the round is canceled instead.
 
 **Tests.** `TestSyncReportBacksOffWhileRoundTripsAreSlow`, `TestRootOfASynchronizedRoundIsNotOnAThrottledNode` and `TestPausesOfUnconditionalWritesTakeAtMostAThirdOfTheTime`, since [a later rule](tickets-under-latency.md#pauses-of-v5) has replaced F. The flaky test is unchanged, and passed 500 runs in a row at 06ecd6a0, in five processes with `GOMAXPROCS=1`.
-Its window is still the later one of release 0.5.0.
+With [the new throttle](admission-by-age.md), it has its earlier window again, and requires 40% of the calls instead of 15%.

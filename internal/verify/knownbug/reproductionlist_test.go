@@ -1,7 +1,6 @@
 package knownbug
 
 var reproductions = []reproduction{
-	{"overload-becomes-lasting-outage", "limits/overload-becomes-lasting-outage", modeExclusive, "FAULT: capacity"},
 	{"thousand-clients-collapse", "overload/many-clients-collapse", modeExclusive, "FAULT: the worst 3 s did"},
 	{"concurrent-uploads-exceed-memory", "limits/concurrent-uploads-exceed-memory", modeExclusive, "MiB of anonymous memory in a node, got"},
 	{"log-tails-exceed-memory", "storage/log-tails-exceed-memory", modeOnRequest, "FAIL: expected at most 512 MiB resident"},
