@@ -9,7 +9,14 @@ import (
 
 // A pool admits the bytes that it has completed in targetHoldDuration, and at least minLimitBytes. On a slow link, more would only
 // wait in the connection until their calls time out. targetHoldDuration is below what GetQueueTimeout leaves of the default timeout.
-const targetHoldDuration, minLimitBytes = 1500 * time.Millisecond, 2 << 20
+const targetHoldDuration, minLimitBytes = 1500 * time.Millisecond, 1 << 20
+
+// latencyFactor times the latency of a pool replaces a lower targetHoldDuration, since fewer bytes do not shorten the latency.
+const latencyFactor = 2
+
+// largeSampleBackoff is the time after a timeout in which calls above minLimitBytes do not measure the latency.
+// Their duration may be transfer time, which only a second call in progress reveals.
+const largeSampleBackoff = 30 * time.Second
 
 // Budget bounds the bytes of the large calls in progress, like a Limiter, but a slow resource does not delay the calls that avoid it.
 //
@@ -24,6 +31,9 @@ type Budget struct {
 type pool struct {
 	capacityBytes, limitBytes, usedBytes int64
 	holderCount                          int
+	// latency is the hold duration of the last call that had no queue before it, or 0 after a timeout at lastTimeoutTime.
+	latency         time.Duration
+	lastTimeoutTime time.Time
 	// userCounts is the number of holders that use each resource.
 	userCounts map[int]int
 	// hasWaitingCall is temporary state of admitCalls.
@@ -41,6 +51,8 @@ type Grant struct {
 	// poolBytes is the usedBytes of pool at admissionTime, including byteCount.
 	poolBytes     int64
 	admissionTime time.Time
+	// A call that ends after deadline has timed out. It is slightly early, since the caller's timer starts before Acquire.
+	deadline time.Time
 }
 
 // NewBudget returns a Budget with a pool for each of capacityBytes. A call above the capacity of a pool uses it alone.
@@ -56,6 +68,7 @@ func NewBudget(capacityBytes ...int64) *Budget {
 func (b *Budget) Acquire(ctx context.Context, byteCount int64, resources []int, timeout time.Duration) *Grant {
 	slices.Sort(resources)
 	grant := &Grant{budget: b, byteCount: byteCount, resources: slices.Compact(resources), admitted: make(chan struct{})}
+	grant.deadline = time.Now().Add(timeout - timeout/50)
 	b.mutex.Lock()
 	b.waiting = append(b.waiting, grant)
 	b.admitCalls()
@@ -134,10 +147,24 @@ func (p *pool) countHolder(g *Grant, change int) {
 // adjustLimit follows the end of g. A fast call may have failed without a transfer, so it adds at most its own size.
 func (p *pool) adjustLimit(g *Grant) {
 	holdDuration := time.Since(g.admissionTime)
-	estimate := float64(g.poolBytes) * float64(targetHoldDuration) / float64(max(holdDuration, 1))
+	p.updateLatency(g, holdDuration)
+	targetDuration := max(targetHoldDuration, latencyFactor*p.latency)
+	estimate := float64(g.poolBytes) * float64(targetDuration) / float64(max(holdDuration, 1))
 	limitBytes := int64(min(max(estimate, minLimitBytes), float64(min(p.limitBytes+g.byteCount, p.capacityBytes))))
-	if holdDuration > targetHoldDuration || limitBytes > p.limitBytes {
+	if holdDuration > targetDuration || limitBytes > p.limitBytes {
 		p.limitBytes = limitBytes
+	}
+}
+
+// updateLatency follows the end of g. A timeout discards the latency, which may be outdated, so that the limit falls until it is measured again.
+func (p *pool) updateLatency(g *Grant, holdDuration time.Duration) {
+	switch now := time.Now(); {
+	case now.After(g.deadline):
+		if holdDuration > targetHoldDuration {
+			p.latency, p.lastTimeoutTime = 0, now
+		}
+	case g.poolBytes <= minLimitBytes, g.poolBytes == g.byteCount && now.Sub(p.lastTimeoutTime) > largeSampleBackoff:
+		p.latency = holdDuration
 	}
 }
 

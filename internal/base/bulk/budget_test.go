@@ -105,3 +105,48 @@ func TestSlowLinkCompletesCallsAtItsRateAndAFastOneGetsTheWholeBudget(t *testing
 		}
 	})
 }
+
+// countTimelyCalls starts a call per interval for 2 minutes, and counts those of the second minute that end within their timeout.
+// A call occupies a shared link for transferDuration, and then waits for latency. A call that times out has still used the link.
+func countTimelyCalls(ctx context.Context, b *Budget, callBytes int64, interval, transferDuration, latency time.Duration) int {
+	const timeout = 10 * time.Second
+	link := make(chan struct{}, 1)
+	var group sync.WaitGroup
+	var timelyCount atomic.Int64
+	for offset := time.Duration(0); offset < 2*time.Minute; offset += interval {
+		group.Go(func() {
+			deadline := time.Now().Add(timeout)
+			grant := b.Acquire(ctx, callBytes, []int{1}, timeout)
+			if grant == nil {
+				return
+			}
+			defer grant.Release()
+			select {
+			case link <- struct{}{}:
+			case <-time.After(time.Until(deadline)):
+				return
+			}
+			group.Go(func() { time.Sleep(transferDuration); <-link })
+			if time.Sleep(min(transferDuration+latency, time.Until(deadline))); offset >= time.Minute && time.Now().Before(deadline) {
+				timelyCount.Add(1)
+			}
+		})
+		time.Sleep(interval)
+	}
+	group.Wait()
+	return int(timelyCount.Load())
+}
+
+func TestLatencyDoesNotLowerTheLimitButASlowLinkDoes(t *testing.T) {
+	for _, callBytes := range []int64{256 << 10, 1 << 20, 4 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			const offeredBytesPerSecond, slowBytesPerSecond = 8 << 20, 2 << 20
+			b, interval := NewBudget(32<<20), time.Duration(callBytes)*time.Second/offeredBytesPerSecond
+			transferDuration := time.Duration(callBytes) * time.Second / slowBytesPerSecond
+			for range 2 {
+				require.Equal(t, int(time.Minute/interval), countTimelyCalls(t.Context(), b, callBytes, interval, 0, 2*time.Second), "callBytes %d", callBytes)
+				require.GreaterOrEqual(t, countTimelyCalls(t.Context(), b, callBytes, interval, transferDuration, 0), int(time.Minute/transferDuration)*8/10, "callBytes %d", callBytes)
+			}
+		})
+	}
+}
