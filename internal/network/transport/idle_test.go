@@ -32,3 +32,17 @@ func TestClientClosesOnlyIdleConnectionsThatItDoesNotNeed(t *testing.T) {
 	require.Empty(t, client.unreachableNodes)
 	exchangeMessages(idleNode)
 }
+
+func TestConnectionWithAnUnansweredRequestIsNotIdle(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	node, client := startNode(t, cluster, 1), startClient(t, cluster)
+	require.True(t, client.Send(1, ChannelProtocol, Bytes("request"), 0))
+	node.expectPayload(t, "request").connection.Send(ChannelProtocol, Bytes("reply"), 0)
+	connection := client.expectPayload(t, "reply").connection
+	require.True(t, connection.Send(ChannelProtocol, Bytes("unanswered"), 0))
+	node.expectPayload(t, "unanswered")
+	transporttest.WaitUntil(t, "the client expects an answer", func() bool { return connection.unansweredTicks.value.Load() != 0 })
+	isNeeded := func(NodeID) bool { return false }
+	client.closeIdleConnections(client.closeIdleConnections(nil, isNeeded), isNeeded)
+	require.NoError(t, connection.GetContext().Err())
+}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
@@ -117,6 +120,75 @@ func TestNodeKeepsTheConnectionOfAPausedClientForALimitedTime(t *testing.T) {
 	require.NoError(t, p.accepted.GetContext().Err())
 	runTicks(p.accepted, 1, false)
 	require.ErrorContains(t, context.Cause(p.accepted.GetContext()), "DeadPeerTimeout")
+}
+
+func TestSilentConnectionClosesAtOnceIfItsHostDoesNotAcknowledge(t *testing.T) {
+	p := startBusyPeer(t)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, p.accepted.session.Load().socket.raw.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	require.True(t, p.dialled.Send(ChannelProtocol, Bytes("lost"), 0))
+	transporttest.WaitUntil(t, "the kernel retransmits", func() bool { return !p.dialled.session.Load().socket.getState().isAcknowledging })
+	runTicks(p.dialled, deadPeerTicks+1, true)
+	require.ErrorContains(t, context.Cause(p.dialled.GetContext()), "DeadPeerTimeout")
+}
+
+func TestSilentConnectionFromDialClosesAtOnce(t *testing.T) {
+	p := startBusyPeer(t)
+	dialled, err := p.client.Dial(t.Context(), 1, p.client.config.Handler)
+	require.NoError(t, err)
+	require.True(t, dialled.Send(ChannelProtocol, Bytes("blocks the reader"), 0))
+	sendUnreadFrame(t, dialled, p.node.expectPayload(t, "blocks the reader").connection)
+	runTicks(dialled, deadPeerTicks+1, true)
+	require.ErrorContains(t, context.Cause(dialled.GetContext()), "DeadPeerTimeout")
+}
+
+// fullConnection accepts no output. Its first Write calls onWrite and times out, and later ones fail with net.ErrClosed.
+type fullConnection struct {
+	net.Conn
+	onWrite    func()
+	writeCount int
+}
+
+func (c *fullConnection) Write([]byte) (int, error) {
+	if c.writeCount++; c.writeCount > 1 {
+		return 0, net.ErrClosed
+	}
+	c.onWrite()
+	return 0, os.ErrDeadlineExceeded
+}
+
+type fullRawConnection struct{ syscall.RawConn }
+
+func (fullRawConnection) Write(func(uintptr) bool) error { return syscall.EAGAIN }
+
+func TestOnlyAStorageNodeThatSendsExtendsTheWriteTimeout(t *testing.T) {
+	cluster := transporttest.NewCluster(t, 3, 3)
+	client, listener := startClient(t, cluster), cluster.TakeListener(t, 1)
+	defer listener.Close()
+	local, err := client.dialTCP(t.Context(), cluster.StorageNodes[0].Address)
+	require.NoError(t, err)
+	defer local.Close()
+	remote, err := listener.Accept()
+	require.NoError(t, err)
+	defer remote.Close()
+	s, err := newSocket(local)
+	require.NoError(t, err)
+	s.raw, s.ciphertext = fullRawConnection{s.raw}, &[]byte{0}
+	receiveByte := func() {
+		previousBytes := s.getState().receivedBytes
+		_, err := remote.Write([]byte{0})
+		require.NoError(t, err)
+		transporttest.WaitUntil(t, "the byte arrives", func() bool { return s.getState().receivedBytes > previousBytes })
+	}
+	flushOutput := func(role credentials.Role, onWrite func()) error {
+		s.Conn = &fullConnection{Conn: local, onWrite: onWrite}
+		return (&Connection{transport: client.Transport, peer: credentials.Identity{Role: role}}).flushOutput(s)
+	}
+	require.ErrorIs(t, flushOutput(credentials.RoleStorage, receiveByte), net.ErrClosed)
+	require.ErrorIs(t, flushOutput(credentials.RoleStorage, func() {}), os.ErrDeadlineExceeded)
+	require.ErrorIs(t, flushOutput(credentials.RoleClient, receiveByte), os.ErrDeadlineExceeded)
 }
 
 func TestNodeComputesNoHandshakeThatItsPeerHasAbandoned(t *testing.T) {
