@@ -11,6 +11,6 @@ Found by a model testing overload, as a lead of [slow-node-blocks-large-commits]
 **Fix.** The budget admits what it has completed in 1.5 s, and at least 2 MiB. A connection drops a large request that has waited for three quarters of its remaining time.
 About 20 s after the link slowed, 40 callers completed 1.5 commits per second, and the 8 per second completed 2.2. The excess was refused, and none timed out. A budget of 2 s and 4 MiB without the drop completed none.
 
-**Cost.** The commits that were admitted before the slowdown still time out. Where every large commit takes over 1.5 s for another reason, a client has only 2 MiB of them in progress, or one.
+**Cost.** The commits that were admitted before the slowdown still time out. Where every large commit takes over 1.5 s for another reason, a client had only 2 MiB of them in progress, or one, until [a later fix](bug-distant-large-commits-refused.md).
 
 **Tests.** `TestSlowLinkCompletesCallsAtItsRateAndAFastOneGetsTheWholeBudget` and `TestLargeRequestThatHasWaitedForItsTimeoutIsDropped`.

@@ -12,7 +12,7 @@ Each was found by a model testing these changes, repeated, and is absent without
 |---|---|---|---|
 | Four goroutines of the application use the client's one CPU, and a shard is cut off | No refusal | 95 to 99% of the reads of healthy shards were refused. At 600 calls/s without a cut, 50 to 63% were. | The CPU throttle counted operations that wait for the network. Since 87fc0f9c a process with one client has no refusal in either case. One with 40 has none during the cut; it was not tested at 600 calls/s. |
 | One of 60 clients starts 100 reads of a node that is 400 ms away or paused, or of a cut-off shard | Its reads of other nodes took at most 8, 8 and 47 ms | They take up to 0.4, 0.9 and 0.7 s, or are refused at a timeout of 300 ms. Those are also refused with 10 clients, but not with one. | The window of the whole client exceeds twice its use by only a few requests, so one node can fill it. |
-| Round trips of 300 ms, and 10 commits of 256 KiB per second | All but one commit, at last in 2 s | 3.5 per second commit, in 9 s. The others stay refused. | The budget [falls to 2 MiB](bug-slow-link-commits-nothing.md) although fewer bytes do not shorten a commit. |
+| Round trips of 300 ms, and 10 commits of 256 KiB per second | All but one commit, at last in 2 s | 3.5 per second commit, in 9 s. The others stay refused. | The budget [falls to 2 MiB](bug-slow-link-commits-nothing.md) although fewer bytes do not shorten a commit. That is [fixed](bug-distant-large-commits-refused.md). |
 | `set-faults` delays each message by 0 to 70 ms, at 400 calls/s of one client | 90% stay refused | 83% stay refused. At 0 to 40 ms none is, against 85% before. | Probably, the service time of a link is its least round trip, but the queueing is a mean. |
 
 ## Other results
@@ -33,7 +33,7 @@ Each was found by a model testing these changes, repeated, and is absent without
 
 ## Tests
 
-The tests of the transport detect four of eight removed clauses. These four have none:
+The tests of the transport detected four of eight removed clauses. These four have since got a test that fails without them:
 
 - A silent connection closes at once if its host does not acknowledge.
 - A silent connection from `Dial` closes at once.
