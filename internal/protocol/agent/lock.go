@@ -197,8 +197,18 @@ func (l *lock) findPredecessor() *lock {
 	if l.predecessor != nil {
 		l.predecessor.addSuccessor(l)
 		l.updateIndexes()
+		//mutation:Q2.laterPredecessor skip
+		l.requestWaitReport()
 	}
 	return l.predecessor
+}
+
+// requestWaitReport wakes the queued Prepare of l, which has a new predecessor, unless it has reported a wait for an older
+// transaction. Without that report, its writer neither yields (Q2) nor sends an inherited priority (Q8).
+func (l *lock) requestWaitReport() {
+	if l.isQueued && l.prepare != nil && !l.prepare.request.waitsForOlder && !l.awaitsCapacity() {
+		l.prepare.request.agent.wakeTask(&l.prepare.request.task)
+	}
 }
 
 // findOvertakingLimit returns a conflicting Prepare that is MaxOvertakingDistance ahead of the Prepare of l, or nil. So the

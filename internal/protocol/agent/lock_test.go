@@ -31,6 +31,13 @@ func TestPrepareLocks(t *testing.T) {
 			t2.sendPrepare(setField("a")).expect("T3 wounded", "T2 waits"),
 			t1.sendPrepare(requireAbsent("a")).expect("T1 prepared", "T2 waits for older"),
 		}},
+		{name: "a waiter learns of an older reservation that arrives later", steps: []step{
+			t3.sendPrepare(requireAbsent("a")).expect("T3 prepared"),
+			t2.sendPrepare(setField("a")).expect("T3 wounded", "T2 waits"),
+			t1.sendRead(shared, "a").expect("T1 granted"),
+			t3.sendCommit().expect("T2 waits for older"),
+			t1.sendRetraction().expect("T2 prepared"),
+		}},
 		{name: "waiters execute oldest first", steps: []step{
 			t1.sendPrepare(deleteField("a")).expect("T1 prepared"),
 			t3.sendPrepare(requireAbsent("a"), deleteField("a")).expect("T3 waits for older"),

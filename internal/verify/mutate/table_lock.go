@@ -27,6 +27,7 @@ var lockMutations = []mutation{
 	{name: "Q1.boundedOvertaking", detector: "TestContendedFieldDoesNotSaturate"},
 	{name: "Q2.wound", detector: "TestConflictsNeedNoTimeout"},
 	{name: "Q2.answeredPrepare", detector: "TestConflictsNeedNoTimeout"},
+	{name: "Q2.laterPredecessor", detector: "TestConflictsNeedNoTimeout"},
 	{name: "Q3.earlyConflict", detector: "TestWideClosuresWasteFewWrites"},
 	{name: "Q4.holdTime", detector: "TestSlowClosureCommitsInItsSecondRun"},
 	{name: "Q4.sharedLock", detector: "TestSlowClosureCommitsInItsSecondRun"},

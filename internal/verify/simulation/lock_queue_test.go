@@ -24,9 +24,19 @@ func formatKeys(indexes []int) (keys []string) {
 }
 
 // TestConflictsNeedNoTimeout mixes every kind of lock, with timeouts that are longer than the calls' deadline.
+// The seeds after 1 have shown deadlocks (journal/bug-unreported-lock-wait.md).
 func TestConflictsNeedNoTimeout(t *testing.T) {
 	t.Parallel()
-	l := newClosureLoad(t, func(config *agent.Config) {
+	for _, seed := range []uint64{1, 8, 19, 22, 47, 87} {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			requireConflictsNeedNoTimeout(t, seed)
+		})
+	}
+}
+
+func requireConflictsNeedNoTimeout(t *testing.T, seed uint64) {
+	l := newSeededClosureLoad(t, seed, func(config *agent.Config) {
 		config.MinBlockerTimeout, config.OrphanTimeout, config.RequestTimeout = time.Minute, time.Minute, time.Minute
 		config.GuardWindow, config.CeilingLookahead, config.CommitWindow = time.Minute, time.Hour, time.Hour
 	})

@@ -32,7 +32,11 @@ type modelClosure struct {
 }
 
 func newClosureLoad(t *testing.T, adjustments ...func(*agent.Config)) *closureLoad {
-	load := &closureLoad{latencyModel: newLatencyModel(15, 4, adjustments...), t: t, timeout: 10 * time.Second}
+	return newSeededClosureLoad(t, 1, adjustments...)
+}
+
+func newSeededClosureLoad(t *testing.T, seed uint64, adjustments ...func(*agent.Config)) *closureLoad {
+	load := &closureLoad{latencyModel: newSeededLatencyModel(seed, 15, 4, adjustments...), t: t, timeout: 10 * time.Second}
 	load.speedup = 10
 	return load
 }

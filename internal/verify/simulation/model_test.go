@@ -57,7 +57,11 @@ type modelProcess struct {
 }
 
 func newLatencyModel(shardCount, writerCount int, adjustments ...func(*agent.Config)) *latencyModel {
-	m := &latencyModel{scheduler: newScheduler(1, nil), speedup: 1, countRequest: func(*modelProcess, *message.Message) {}}
+	return newSeededLatencyModel(1, shardCount, writerCount, adjustments...)
+}
+
+func newSeededLatencyModel(seed uint64, shardCount, writerCount int, adjustments ...func(*agent.Config)) *latencyModel {
+	m := &latencyModel{scheduler: newScheduler(seed, nil), speedup: 1, countRequest: func(*modelProcess, *message.Message) {}}
 	for index := range shardCount + writerCount {
 		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
 		if index < shardCount {
