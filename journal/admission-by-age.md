@@ -66,5 +66,7 @@ A report keeps its format. Without the shedding flag, its level encodes the dela
 - Among dozens of clients, a burst of one takes several round trips: 100 reads of a node that was 400 ms away took up to 2 s.
 - Calls can be refused although each machine is below its capacity on average, if long stalls are frequent. In the model, with a target of 450 ms, stalls of up to 0.6 s every 3 s at 60% load refused 5 to 16%, against 8% before.
   Without any flow control such runs partly collapsed. With stalls of up to 0.4 s, or fewer, 7 of 7 settings from 50 to 95% load refused nothing in their last runs.
+- **Restarts near the capacity still refuse calls.** 21 nodes on three cores were upgraded from 0.4.0 under 300 clients. Five runs failed 0, 33, 1,077, 8,931 and 16,869 of about 45,000 calls, against 0, 34, 3,849, 9,559 and 10,865 at 8c5bf000.
+  The other load of the machine decided more than the build.
 - The thresholds of the medians come from one run on 400 machines, and have not been tried there.
 - The throttle, the windows and their shedding remain separate mechanisms. Deleted were the repeated draws, the delay of retries, the client's rule for many throttled nodes and the exemption of latency-bound callers.
