@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -123,7 +125,9 @@ func TestRaceEarlyCheckDoesNotCoverRecreatedLocalStatus(t *testing.T) {
 		query, read := queries.envelopes[0], reads.envelopes[0]
 		s.deliverMessage(envelope{sender: query.sender, receiver: owner.process, message: query.message})
 		s.runFor(10 * time.Millisecond)
-		s.deliverMessage(envelope{sender: s.startWriter().process, receiver: owner.process, message: read.message})
+		secondRead := proto.CloneOf(read.message)
+		secondRead.RequestId++ // Under the same ID, it would be a copy of the first.
+		s.deliverMessage(envelope{sender: s.startWriter().process, receiver: owner.process, message: secondRead})
 		owner.adjustClock(2*s.agentConfig.RetryInterval, 0) // The query's retransmission wakes the first read.
 		s.requireIncrementIsRead(waitForRead, retransmissions)
 	})
