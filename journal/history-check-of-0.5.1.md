@@ -40,3 +40,44 @@ A client built with coverage counters confirmed at 988d37e3 that a consumer with
 
 Power loss and disk faults, `accept-loss`, a restore into a cluster (points were read with `export --from-backup`), mixed releases, a crash of PostgreSQL or etcd themselves, wrong clocks, and runs of more than two minutes.
 So no run targeted the one change of the product between the two commits, which concerns sessions after a change of history.
+
+## After the changes to overload and speed
+
+At commit d66a0f48, by a model testing code that it had not written. **No run lost an acknowledged commit or gave a wrong answer.** One fix of progress is incomplete; see below.
+
+Unchanged programs ran as separate processes on the bundled store, up to five clusters at once on 12 cores. Each run had 35 to 70 s of load. The first four rows use the replay on a model, with closures and conditions on hot keys.
+Their nodes were killed, paused and cut off, and messages were lost, repeated and delayed. Every row had 0 violations.
+
+| Run | Calls | Commits | Calls refused for overload |
+|---|---|---|---|
+| Mixed load through Go, gRPC and JSON | 68,989 | 21,390 | 760 |
+| 1,600 sessions, with `MaxInFlight` 64 in most clients | 410,620 | 80,210 | 103,072 |
+| 9,000 sessions, with default limits | 1,859,279 | 41,456 | 1,403,812 |
+| Two of four nodes and one of two coordinators on 0.5.0, before `upgrade finalize` | 53,599 | 16,930 | 441 |
+| 200 shards on five nodes, with relays and required orders; 3 runs, which together had kills, pauses, partitions and bursts | 172,947 answers, checked as prefixes of chains or as registers | Not counted | Not counted |
+
+The two overloads had 1,285 and 4,540 refusals of calls that waited long for other transactions (`RefuseConflicting`). The model's checker reported all 17 kinds of anomaly that could be planted in the first run.
+
+### Regression scripts
+
+- **A slow node fills a client's window:** passed, in one run. Reads of other nodes took at most 9 ms, and none was refused.
+- **[Latency makes a client refuse large commits](bug-distant-large-commits-refused.md): still fails in 3 of 12 runs.** The round trips take 300 ms, and the load is 10 commits of 256 KiB per second.
+  In those runs one or two commits timed out. Then 3 to 4 per second succeeded, and the others were refused after 7.5 s. In the one such run that was long enough, that ended after about 30 s.
+  8c5bf000 had no such period in 5 runs, although one refused 29 commits in its first 10 s. One run at 100 ms refused none.
+  The probable cause, which was not isolated: a timeout discards the measured latency, and for `largeSampleBackoff` (30 s) only a commit that starts with at most 1 MiB in progress measures it again.
+
+### Review
+
+| Change | Verdict |
+|---|---|
+| 9b30172d, the report of a later lock wait | It only wakes a task. Its test detects the mutation `Q2.laterPredecessor`. |
+| `RefuseConflicting` | A commit is refused only if `mayCommit` is false and its ID is generated, and is retracted as by `Cancel`. For a read it equals `Cancel`, without the mark of a conflict. That branch still has no test. |
+| 3cff8f07, ad5022e7 and a78c6358 | They change only which calls are admitted, and when. The last has the gap above. |
+| The second read's request ID in `early_check_test.go` | The test still detects the mutation `O6.localPending`. |
+| The bound on messages per call in `overloadmodel`, from 1.2 to 1.3 | **Weaker, and 80c3a59c gives no reason.** Seeds 1 to 3 had 1.14, 1.07 and 1.10, in one run each. |
+| The removed tests of delayed retries and of the exemption of latency-bound callers | Both mechanisms [were deleted](admission-by-age.md). `TestAllOperationsOfACallShareOneRank` requires that there is no exemption. |
+| `placementtest/copy_test.go` | The assertions are unchanged, but two tests now give the copy its own runtime directory. The former setup is [an open bug](bug-copy-with-shared-credentials-stops-original.md) with its own test. |
+
+**Not examined.** With 9,000 sessions, one client process had no successful probe of one shard for about 50 s. The overload lasted all that time, and no control was run.
+
+**Not covered.** TypeScript, watches, feeds, backups, outside stores, disk faults and longer runs.
