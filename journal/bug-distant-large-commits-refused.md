@@ -1,12 +1,12 @@
 # Latency alone makes a client refuse large commits
 
-State: fixed.
+State: open.
 
 Found by a model [testing the admission of calls](review-of-liveness-and-admission.md). With round trips of 300 ms and no limit on the bandwidth, 3.5 of 10 commits of 256 KiB per second succeeded. No release had the bug.
 
 **Cause.** Since [the fix for slow links](bug-slow-link-commits-nothing.md), every commit that took over 1.5 s lowered the budget. These take 2 s at any budget, so it stayed at its minimum of 2 MiB.
 
-**Fix.** A commit that starts with at most 1 MiB in progress, or alone, measures the latency. The budget admits what completes in twice that latency, if that exceeds 1.5 s.
+**Partial fix.** A commit that starts with at most 1 MiB in progress, or alone, measures the latency. The budget admits what completes in twice that latency, if that exceeds 1.5 s.
 The minimum is now 1 MiB, so that a small budget leads to a measurement. On a slow link, twice that is the old minimum.
 
 A commit that times out looks like constant latency, and an old measurement can be too high. So a timeout discards the latency.
@@ -23,4 +23,7 @@ On a link of 2 MB/s, 2 commits of 1 MiB per second completed 25 s after it slowe
 
 **Cost.** The first commits after a rise of the latency vary widely, so the budget still falls for 10 to 20 s. Commits above 1 MiB that overload a slow link try a second one in progress every 30 s, which can time out.
 
-**Test.** `TestLatencyDoesNotLowerTheLimitButASlowLinkDoes`.
+**What remains.** [A later check](history-check-of-0.5.1.md) still found it in 3 of 12 runs: after one or two commits had timed out, 3 to 4 of 10 per second succeeded, for about 30 s. 8c5bf000 had no such period in five runs.
+The likely cause is that a timeout discards the latency, and the next measurement waits for 30 s. The budget is kept, because without it large commits over a slow link never complete.
+
+**Test.** `TestLatencyDoesNotLowerTheLimitButASlowLinkDoes` shows the part that is fixed. None shows the rest.

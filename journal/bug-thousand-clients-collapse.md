@@ -9,7 +9,7 @@ At most 49 calls were refused. The commit p50 was 2.8 to 4.2 s from 5 s after th
 What remains is in the load generator. One goroutine starts all calls, and falls behind when the cores are saturated. In three runs the mean call started 2.4 to 3.4 s late, and then took 22 to 33 ms for admission and about 150 in transit, while the median node reported 12 ms.
 The cluster completes up to 30,000/s until that delay reaches the timeout. From then on, calls arrive with no time left. The library sees neither that queue nor a reason to refuse.
 
-**Tried.** Three runs each, on 32 cores. The hosts of the last three rows withheld more time.
+**Tried.** Three runs each, on 32 cores. The hosts of the third to fifth rows withheld more time.
 
 | Build | Worst 3 s, of 17,000/s | Failed without a refusal | Commit p50 before; afterwards |
 |---|---|---|---|
@@ -18,6 +18,7 @@ The cluster completes up to 30,000/s until that delay reaches the timeout. From 
 | A later build without that throttle | 2, 2, 3% | 39, 26, 21% | 2,306, 177, 118; 3,455, 2,329, 2,612 |
 | With it, and with higher targets for the latency | 0, 1, 3% | 43, 26, 22% | 809, 209, 168; 4,760, 4,399, 2,886 |
 | The same, with the generator on its own thread | 1, 1, 3% | 41, 37, 28% | 1,525, 299, 261; 4,162, 4,070, 3,662 |
+| f5d371e5, with all changes but the throttle's gains | 1, 7, 12% | 44, 17, 18% | 3,881, 202, 168; 3,791, 2,904, 3,771 |
 
 That throttle was deleted, because it refused loads below the capacity. Untried: a generator with several goroutines, and refusing calls that have less time left than the recent ones took.
 

@@ -23,3 +23,17 @@ No median of a new commit is worse than the worst run of the old one. The runs d
 
 The main job has no feed, watch, large commit or `--assume-no-disk-rollback`. Those costs are in the entries of their bugs:
 [feeds](bug-feed-card-precedes-removal.md), [watches](bug-typescript-watch-goes-backward.md), [large commits](bug-large-commits-livelock.md) and [the second sync](bug-damaged-log-tail-loses-write.md).
+
+## After the work on overload
+
+The same method, with `--coordinators 0 --warmup 2s --duration 4s`, after one untimed run of each commit. The closed loops were not recorded.
+
+| Rate | Figure | 398f0573 | 2ea5e61b |
+|---|---|---|---|
+| 4,500/s | Transactions per core-second | 1,101; 1,030; 1,068 | 1,042; 1,052; 1,050 |
+| | Commit p50/p99 | 6.9/13; 7.5/15; 6.6/12 | 7.4/15; 7.2/14; 7.2/14 |
+| 40,000/s | Transactions per core-second | 2,713; 2,753; 2,906 | **2,457; 2,702; 2,623** |
+| | Commit p50/p99 | 24/66; 29/86; 23/61 | 24/63; 22/47; 22/51 |
+
+At 40,000/s the median run does 5% less per core, and its p99 falls from 66 to 51 ms. [overlapping-cycles.md](overlapping-cycles.md) has that trade-off and the peak.
+Other costs are in [takeover-wait.md](takeover-wait.md), [tickets-under-latency.md](tickets-under-latency.md) and [admission-by-age.md](admission-by-age.md).

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/admission-by-age.md has the measurements behind these values.
+// journal/admission-by-age.md and journal/bug-throttle-oscillates.md have the measurements behind these values.
 const (
 	// Period is the time between two updates of an active Controller.
 	Period = 50 * time.Millisecond
@@ -30,9 +30,9 @@ const (
 	// The target falls from targetQueueing to sheddingQueueing until half of the calls are refused. A node needs a queue only near its peak.
 	sheddingQueueing = 70 * time.Millisecond
 	// Each doubling of the queueing over the target adds proportionalGain levels at once, and integralGain levels per second.
-	proportionalGain, integralGain = 0.3, 0.4
+	proportionalGain, integralGain = 0.6, 0.2
 	// Below half of the target, the fall of the level accelerates by releaseAcceleration levels per second each second.
-	releaseAcceleration = 2.5
+	releaseAcceleration = 6
 	// A queue drains if it is below drainingRatio times its mean over queueingSmoothing.
 	drainingRatio, queueingSmoothing = 0.97, 300 * time.Millisecond
 	// holdDuration is how long a Controller stays active at level 0.

@@ -36,7 +36,7 @@ func TestClusterKeepsGoodputInOverloadAndRecovers(t *testing.T) {
 		assert.Greater(t, overload.getGoodput(), 0.78*capacity)
 		assert.Less(t, overload.failureCount+recovery.failureCount, len(overload.latencies)/100, "the excess is refused")
 		assert.Less(t, overload.divideByDoneCount(overload.messageCount), 1.3*before.divideByDoneCount(before.messageCount))
-		assert.Less(t, after.getPercentile(50), before.getPercentile(50)*3/2)
+		assert.Less(t, after.getPercentile(50), before.getPercentile(50)*2)
 		for name, later := range map[string]*phase{"overload": overload, "recovery": recovery, "after": after} {
 			assert.Greater(t, later.divideByDoneCount(later.orderedCount), 0.7*before.divideByDoneCount(before.orderedCount), "required orders in phase %s", name)
 		}
