@@ -14,6 +14,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [admission-by-age.md](admission-by-age.md) | Flow control that refuses the excess of many clients |
 | [busy-peers.md](busy-peers.md) | Liveness, handshakes, relays and slow nodes under overload |
 | [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
+| [cost-of-a-general-slowdown.md](cost-of-a-general-slowdown.md) | Expired work, copies and timeouts when all requests are slow |
 | [costs-of-0.5.1.md](costs-of-0.5.1.md) | What the fixes cost the main job |
 | [cpu-at-full-size.md](cpu-at-full-size.md) | What stands in the way of a lower CPU cost |
 | [overlapping-cycles.md](overlapping-cycles.md) | When cycles overlap, and the latency below the peak |
@@ -22,7 +23,9 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-backup-and-operator-fixes.md](review-of-backup-and-operator-fixes.md) | Review of the fixes of backups, PostgreSQL's standby wait and revocations |
 | [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |
 | [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |
+| [review-of-expiry-takeovers-and-tickets.md](review-of-expiry-takeovers-and-tickets.md) | Review of expired requests, the takeover wait and tickets |
 | [review-of-feed-order.md](review-of-feed-order.md) | Review of the feeds' atomic units |
+| [review-of-id-expiry-after-a-loss.md](review-of-id-expiry-after-a-loss.md) | Review of the expiry of IDs after an accepted loss |
 | [review-of-liveness-and-admission.md](review-of-liveness-and-admission.md) | Review of liveness, service times and the admission of calls |
 | [review-of-feeds-under-flow-control.md](review-of-feeds-under-flow-control.md) | Review of feeds, watches and backups under the new flow control |
 | [review-of-recovery-fixes.md](review-of-recovery-fixes.md) | Review of durable sync records, disk claims and the chunk log |
