@@ -134,8 +134,15 @@ func (n *Node) GetExitError() error {
 	return fmt.Errorf("%s exited (%s); the end of %s is:\n%s", n.Name, run.command.ProcessState, n.LogPath, tail)
 }
 
-// Pause suspends the node's process with SIGSTOP.
-func (n *Node) Pause() error { return n.sendSignal(n.process.Load(), syscall.SIGSTOP) }
+// Pause suspends the node's process with SIGSTOP. On Linux it returns once all its threads have stopped.
+func (n *Node) Pause() error {
+	run := n.process.Load()
+	if err := n.sendSignal(run, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	waitUntilSuspended(run.command.Process.Pid)
+	return nil
+}
 
 // Resume continues a paused process.
 func (n *Node) Resume() error { return n.sendSignal(n.process.Load(), syscall.SIGCONT) }
