@@ -88,7 +88,7 @@ func TestSlowLinkCompletesCallsAtItsRateAndAFastOneGetsTheWholeBudget(t *testing
 				if grant := b.Acquire(t.Context(), callBytes, []int{1}, timeout); grant != nil {
 					defer grant.Release()
 					link <- struct{}{}
-					time.Sleep(time.Second / 2)
+					time.Sleep(time.Second/2 + time.Microsecond) // Simultaneous events would run in a random order.
 					if <-link; index >= 8*30 && time.Since(startTime) < timeout {
 						timelyCount.Add(1)
 					}

@@ -51,7 +51,8 @@ func newPingNetwork(t *testing.T) *pingNetwork {
 			if n.getRoundTrip != nil {
 				roundTrip = n.getRoundTrip(relay)
 			}
-			time.AfterFunc(roundTrip, func() {
+			// Go 1.26 can crash under the race detector if a timer of a synctest bubble is due at once.
+			time.AfterFunc(max(roundTrip, time.Nanosecond), func() {
 				if _, isNewDetour := n.handleAnswer(relay, destination); isNewDetour {
 					n.detourCount.Add(1)
 				}

@@ -45,3 +45,14 @@ func TestNoRetryIsSentAfterTheDeadline(t *testing.T) {
 	h.advanceTime(0)
 	h.requireIdle()
 }
+
+func TestLaterHistoryLimitChangesNoSentMessage(t *testing.T) {
+	h := newHarness(t)
+	commit := h.startCommit(CommitRequest{ID: newTestID(0), Writes: newPuts(1)})
+	first := h.expectMessages("Begin 0", "Prepare 1")[1]
+	commit.session.Evidence.PermitHistories(7)
+	h.writer.HandleConnectionLoss([]int{1})
+	h.advanceTime(time.Second)
+	require.EqualValues(t, 8, h.takeMessages("Prepare 1")[0].HistoryLimit)
+	require.Zero(t, first.HistoryLimit)
+}
