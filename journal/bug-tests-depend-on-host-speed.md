@@ -74,3 +74,10 @@ Two packages took over 30 minutes there, so `.ci/run` now lets a package run for
 
 Later, the upgrade test got [more of the host](bug-upgrade-variants-starve-each-other.md), and a [bug of the coordinator](bug-coordinator-pause-counts-as-slow-upload.md) reproduced one of its two failures.
 `TestLargestValueIsRebuilt` now has virtual time, so that copies of 32 MiB cannot outlast its election timeout of 2 s. That this caused its failure is inferred from the four terms.
+
+## Two failures at c86a5ecd
+
+Found by CI. Neither cause is traced, and neither test was changed.
+
+- `TestQueuedEntriesOfSeveralShardsCauseNoElection/102400_bytes` loses a leadership in 6 of 360 runs, at 8c5bf000 too.
+- In `TestClientAndCoordinatorRefuseOldDisksAfterAConfigReload`, the one shard did not serve within 90 s of a start on the old copies. It happened once. The rule for copies from different times may apply there.
