@@ -23,6 +23,11 @@ const (
 	// LargeMessages wait to be encoded, and QueuedFrames for their sockets.
 	LargeMessages
 	QueuedFrames
+	// MediumUploads and LargeUploads are the buffers of frames that have not arrived completely. At the limit, a client waits in its socket.
+	MediumUploads
+	LargeUploads
+	// FeedPages are the segments that agents have read, or are about to read, for consumers. At the limit, further pages wait.
+	FeedPages
 	classCount
 )
 
@@ -39,6 +44,9 @@ var shares = [classCount]share{
 	ReceivedFrames:  {32, 8, 256 << 20},
 	LargeMessages:   {64, 8, 512 << 20},
 	QueuedFrames:    {64, 4, 256 << 20},
+	MediumUploads:   {64, 16, 256 << 20},
+	LargeUploads:    {64, 12, 512 << 20},
+	FeedPages:       {64, 16, 256 << 20},
 }
 
 const (

@@ -3,11 +3,8 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 
-	"jubilee.example/jubilee/internal/base/version"
 	"jubilee.example/jubilee/internal/config/credentials"
 )
 
@@ -17,10 +14,6 @@ const (
 	MaxPayloadBytes = 80 << 20
 
 	headerBytes = 5
-	// A read buffer starts small, so that idle connections are cheap, and doubles when it is full.
-	// It shrinks to retainedReadBytes, two TLS records, after a larger frame.
-	initialReadBytes  = 2 << 10
-	retainedReadBytes = 32 << 10
 )
 
 // Channel identifies the kind of a payload. It determines who may send it, and on which connection.
@@ -124,112 +117,4 @@ func marshalPayload(payload Payload, buffer []byte) error {
 		return fmt.Errorf("marshal %T: wrote %d bytes, but SizeVT is %d", payload, byteCount, len(buffer))
 	}
 	return err
-}
-
-// frameReader splits a byte stream into frames. It allocates memory only for bytes that have
-// arrived, whatever size a header declares.
-type frameReader struct {
-	source           io.Reader
-	sender, receiver credentials.Role
-
-	buffer      []byte
-	parsedBytes int // The prefix of buffer that earlier calls have returned.
-	frames      []Frame
-	// retainedBuffer is nil, or the buffer of retainedReadBytes that a larger one has replaced.
-	retainedBuffer []byte
-	// peerPeriod is the payload of the last keepalive that had one.
-	peerPeriod cyclePeriod
-	// isPeerLatencyBound is the latencyBoundFlag of that keepalive.
-	isPeerLatencyBound bool
-	// peerState is zero, or the last payload of channelVersionState.
-	peerState version.State
-}
-
-// readBatch performs one read, and returns the frames that it completed, except keepalives. They
-// are valid until the next call.
-func (r *frameReader) readBatch() ([]Frame, error) {
-	r.prepareBuffer()
-	byteCount, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
-	if byteCount == 0 {
-		return nil, err // A reader that returns bytes and an error repeats the error.
-	}
-	r.buffer = r.buffer[:len(r.buffer)+byteCount]
-	for len(r.buffer)-r.parsedBytes >= headerBytes {
-		rest := r.buffer[r.parsedBytes:]
-		size, channel := binary.BigEndian.Uint32(rest), Channel(rest[4])
-		if size > MaxPayloadBytes {
-			return nil, fmt.Errorf("%w: payload size %d exceeds MaxPayloadBytes %d", errInvalidFrame, size, MaxPayloadBytes)
-		}
-		if !channel.isPermitted(r.sender, r.receiver) {
-			return nil, fmt.Errorf("%w: role %s may not send on channel %d", errInvalidFrame, r.sender, channel)
-		}
-		end := headerBytes + int(size)
-		if len(rest) < end {
-			break
-		}
-		switch {
-		case channel == channelVersionState:
-			if _, err := binary.Decode(rest[headerBytes:end], binary.BigEndian, &r.peerState); err != nil {
-				return nil, fmt.Errorf("%w: version state: %w", errInvalidFrame, err)
-			}
-		case channel != channelKeepalive:
-			r.frames = append(r.frames, Frame{Channel: channel, Payload: rest[headerBytes:end:end]})
-		case size > 0:
-			r.peerPeriod = cyclePeriod(rest[headerBytes])
-			r.isPeerLatencyBound = size > 1 && rest[headerBytes+1]&latencyBoundFlag != 0
-		}
-		r.parsedBytes += end
-	}
-	return r.frames, nil
-}
-
-func (r *frameReader) hasPartialFrame() bool { return r.parsedBytes < len(r.buffer) }
-
-// prepareBuffer discards the parsed frames and makes room for the next read.
-func (r *frameReader) prepareBuffer() {
-	clear(r.frames)
-	r.frames = r.frames[:0]
-	rest, capacity := r.buffer[r.parsedBytes:], cap(r.buffer)
-	switch isFull := len(r.buffer) == capacity; {
-	case isFull && (r.parsedBytes == 0 || capacity < retainedReadBytes):
-		capacity = min(max(2*capacity, initialReadBytes), headerBytes+MaxPayloadBytes)
-	case r.parsedBytes == 0:
-		return
-	case len(rest) < retainedReadBytes:
-		capacity = min(capacity, retainedReadBytes)
-	}
-	previous := r.buffer
-	if capacity != cap(previous) {
-		r.buffer = r.getReadBuffer(capacity)
-	}
-	r.buffer, r.parsedBytes = append(r.buffer[:0], rest...), 0
-	if capacity != cap(previous) {
-		r.releaseReadBuffer(previous)
-	}
-}
-
-// largeReadBuffers holds buffers above retainedReadBytes, so that a busy connection does not allocate
-// and double one for every large frame.
-var largeReadBuffers sync.Pool
-
-// getReadBuffer returns a buffer of capacity bytes, or a larger one that already exists.
-func (r *frameReader) getReadBuffer(capacity int) []byte {
-	if capacity == cap(r.retainedBuffer) {
-		return r.retainedBuffer
-	}
-	if capacity > retainedReadBytes {
-		if pooled, _ := largeReadBuffers.Get().(*[]byte); pooled != nil && cap(*pooled) >= capacity {
-			return *pooled
-		}
-	}
-	return make([]byte, 0, capacity)
-}
-
-func (r *frameReader) releaseReadBuffer(buffer []byte) {
-	switch {
-	case cap(buffer) == retainedReadBytes:
-		r.retainedBuffer = buffer
-	case cap(buffer) > retainedReadBytes && cap(buffer) <= maxPooledBytes && cap(r.buffer) < cap(buffer): // An outgrown one is dropped.
-		largeReadBuffers.Put(new(buffer))
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/config/credentials"
 )
 
@@ -29,10 +30,14 @@ func (r *segmentedReader) Read(buffer []byte) (int, error) {
 	return byteCount, nil
 }
 
+func newExemptUpload() *upload {
+	return &upload{queues: newUploadQueues(memory.NewPool(0)), isExempt: true}
+}
+
 // parseStream returns the frames of a stream between two storage nodes, and the error that ended it.
 func parseStream(stream []byte, seed uint64, maxReadBytes int) (frames []Frame, reader *frameReader, err error) {
 	source := &segmentedReader{data: stream, random: rand.New(rand.NewPCG(seed, 0)), maxReadBytes: maxReadBytes}
-	reader = &frameReader{source: source, sender: credentials.RoleStorage, receiver: credentials.RoleStorage}
+	reader = &frameReader{source: source, sender: credentials.RoleStorage, receiver: credentials.RoleStorage, upload: newExemptUpload()}
 	for err == nil {
 		var batch []Frame
 		batch, err = reader.readBatch()
@@ -115,8 +120,9 @@ func FuzzFrameReader(f *testing.F) {
 			rest = rest[headerBytes+size:]
 		}
 		actual, reader, err := parseStream(stream, seed, 1+int(seed%5000))
-		if len(stream) >= retainedReadBytes { // The buffer may come from largeReadBuffers.
-			require.LessOrEqual(t, cap(reader.buffer), max(maxPooledBytes, 2*len(stream)))
+		if reader.largeBuffer != nil {
+			require.GreaterOrEqual(t, len(stream), retainedReadBytes)
+			require.EqualValues(t, cap(*reader.largeBuffer), reader.upload.queue.quota.GetUsedBytes())
 		} else {
 			require.LessOrEqual(t, cap(reader.buffer), max(initialReadBytes, 2*len(stream)))
 		}
@@ -135,7 +141,7 @@ func BenchmarkReadLargeFrame(b *testing.B) {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {
 			stream := append(encodeHeader(uint32(size), ChannelProtocol), make([]byte, size)...)
 			source := bytes.NewReader(nil)
-			reader := frameReader{source: source}
+			reader := frameReader{source: source, upload: newExemptUpload()}
 			b.ReportAllocs()
 			for b.Loop() {
 				for source.Reset(stream); source.Len() > 0; {

@@ -53,6 +53,10 @@ func (c *Connection) checkLiveness(isServing bool) {
 	}
 	c.input.tickCount++
 	isPollDue := isServing && (c.input.tickCount+c.id)%pollTicks == 0
+	if c.upload.isWaiting.Load() { // The peer cannot send until this process reads again.
+		c.recordInput()
+		c.unacknowledgedTicks.startCount()
+	}
 	if c.unacknowledgedTicks.countTick() == keepaliveTicks || isPollDue && c.hasUnreadInput(session.socket) {
 		c.enqueueFrame(channelKeepalive, Bytes(nil), 0)
 		c.flushQueue()
@@ -67,6 +71,13 @@ func (c *Connection) hasUnreadInput(s *socket) bool {
 	previousBytes := c.input.readBytes
 	c.input.readBytes = s.readBytes.Load()
 	return c.input.readBytes == previousBytes && s.getState().receivedBytes > previousBytes
+}
+
+// getInputProgress implements upload.getProgress.
+func (s *socket) getInputProgress() (readBytes uint64, hasUnreadInput bool) {
+	receivedBytes := s.getState().receivedBytes
+	readBytes = s.readBytes.Load()
+	return readBytes, receivedBytes > readBytes+retainedReadBytes
 }
 
 // handleSilence runs on each tick after the peer has exceeded DeadPeerTimeout. If its host still acknowledges, the peer may be
@@ -106,6 +117,9 @@ func (t *Transport) monitorLiveness() {
 			ticksWithoutFrame++
 			if latestCount := t.receivedFrameCount.Load(); latestCount != frameCount {
 				frameCount, ticksWithoutFrame = latestCount, 0
+			}
+			for index := range t.uploads {
+				t.uploads[index].handleTick()
 			}
 			for _, connection := range t.connections.Range {
 				connection.(*Connection).checkLiveness(ticksWithoutFrame < deadPeerTicks)

@@ -40,6 +40,8 @@ func (c *Connection) receiveFrames(session *tlsSession, reader frameReader) erro
 	// Control keeps the descriptor open until the task has ended.
 	controlErr := r.socket.raw.Control(func(descriptor uintptr) {
 		r.task = c.transport.loop.NewTask(eventloop.Receive, r.readFrames)
+		c.upload.wake = r.task.Schedule
+		defer r.reader.releaseLargeBuffer()
 		defer r.task.Close()
 		var unwatch func()
 		watch := c.transport.loop.WatchRequests
@@ -64,6 +66,7 @@ func (r *receiver) readFrames() {
 		switch err := r.connection.receiveBatch(&r.reader); {
 		case err == nil:
 			continue
+		case errors.Is(err, errAwaitingMemory):
 		case !errors.Is(err, unix.EAGAIN):
 			r.connection.cancel(err)
 		case r.task.HasHangUp() || !r.socket.isDrained: // More is readable, which causes no further event.

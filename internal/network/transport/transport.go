@@ -67,6 +67,7 @@ type Config struct {
 	MaxQueueBytes int
 	// MemoryPool bounds all send queues together, and the large messages that wait to be encoded. At the bound, a frame is
 	// dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The default has 256 and 512 MiB for them.
+	// It also bounds the frames that are arriving from clients, which wait in their sockets.
 	MemoryPool *memory.Pool
 	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
 	// anything after a message to it. The default is 3 s.
@@ -96,6 +97,7 @@ type Transport struct {
 	loop                 *eventloop.Loop
 	demand               demandMeter
 	encoderPermits       chan struct{}
+	uploads              *uploadQueues
 	faults               atomic.Pointer[faultInjector] // nil if there are no faults.
 
 	// protocolNames is the list for ALPN.
@@ -138,7 +140,7 @@ func New(config Config) *Transport {
 	t := &Transport{config: config, wireVersion: WireVersion, placementFingerprint: config.Placement.GetFingerprint(), identity: newIdentity()}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.loop, t.encoderPermits = eventloop.New(config.Cluster.Tuning), make(chan struct{}, encoderCount)
-	t.protocolNames = []string{versionsProtocol}
+	t.protocolNames, t.uploads = []string{versionsProtocol}, newUploadQueues(config.MemoryPool)
 	t.SetNodes(config.Placement)
 	t.goroutines.Go(t.monitorLiveness)
 	t.goroutines.Go(t.monitorCredentials)
@@ -180,6 +182,7 @@ func (t *Transport) newConnection(peer credentials.Identity, handler Handler) *C
 		transport: t, id: t.lastConnectionID.Add(1), peer: peer, handler: handler,
 		isWriting: true, isClosed: t.ctx.Err() != nil, wakeups: make(chan struct{}, 1), large: largeQueue{written: make(chan struct{}, 1)},
 	}
+	connection.upload.queues, connection.upload.isExempt = t.uploads, peer.Role == credentials.RoleStorage || peer.Role == credentials.RoleAgent
 	connection.sendTask = t.loop.NewTask(eventloop.Send, connection.flushQueue)
 	connection.ctx, connection.cancel = context.WithCancelCause(t.ctx)
 	t.connections.Store(connection.id, connection)
