@@ -64,7 +64,9 @@ func checkReproductionRows(t *testing.T, page string) {
 	for _, testCase := range reproductions {
 		assert.NotEmpty(t, testCase.verdict, testCase.script)
 		expectedPaths = append(expectedPaths, filepath.Join(reproductionDirectory, testCase.script, "run"))
-		expectedPairs = append(expectedPairs, testCase.bugName+": "+testCase.script)
+		if testCase.bugName != "" {
+			expectedPairs = append(expectedPairs, testCase.bugName+": "+testCase.script)
+		}
 	}
 	scriptPaths, err := filepath.Glob(filepath.Join(reproductionDirectory, "*", "*", "run"))
 	require.NoError(t, err)

@@ -36,10 +36,10 @@ const (
 	modeExclusive                // The same, and beside no other script, because its result depends on the available CPU time.
 )
 
-// reproduction is a script that shows an open bug on real processes.
+// reproduction is a script that shows a bug on real processes.
 // It exits with 0 for correct behavior, 1 for the fault and 2 for a setup error. With --control it omits the trigger.
 type reproduction struct {
-	bugName string // The NAME of journal/bug-NAME.md.
+	bugName string // The NAME of journal/bug-NAME.md, or empty once the bug is fixed: the script must then pass.
 	script  string // The directory of its file "run", in reproductionDirectory.
 	mode    runMode
 	verdict string // A part of the line that reports the fault. An interpreter that crashes also exits with 1.
@@ -66,6 +66,10 @@ func TestReproduction(t *testing.T) {
 			require.Contains(t, []int{0, faultExitCode}, exitCode, "the script's setup failed")
 			if exitCode == faultExitCode {
 				require.Contains(t, output, testCase.verdict, "the script failed without its verdict")
+			}
+			if testCase.bugName == "" {
+				require.Zero(t, exitCode, "the fixed bug has returned")
+				return
 			}
 			ExpectFailure(t, testCase.bugName, func(t require.TestingT) { assert.Zero(t, exitCode) })
 		})
