@@ -52,22 +52,24 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 func (c *Cluster) waitForAllReplicas(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	return wait.ForSuccess(ctx, pollInterval, func() error {
-		status := c.getStatus(ctx)
-		for _, node := range status.Nodes {
-			for _, replica := range node.Status.GetReplicas() {
-				if c.Config.Store == nil && replica.IsVoting() && replica.LastIndex == 0 { // A replica of a bootstrap votes before it has an entry.
-					return fmt.Errorf("storage node %d has no log entry of shard %d", node.ID, replica.Shard)
-				}
+	return wait.ForSuccess(ctx, pollInterval, func() error { return c.checkReplicas(c.getStatus(ctx)) })
+}
+
+func (c *Cluster) checkReplicas(status *admin.ClusterStatus) error {
+	for _, node := range status.Nodes {
+		for _, replica := range node.Status.GetReplicas() {
+			// A replica of a bootstrap votes before it has an entry. It applies only synced ones, whereas LastIndex includes the others.
+			if c.Config.Store == nil && replica.IsVoting() && replica.AppliedIndex == 0 {
+				return fmt.Errorf("storage node %d has no log entry of shard %d on its disk", node.ID, replica.Shard)
 			}
 		}
-		for _, shard := range status.Shards {
-			if !shard.HasAllVoters() {
-				return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, len(shard.Replicas))
-			}
+	}
+	for _, shard := range status.Shards {
+		if !shard.HasAllVoters() {
+			return fmt.Errorf("shard %d has %d of %d voting replicas", shard.Shard, shard.VotingReplicaCount, len(shard.Replicas))
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 func (c *Cluster) getStatus(ctx context.Context) *admin.ClusterStatus {
