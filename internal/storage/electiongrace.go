@@ -33,7 +33,7 @@ func (g *electionGrace) addDelay(delay, tickInterval time.Duration) {
 // isWithinGrace reports whether the present silence of peer does not yet count toward a timeout.
 func (peer *replicaPeer) isWithinGrace() bool {
 	s := peer.session
-	return s.grace.tickCount > 0 && s.incarnation.tickCount <= peer.receiveTick+s.grace.tickCount
+	return s.incarnation.tickCount <= peer.receiveTick+s.grace.tickCount
 }
 
 // repeatHeartbeatResponses keeps a leader whose quorum is slow from stepping down. A response without a context confirms no read.

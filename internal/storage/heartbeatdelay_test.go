@@ -66,6 +66,51 @@ func TestQueuedEntriesOfSeveralShardsCauseNoElection(t *testing.T) {
 	}
 }
 
+// An idle follower takes its ticks in groups, and the leader's delay moves the last heartbeat through such a group.
+func TestIdleFollowerWaitsForTheWholeElectionTimeout(t *testing.T) {
+	for delay := testTick / 2; delay < heartbeatTicks*testTick; delay += testTick {
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				c := startClusterWithOptions(t, clusterOptions{shardCount: 1})
+				c.waitUntilBalanced()
+				var arrivalTime, campaignTime time.Time
+				silenceTime := time.Now().Add(10 * electionTimeout)
+				c.network.setFilter(func(sent sentMessage) bool {
+					if sent.hasRaftMessage(raftpb.MsgPreVote) && campaignTime.IsZero() {
+						campaignTime = time.Now()
+					}
+					if sent.from == nodeA && time.Now().Before(silenceTime) {
+						arrivalTime = time.Now().Add(delay)
+						time.AfterFunc(delay, func() { c.deliverMessage(sent) })
+					}
+					return sent.from != nodeA
+				})
+				advanceClock(t, 15*electionTimeout)
+				c.network.setFilter(nil)
+				require.InDelta(t, electionTimeout, campaignTime.Sub(arrivalTime), float64(testTick*3/2))
+			})
+		})
+	}
+}
+
+func TestHeartbeatResponseIsNotDeferredAfterALargeFrame(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startClusterWithOptions(t, clusterOptions{})
+		advanceClock(t, quietPeriod)
+		for _, frameBytes := range []int64{1 << 10, replication.MinWindowBytes} {
+			var isDeferred bool
+			c.runOnReplica(nodeB, func(r *replica) {
+				peer := r.findPeer(nodeA)
+				peer.deferredHeartbeatResponse, peer.quiescentTick = nil, 0
+				peer.session.advanceWindow(&receivedFrame{Frame: &storagepb.Frame{}, sizeBytes: frameBytes})
+				r.routeMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: new(nodeA), Term: new(r.log.term)})
+				isDeferred = peer.deferredHeartbeatResponse != nil
+			})
+			require.Equal(t, frameBytes < replication.MinWindowBytes, isDeferred, "after a frame of %d bytes", frameBytes)
+		}
+	})
+}
+
 // frameRecorder is a Network that keeps the frames.
 type frameRecorder []*storagepb.Frame
 

@@ -127,7 +127,7 @@ func (p *partition) handleMessage(received receivedMessage) {
 func (s *peerSession) observeHeader(frame *receivedFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.peerEpoch, s.receiveTick = max(s.peerEpoch, frame.Sender.Epoch), s.incarnation.tickCount
+	s.peerEpoch, s.receiveTick = max(s.peerEpoch, frame.Sender.Epoch), s.incarnation.getCurrentTick()
 	if frame.ReceivedNumber > s.confirmedNumber {
 		s.contactTick, s.confirmedNumber = s.receiveTick, frame.ReceivedNumber
 	}

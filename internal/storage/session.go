@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -52,6 +53,8 @@ type peerSession struct {
 	grace        electionGrace
 	serviceTimes peerServiceTimes
 	fragmentState
+	// largeFrameTick is the tick of the last received frame of half the least window. It is safe for concurrent use.
+	largeFrameTick atomic.Uint64
 
 	// mutex guards the remaining fields outside the control task.
 	mutex sync.Mutex
@@ -110,6 +113,9 @@ func (s *peerSession) advanceWindow(frame *receivedFrame) {
 	s.window.AcknowledgeFrames(frame.ReceivedNumber, s.link.GetShortestRoundTrip()+maxQueueTicks*s.incarnation.config.TickInterval)
 	for message, sizeBytes := s.window.TakeAppend(); message != nil; message, sizeBytes = s.window.TakeAppend() {
 		s.appendMessage(message, sizeBytes)
+	}
+	if frame.sizeBytes >= replication.MinWindowBytes/2 {
+		s.largeFrameTick.Store(s.incarnation.tickCount)
 	}
 	//mutation:sendWindow.earlyAcknowledgment false
 	if s.unacknowledgedBytes += frame.sizeBytes; s.unacknowledgedBytes >= replication.MinWindowBytes/2 {

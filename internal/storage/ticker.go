@@ -34,6 +34,15 @@ func (inc *incarnation) handleDueTicks() {
 	}
 }
 
+// getCurrentTick adds the elapsed ticks of a pending group to tickCount, so that they do not count as silence after a message.
+func (inc *incarnation) getCurrentTick() uint64 {
+	if inc.ticks.tickCount <= 1 {
+		return inc.tickCount
+	}
+	remainingCount := int(max(time.Until(inc.ticks.dueTime)-1, 0)/inc.config.TickInterval) + 1
+	return inc.tickCount + uint64(max(inc.ticks.tickCount-remainingCount, 0))
+}
+
 // GetStalledDuration returns the sum of the long delays of ticks since the disk was opened, as by pauses of the process.
 func (n *Node) GetStalledDuration() time.Duration {
 	if current := n.current.Load(); current != nil {
@@ -64,6 +73,11 @@ func (inc *incarnation) getTickDelay(now time.Time, tickCount int) time.Duration
 func (inc *incarnation) isIdle() bool {
 	if inc.meter.operationRate > maxIdleOperationRate {
 		return false
+	}
+	for _, s := range inc.sessions {
+		if s.window.IsBusy() { // The change to grouped ticks would delay a heartbeat that already waits behind appends.
+			return false
+		}
 	}
 	for _, r := range inc.replicas {
 		if r.quiescence.isSuspended {

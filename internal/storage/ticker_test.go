@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/storage/recovery"
+	"jubilee.example/jubilee/internal/storage/replication"
 )
 
 func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
@@ -16,7 +17,12 @@ func TestNodeIsIdleOnlyWithoutLoadAndWithLiveLeaders(t *testing.T) {
 	require.True(t, inc.isIdle())
 	inc.meter.operationRate = 2 * maxIdleOperationRate
 	require.False(t, inc.isIdle())
-	inc.meter.operationRate, leader.receiveTick = 0, 90
+	inc.meter.operationRate, inc.sessions = 0, map[NodeID]*peerSession{2: leader.session}
+	leader.session.window.RecordFrame(1, replication.MinWindowBytes)
+	require.False(t, inc.isIdle(), "a large frame is unacknowledged")
+	leader.session.window.AcknowledgeFrames(1, time.Second)
+	require.True(t, inc.isIdle())
+	leader.receiveTick = 90
 	require.False(t, inc.isIdle())
 }
 

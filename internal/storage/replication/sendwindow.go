@@ -13,6 +13,9 @@ const (
 	MinWindowBytes = 256 << 10
 	// maxWindowGrowth bounds a window by the bytes of its measurement, since a link can pass a short burst faster.
 	maxWindowGrowth = 8
+	// minMeasuredBytes exempts a frame without appends from the measurement. Its acknowledgment may wait for the
+	// peer's next heartbeat, which would shorten the interval of the following frames.
+	minMeasuredBytes = 16 << 10
 	// maxWaitingBytes bounds the appends that wait for the window. Further ones are dropped.
 	maxWaitingBytes = 64 << 20
 )
@@ -24,7 +27,7 @@ type SendWindow struct {
 	measuredBytes int
 	// admitted counts the bytes that have been put into frames, and acknowledged those that the peer has received.
 	admitted, acknowledged byteCounts
-	// frames holds the unacknowledged frames with a payload, the oldest first.
+	// frames holds the unacknowledged frames with appends or minMeasuredBytes, the oldest first.
 	frames       []sentFrame
 	waiting      []waitingAppend
 	waitingBytes int
@@ -53,6 +56,11 @@ type waitingAppend struct {
 
 // GetSize returns the limit on the bytes of unacknowledged appends. One larger append may be in flight alone.
 func (w *SendWindow) GetSize() int { return max(w.measuredBytes, MinWindowBytes) }
+
+// IsBusy reports whether appends wait, or whether the unacknowledged payload would fill the least window.
+func (w *SendWindow) IsBusy() bool {
+	return len(w.waiting) > 0 || w.admitted.payload-w.acknowledged.payload >= MinWindowBytes
+}
 
 func (w *SendWindow) tryAdmit(sizeBytes int) bool {
 	inflightBytes := w.admitted.appends - w.acknowledged.appends
@@ -101,7 +109,11 @@ func (w *SendWindow) ExpireAppends(timeout time.Duration) {
 
 // RecordFrame follows the departure of a frame, which has all appends that were admitted since the previous one.
 func (w *SendWindow) RecordFrame(number uint64, payloadBytes int) {
-	if payloadBytes == 0 {
+	recorded := w.acknowledged
+	if len(w.frames) > 0 {
+		recorded = w.frames[len(w.frames)-1].end
+	}
+	if payloadBytes < minMeasuredBytes && recorded.appends == w.admitted.appends {
 		return
 	}
 	now := time.Now()

@@ -47,3 +47,20 @@ func TestSendWindowFollowsTheLinkAndKeepsTheOrder(t *testing.T) {
 		require.Empty(t, window.waiting)
 	})
 }
+
+// The peer acknowledges a heartbeat only with its next frame, when the link has long been delivering the following append.
+func TestLateAcknowledgmentOfAHeartbeatDoesNotInflateTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const heartbeatBytes, appendBytes, targetDelay = 50, 800 << 10, 200 * time.Millisecond
+		var window SendWindow
+		window.RecordFrame(1, heartbeatBytes)
+		require.True(t, window.OfferAppend(&storagepb.RaftMessage{}, appendBytes))
+		window.RecordFrame(2, appendBytes)
+		time.Sleep(targetDelay / 2)
+		window.AcknowledgeFrames(1, targetDelay)
+		window.RecordFrame(3, heartbeatBytes)
+		time.Sleep(targetDelay / 2)
+		window.AcknowledgeFrames(3, targetDelay)
+		require.InEpsilon(t, appendBytes, window.GetSize(), 0.01)
+	})
+}
