@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 // stallNode delays all frames of node for longer than an election timeout, and then lets it run for
@@ -33,14 +36,17 @@ func TestLeadershipReturnsOnlyAfterRepeatedStallsEnd(t *testing.T) {
 	}
 }
 
+// stallPattern repeats a stall of duration. The period of frequentStalls is no multiple of the heartbeat interval.
+type stallPattern struct{ duration, period time.Duration }
+
+var rareStalls, frequentStalls = stallPattern{4 * testTick, 30 * testTick}, stallPattern{3 * testTick, 87 * testTick / 10}
+
 // stallLinks delays the frames of the selected links periodically, as a retransmission by TCP does.
-// The period is no multiple of the heartbeat interval, so the stalls meet every phase of it.
-func (c *cluster) stallLinks(isSelected func(link) bool) {
-	const stallDuration, period = 3 * testTick, 87 * testTick / 10
+func (c *cluster) stallLinks(stalls stallPattern, isSelected func(link) bool) {
 	var mutex sync.Mutex
 	queues, startTime := map[link][]sentMessage{}, time.Now()
 	c.network.setFilter(func(sent sentMessage) bool {
-		remaining := stallDuration - time.Since(startTime)%period
+		remaining := stalls.duration - time.Since(startTime)%stalls.period
 		if remaining <= 0 || !isSelected(sent.link) {
 			return true
 		}
@@ -61,36 +67,58 @@ func (c *cluster) stallLinks(isSelected func(link) bool) {
 	})
 }
 
-func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
-	runWithSimulatedClock(t, func(t *testing.T) {
-		const shardCount, lossyNode, observationTicks = 6, 3, 800
-		c := startCluster(t, shardCount, func(config *Config) {
-			config.MinBalancedRate = 4000
-			config.TakeRequestCount = func(int) uint64 { return 0 }
-		})
-		listTerms := func() (terms []uint64) {
-			for _, status := range c.getStatus(1).Shards {
-				terms = append(terms, status.Term)
-			}
-			return terms
-		}
-		c.waitUntilBalanced()
-		advanceClock(t, observationTicks*testTick)
-		var isUniform atomic.Bool
-		c.stallLinks(func(l link) bool { return l.from == lossyNode || l.to == lossyNode || isUniform.Load() })
-		advanceClock(t, 200*testTick)
-		require.Equal(t, []int{3, 3, 0}, []int{c.countLeaders(1), c.countLeaders(2), c.countLeaders(lossyNode)})
-		require.True(t, c.getNode(lossyNode).IsSlow())
-		terms := listTerms()
-		advanceClock(t, observationTicks*testTick)
-		require.Equal(t, terms, listTerms(), "terms during the loss of one node")
+const lossyNode, observationTicks = 3, 800
 
-		isUniform.Store(true)
-		c.waitUntilBalanced()
-		advanceClock(t, electionTimeout) // Node 1 learns the terms.
-		terms = listTerms()
-		advanceClock(t, observationTicks*testTick)
-		require.Equal(t, terms, listTerms(), "terms during the loss of all nodes")
+// startClusterWithLossyNode returns 100 ticks after the first of rareStalls, which begins leadTime before the heartbeats of the
+// idle nodes. isUniform extends the stalls to all links.
+func startClusterWithLossyNode(t *testing.T, leadTime time.Duration, isUniform *atomic.Bool) *cluster {
+	const shardCount, heartbeatInterval = 6, heartbeatTicks * testTick
+	c := startCluster(t, shardCount, func(config *Config) {
+		config.MinBalancedRate = 4000
+		config.TakeRequestCount = func(int) uint64 { return 0 }
+	})
+	c.waitUntilBalanced()
+	advanceClock(t, observationTicks*testTick)
+	advanceClock(t, time.Until(time.Now().Truncate(heartbeatInterval).Add(2*heartbeatInterval-leadTime)))
+	c.stallLinks(rareStalls, func(l link) bool { return l.from == lossyNode || l.to == lossyNode || isUniform.Load() })
+	advanceClock(t, 100*testTick)
+	return c
+}
+
+func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
+	for _, leadTime := range []time.Duration{testTick / 2, 3 * testTick / 2} {
+		t.Run(fmt.Sprint("leadTime=", leadTime), func(t *testing.T) {
+			runWithSimulatedClock(t, func(t *testing.T) {
+				var isUniform atomic.Bool
+				c := startClusterWithLossyNode(t, leadTime, &isUniform)
+				listTerms := func() (terms []uint64) {
+					for _, status := range c.getStatus(1).Shards {
+						terms = append(terms, status.Term)
+					}
+					return terms
+				}
+				require.Equal(t, []int{3, 3, 0}, []int{c.countLeaders(1), c.countLeaders(2), c.countLeaders(lossyNode)})
+				require.True(t, c.getNode(lossyNode).IsSlow())
+				terms := listTerms()
+				advanceClock(t, observationTicks*testTick)
+				require.Equal(t, terms, listTerms(), "terms during the loss of one node")
+
+				isUniform.Store(true)
+				c.waitUntilBalanced()
+				advanceClock(t, electionTimeout) // Node 1 learns the terms.
+				terms = listTerms()
+				advanceClock(t, observationTicks*testTick)
+				require.Equal(t, terms, listTerms(), "terms during the loss of all nodes")
+			})
+		})
+	}
+}
+
+// Each stall of 4 ticks delays the heartbeats by only 1.5.
+func TestLeadersLeaveAnIdleNodeWhoseStallsBeginAfterAHeartbeat(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		leaderCount := startClusterWithLossyNode(t, 5*testTick/2, &atomic.Bool{}).countLeaders(lossyNode)
+		knownbug.ExpectFailure(t, "stalls-between-heartbeats-undetected", func(t require.TestingT) { require.Zero(t, leaderCount) })
 	})
 }
 
@@ -105,7 +133,7 @@ func TestFollowerAbandonsALeaderOnlyIfItsOwnLinkIsUnstableToo(t *testing.T) {
 		advanceClock(t, quietPeriod)
 		require.Equal(t, term, c.getStatus(3).Shards[0].Term)
 
-		c.stallLinks(func(l link) bool { return l == link{from: 1, to: 3} })
+		c.stallLinks(frequentStalls, func(l link) bool { return l == link{from: 1, to: 3} })
 		advanceClock(t, 200*testTick)
 		require.True(t, c.getStatus(3).Shards[0].IsReadyLeader)
 		c.requireKeys(0, "key", 1)

@@ -116,9 +116,10 @@ func (q *quiescence) revokeFlags() {
 	}
 }
 
-// getReceiveTick is replicaPeer.receiveTick, for which each frame of a peer counts during a suspension.
+// getReceiveTick is replicaPeer.receiveTick, for which each frame of a peer counts during a suspension of either replica.
 func (q *quiescence) getReceiveTick(peer *replicaPeer) uint64 {
-	if !q.isSuspended || !q.dependsOn(peer) {
+	isPeerSuspended := peer.quiescentTick != 0 && q.replica.incarnation.tickCount < peer.quiescentTick+maxQuiescentTicks
+	if (!q.isSuspended && !isPeerSuspended) || !q.dependsOn(peer) {
 		return peer.receiveTick
 	}
 	peer.session.mutex.Lock()

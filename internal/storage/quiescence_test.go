@@ -88,6 +88,19 @@ func TestQuiescentFollowerKeepsALeaderWhoseFramesReturnWithinTheElectionTimeout(
 	})
 }
 
+// The leader has resumed, and none of its heartbeats arrives, so the follower sends only empty frames.
+func TestSuspendedFollowerOfAResumedLeaderRemainsASuccessor(t *testing.T) {
+	runQuiescentShard(t, func(_ *simulation, leader *simulatedNode, followers []*simulatedNode) {
+		leader.runStep(func() {
+			r := leader.getReplica()
+			r.quiescence.resumeTicks()
+			peer := r.findPeer(followers[0].id)
+			peer.receiveTick -= electionTicks + 1
+			require.Positive(t, r.getSuccessorMatch(peer))
+		})
+	})
+}
+
 func TestQuiescentFollowersLearnThatTheirLeaderHasSteppedDown(t *testing.T) {
 	runQuiescentShard(t, func(s *simulation, leader *simulatedNode, followers []*simulatedNode) {
 		leader.runStep(func() {
