@@ -111,7 +111,7 @@ func TestOfflineExportOfOldCopiesIsNotReportedComplete(t *testing.T) {
 		require.NoError(t, exec.Command("cp", "-a", "--sparse=always", original, copies[index]).Run())
 	}
 	if !storage.IsCopiedDirectory(copies[0]) {
-		t.Skip("the file system of TMPDIR has no birth times")
+		testtier.SkipUnsupported(t, "the file system of TMPDIR has no birth times")
 	}
 	up := startUp(t, root)
 	up.runClient(t, exitSuccess, "", "put", "later", "saved")

@@ -152,6 +152,8 @@ type Config struct {
 	mergesDuringRecovery bool
 	// loaderCount, unless it is 0, makes the concurrency of disk reads in a test independent of the machine.
 	loaderCount int
+	// isStartedWriteStalled, if set, lets a test hide the completion of a log write that bypasses FS.
+	isStartedWriteStalled func() bool
 }
 
 func (c *Config) applyDefaults() {

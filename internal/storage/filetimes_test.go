@@ -23,7 +23,7 @@ const fileTimeGranularity = 50 * time.Millisecond
 func skipWithoutBirthTimes(t *testing.T) {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, t.TempDir(), 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		t.Skip("the file system of the temporary directory has no birth times")
+		testtier.SkipUnsupported(t, "the file system of the temporary directory has no birth times")
 	}
 }
 
@@ -120,7 +120,7 @@ func TestReserveExposesACopyThatOverwritesAllFiles(t *testing.T) {
 	defer func() { require.NoError(t, probe.Close()) }()
 	var status unix.Stat_t
 	if unix.Fallocate(int(probe.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 1<<20) != nil || unix.Fstat(int(probe.Fd()), &status) != nil || status.Blocks == 0 {
-		t.Skip("the file system of the temporary directory cannot preallocate")
+		testtier.SkipUnsupported(t, "the file system of the temporary directory cannot preallocate")
 	}
 	require.True(t, isCopyAfterChange(t, copyFile("", true, 0)))
 }

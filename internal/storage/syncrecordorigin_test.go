@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/recovery"
 	"jubilee.example/jubilee/internal/storage/rollback"
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // createDirectoryOn skips the test unless a usual temporary directory is on the requested kind of file system.
@@ -27,7 +29,7 @@ func createDirectoryOn(t *testing.T, isTmpfs bool) string {
 			return path
 		}
 	}
-	t.Skipf("no writable temporary directory with isTmpfs=%t", isTmpfs)
+	testtier.SkipUnsupported(t, fmt.Sprint("no writable temporary directory has isTmpfs=", isTmpfs))
 	return ""
 }
 

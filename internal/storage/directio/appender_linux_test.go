@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 const appendedFileBytes = 8 * alignmentBytes
@@ -30,12 +32,12 @@ func newGatedAppender(t *testing.T, prefix []byte, mayOutliveProcess func() bool
 	require.NoError(t, file.Sync())
 	appender = NewAppender(filepath.Dir(path), mayOutliveProcess)
 	if appender == nil {
-		t.Skip("the kernel refuses asynchronous I/O")
+		testtier.SkipUnsupported(t, "the kernel refuses asynchronous I/O")
 	}
 	t.Cleanup(appender.Close)
 	appender.SetFile(file)
 	if appender.file == nil {
-		t.Skip("the temporary directory does not support direct I/O")
+		testtier.SkipUnsupported(t, "the temporary directory does not support direct I/O")
 	}
 	require.NoError(t, appender.SetPosition(int64(len(prefix)), appendedFileBytes))
 	return appender, path
@@ -47,7 +49,7 @@ func TestAppendsKeepEarlierBytesAndFileSize(t *testing.T) {
 		checkAppends(t, func(appender *Appender) {
 			writer, err := newContextWriter(nil)
 			if err != nil {
-				t.Skip("the kernel refuses io_setup")
+				testtier.SkipUnsupported(t, "the kernel refuses io_setup")
 			}
 			appender.writer.closeWriter()
 			appender.writer, appender.ring = writer, nil
@@ -99,11 +101,11 @@ func TestDirectoryStaysLockedUntilTheRingIsDestroyed(t *testing.T) {
 	path := t.TempDir()
 	appender := NewAppender(path, permitRing)
 	if appender == nil {
-		t.Skip("the kernel refuses asynchronous I/O")
+		testtier.SkipUnsupported(t, "the kernel refuses asynchronous I/O")
 	}
 	if _, isRing := appender.writer.(*ringWriter); !isRing {
 		appender.Close()
-		t.Skip("the kernel refuses io_uring")
+		testtier.SkipUnsupported(t, "the kernel refuses io_uring")
 	}
 	require.NoError(t, appender.directory.Close())
 	directory, err := os.Open(path)
@@ -118,7 +120,7 @@ func TestRingIsUsedOnlyOnceAWriteMayOutliveTheProcess(t *testing.T) {
 	mayOutliveProcess := false
 	appender, path := newGatedAppender(t, nil, func() bool { return mayOutliveProcess })
 	if appender.ring == nil || appender.writer == nil {
-		t.Skip("the kernel refuses io_uring or io_setup")
+		testtier.SkipUnsupported(t, "the kernel refuses io_uring or io_setup")
 	}
 	descriptor := appender.GetDescriptor()
 	for _, mayOutliveProcess = range []bool{false, true} {

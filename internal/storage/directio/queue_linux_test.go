@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 func TestQueueReadsAnyRangeWithinTheFile(t *testing.T) {
 	queue := NewQueue()
 	if queue == nil {
-		t.Skip("the kernel refuses asynchronous I/O")
+		testtier.SkipUnsupported(t, "the kernel refuses asynchronous I/O")
 	}
 	content, path := make([]byte, 100_001), filepath.Join(t.TempDir(), "file")
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
 // openAsyncLog returns a log whose active segment has unused space.
@@ -14,7 +16,7 @@ func openAsyncLog(t *testing.T, options Options) *Log {
 	log := openWithOptions(t, options)
 	require.NoError(t, log.Write([]Update{{Group: 9, Remove: true}}, true))
 	if !log.StartWrite([]Update{{Group: 9, Metadata: []byte{1}}}) {
-		t.Skip("the temporary directory does not support asynchronous direct I/O")
+		testtier.SkipUnsupported(t, "the temporary directory does not support asynchronous direct I/O")
 	}
 	require.NoError(t, log.Write([]Update{{Group: 9, Remove: true}}, true))
 	return log

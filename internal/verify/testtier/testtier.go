@@ -4,6 +4,7 @@ package testtier
 
 import (
 	"flag"
+	"os"
 	"testing"
 )
 
@@ -18,4 +19,14 @@ func SkipUnlessIntegration(t testing.TB) {
 	if !IsIntegrationRun() {
 		t.Skip("integration test: run it with -tags integration, or select it with -run")
 	}
+}
+
+// SkipUnsupported skips a test that needs a feature of the kernel or of a file system, which reason names.
+// With REQUIRE_KERNEL_FEATURES, as in .ci/run, the test fails instead.
+func SkipUnsupported(t testing.TB, reason string) {
+	t.Helper()
+	if os.Getenv("REQUIRE_KERNEL_FEATURES") != "" {
+		t.Fatal("REQUIRE_KERNEL_FEATURES is set, and", reason)
+	}
+	t.Skip(reason)
 }
