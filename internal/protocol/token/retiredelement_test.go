@@ -14,7 +14,7 @@ func TestTypeScriptExportWithARetiredElementIsAccepted(t *testing.T) {
 	retired := NewCodec([]byte("retired"), "cluster").FormatWithEvidence(7, SignedEvidence{})
 	exported := codec.FormatWithEvidence(9, SignedEvidence{}) + ElementSeparator + retired
 	_, err := codec.Parse(exported)
-	knownbug.ExpectFailure(t, "typescript-exports-retired-element", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectError(t, "typescript-exports-retired-element", err, "invalid session token")
 }
 
 // A parser that omits elements of retired keys must still refuse modified ones.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -22,6 +23,15 @@ func ExpectFailure(t testing.TB, bugName string, check func(t require.TestingT))
 	} else {
 		t.Errorf("the check of known bug %s passes: remove its mark, and its row in docs/known-issues.md", bugName)
 	}
+}
+
+// ExpectError is ExpectFailure for a call that should succeed. It also fails t if the message of err lacks expectedText.
+func ExpectError(t testing.TB, bugName string, err error, expectedText string) {
+	t.Helper()
+	if err != nil {
+		assert.ErrorContains(t, err, expectedText, "the error is not that of known bug %s", bugName)
+	}
+	ExpectFailure(t, bugName, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // failureRecorder is a require.TestingT for one goroutine.

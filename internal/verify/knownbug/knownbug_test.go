@@ -1,6 +1,7 @@
 package knownbug
 
 import (
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -31,6 +32,14 @@ func TestOnlyADeterministicCheckFailsByPassing(t *testing.T) {
 		markedTest := &recordingTest{TB: t}
 		ExpectFailure(markedTest, "example", test.check)
 		assert.Equal(t, test.expectedErrorCount, markedTest.errorCount, "case %d", index)
+	}
+}
+
+func TestOnlyTheStatedErrorIsExpected(t *testing.T) {
+	for err, expectedErrorCount := range map[error]int{nil: 1, io.EOF: 0, io.ErrClosedPipe: 1} {
+		markedTest := &recordingTest{TB: t}
+		ExpectError(markedTest, "example", err, "EOF")
+		assert.Equal(t, expectedErrorCount, markedTest.errorCount, "%v", err)
 	}
 }
 

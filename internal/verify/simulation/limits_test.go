@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/verify/knownbug"
 )
@@ -62,6 +60,6 @@ func TestKeyIsReadableWhileTheStatusShardOfItsWriteIsCutOff(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.commitInDoubt(putCounter(s.keys[0], 1))
 		read := s.startRead(s.addClient(), s.keys[0])()
-		knownbug.ExpectFailure(s.t, "key-blocked-by-status-shard", func(t require.TestingT) { require.NoError(t, read.Err) })
+		knownbug.ExpectError(s.t, "key-blocked-by-status-shard", read.Err, "is blocked waiting for shard")
 	}, shortenCommitWindow)
 }

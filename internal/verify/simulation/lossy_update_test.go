@@ -49,6 +49,7 @@ func TestUpdatesOfOneKeyContinueWhileMessagesAreLost(t *testing.T) {
 	failureCount, commitCount := countLossyUpdates(t, 0)
 	require.Less(t, failureCount, commitCount/9, "a tenth of the calls")
 	failureCount, commitCount = countLossyUpdates(t, 100*time.Millisecond)
+	require.Less(t, failureCount, commitCount/2, "a third of the calls")
 	knownbug.ExpectFailure(t, "hot-update-under-faults", func(t require.TestingT) {
 		require.Less(t, failureCount, commitCount/9, "a tenth of the calls")
 	})

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -232,6 +230,6 @@ func TestPageWithoutVersionIsReadableBesideBlockedField(t *testing.T) {
 func TestPageIsReadableBesideBlockedField(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		err := s.readBesideBlockedField([]*message.KeyRead{{Key: s.keys[0], Selection: message.KeyRead_RANGE, Limit: 1}})
-		knownbug.ExpectFailure(s.t, "page-blocked-by-other-field", func(t require.TestingT) { require.NoError(t, err) })
+		knownbug.ExpectError(s.t, "page-blocked-by-other-field", err, "is blocked waiting for shard")
 	}, shortenCommitWindow)
 }

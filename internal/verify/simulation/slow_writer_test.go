@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -68,7 +69,8 @@ func TestSlowUploadOfClosureThatReadsContendedKey(t *testing.T) {
 	l.writers, l.idleWriterCount = writers, 1
 	l.waitForClosures()
 	require.Positive(t, *uploadCount)
-	knownbug.ExpectFailure(t, "slow-commit-starves", func(t require.TestingT) { require.Empty(t, l.otherErrors) })
+	require.LessOrEqual(t, len(l.otherErrors), 1, "only the slow closure may fail")
+	knownbug.ExpectError(t, "slow-commit-starves", errors.Join(l.otherErrors...), "conflict with a concurrent transaction")
 }
 
 func TestSlowUploadDelaysOtherWritersForBoundedTime(t *testing.T) {

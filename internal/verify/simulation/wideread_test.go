@@ -173,7 +173,7 @@ func TestDeletionOfFieldsBeyondLoadBudgetSucceeds(t *testing.T) {
 		}
 	}
 	err := l.commitAndWait(request)
-	knownbug.ExpectFailure(t, "large-fields-exceed-load-budget", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectError(t, "large-fields-exceed-load-budget", err, "bytes for loading keys")
 }
 
 func TestReadOfWholeItemsBeyondLoadBudgetEndsBesideWrites(t *testing.T) {
