@@ -228,9 +228,8 @@ func TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes(t *testing.T) {
 	runModel(t, 1000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
 		const shortTimeout = 100 * time.Millisecond
 		var shortRefusalCount atomic.Int64
-		// The throttle ends 1 s after the last report, so no call with defaultTimeout can start shedding by its own wait of 2.5 s.
 		for index := range 500 {
-			time.Sleep(2 * time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
 			now := c.getElapsed()
 			c.node.throttle.ObserveReport(throttle.Report(index%256<<8|16), now) // A delay of 100 ms.
 			for _, timeout := range []time.Duration{shortTimeout, defaultTimeout} {
