@@ -10,6 +10,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/storagepb"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -200,6 +201,10 @@ func TestRebuildEndsOnALinkThatIsSlowerThanTheWrites(t *testing.T) {
 		c.startNodes(nodeC)
 		c.overwriteKeys(100, 15)
 		require.Positive(t, c.getStatus(nodeC).InstalledSnapshotCount)
+		lag := c.machines[nodeA].getShardStatus(0).AppliedIndex - c.machines[nodeC].getShardStatus(0).AppliedIndex
+		knownbug.ExpectFailure(t, "slow-rebuild-never-ends", func(t require.TestingT) {
+			require.Less(t, lag, uint64(100), "the writes of one second")
+		})
 		c.network.setFilter(nil)
 		c.requireEqualReplicas()
 	})
