@@ -25,6 +25,8 @@ The frame numbers already acknowledge the bytes, so no format changes. A receive
 - No message that was made for one process of a peer may reach the next, so a restart of the peer empties the window.
 - A purge drops appends to an empty log by the timestamp of their frame, so those never wait.
 
+[Four further causes](bug-idle-follower-times-out-early.md) were found later.
+
 **Limit.** One append of up to 1 MiB, or four fragments, can still be ahead of a heartbeat. A link below about 3 MiB/s can therefore cause an election, and so can one that has just become far slower.
 
 **Tests.** `TestQueuedEntriesOnASlowLinkCauseNoElection`, which was expected to fail, `TestQueuedEntriesOfSeveralShardsCauseNoElection`, `TestWaitingAppendsDoNotReachARestartedPeer`,

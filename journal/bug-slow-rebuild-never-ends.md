@@ -1,6 +1,6 @@
 # A rebuild over a link that is slower than the writes does not end
 
-State: fixed. The replica now holds a whole copy, but cannot be current while its link is slower than the writes.
+State: open after an attempt. The replica now holds a whole copy, but cannot be current while its link is slower than the writes.
 
 Found by a model fixing [a full disk of the sender](bug-rebuild-fills-healthy-disks.md). The shard serves from two replicas, and the rebuild ends once the writes slow down. No data is lost.
 
@@ -32,3 +32,4 @@ The run ended before the last round.
 **What remains.** The replica votes only once the writes slow down. A sender needs the space for the flushes of one round, and otherwise starts again.
 
 **Tests.** `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` now writes for 15 s instead of 10, because the first round takes up to 13 s. It and `TestEachRoundOfASlowTransferIsInstalled` fail without the fix.
+With its former 10 s, no round was installed in 9 of 25 runs. Its check that the replica is within a second of the writes is expected to fail, so this bug, which had counted as fixed, is open again.

@@ -77,7 +77,7 @@ Later, the upgrade test got [more of the host](bug-upgrade-variants-starve-each-
 
 ## Two failures at c86a5ecd
 
-Found by CI. Neither cause is traced, and neither test was changed.
+Found by CI. Both were bugs of the product, and neither test was changed.
 
-- `TestQueuedEntriesOfSeveralShardsCauseNoElection/102400_bytes` loses a leadership in 6 of 360 runs, at 8c5bf000 too.
-- In `TestClientAndCoordinatorRefuseOldDisksAfterAConfigReload`, the one shard did not serve within 90 s of a start on the old copies. It happened once. The rule for copies from different times may apply there.
+- `TestQueuedEntriesOfSeveralShardsCauseNoElection/102400_bytes` [lost a leadership](bug-idle-follower-times-out-early.md) in 6 of 360 runs.
+- In `TestClientAndCoordinatorRefuseOldDisksAfterAConfigReload`, the one shard [did not serve on the old copies](bug-up-is-ready-before-third-sync.md).
