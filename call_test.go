@@ -169,26 +169,46 @@ func TestNestedCallRestartsOnlyARunThatIsOlderThanItsResult(t *testing.T) {
 	})
 }
 
+// runClosureBesidePolls runs a closure that reads the busy list before and after workTime, while its session polls that with a short timeout.
+func runClosureBesidePolls(t *testing.T, workTime, timeout time.Duration) error {
+	client := startCluster(t).Client
+	startListWriter(t, client)
+	session := client.NewSession()
+	repeatCall(t, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, closureWorkTime/5)
+		defer cancel()
+		_, err := readVersion(ctx, session, "list")
+		return err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := session.RunReadOnly(ctx, func(ctx context.Context, snapshot *jubilee.Snapshot) error {
+		if _, err := snapshot.GetItem(ctx, "list"); err != nil {
+			return err
+		}
+		time.Sleep(workTime)
+		_, err := snapshot.GetItem(ctx, "list")
+		return err
+	})
+	if err == nil {
+		startedAt := time.Now()
+		commitWrites(t, client.NewSession(), jubilee.AddCounter("list", "count", 1))
+		assert.Less(t, time.Since(startedAt), 100*time.Millisecond, "the closure has released its lock")
+	}
+	return err
+}
+
 func TestClosureEndsWhileItsSessionPollsWithAShortTimeout(t *testing.T) {
 	t.Parallel()
+	for _, workTime := range []time.Duration{closureWorkTime, 2200 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) { require.NoError(t, runClosureBesidePolls(t, workTime, 10*time.Second)) })
+	}
+}
+
+func TestClosureLongerThanALeaseEndsWhileItsSessionPolls(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		client := startCluster(t).Client
-		startListWriter(t, client)
-		session := client.NewSession()
-		repeatCall(t, func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, closureWorkTime/5)
-			defer cancel()
-			_, err := readVersion(ctx, session, "list")
-			return err
-		})
-		_, err := session.RunReadOnly(t.Context(), func(ctx context.Context, snapshot *jubilee.Snapshot) error {
-			if _, err := snapshot.GetItem(ctx, "list"); err != nil {
-				return err
-			}
-			time.Sleep(closureWorkTime)
-			_, err := snapshot.GetItem(ctx, "list")
-			return err
-		})
+		err := runClosureBesidePolls(t, 5*time.Second, time.Minute)
 		if err != nil {
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 		}

@@ -62,6 +62,11 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 	}
 	defer s.endCall(ctx, &call)
 	defer state.RecordReads()
+	defer func() {
+		if release := state.NewLockRelease(); release != nil {
+			call.Run(ctx, release)
+		}
+	}()
 	ctx = s.attachTransaction(ctx, state)
 	var gaps runbarrier.ReadGaps
 	needsBarrier := false

@@ -35,6 +35,8 @@ type transmission struct {
 	isWrite      bool
 	// hasWaited means that the time to the reply is not a sample of the latency.
 	hasWaited bool
+	// isSyncMember means that the reply waits for the slowest member of a synchronized round (V5), so its time is no sample either.
+	isSyncMember bool
 	// bulkLatencyMs is that of a StatusReply (C14).
 	bulkLatencyMs uint32
 }
@@ -95,7 +97,8 @@ func (w *Writer) recordLatency(r *transmission, timeout time.Duration, reply *me
 	if r.measuredFrom > r.peer.answeredSentAt.getValue() {
 		r.peer.answeredSentAt.setValue(r.measuredFrom)
 	}
-	if r.hasWaited {
+	//mutation:V5.noSample false 2 of 2
+	if r.hasWaited || r.isSyncMember {
 		return LatencySample{}
 	}
 	latency := w.now - r.measuredFrom

@@ -75,7 +75,12 @@ func (t *Transaction) GetSnapshotKeys() (keys []string, snapshotTs uint64) {
 // mustFollowToken reports whether a later read of requested must include the session's token (R5).
 // The session's other calls are concurrent with the run, which would never end if it followed them all.
 func (t *Transaction) mustFollowToken(requested *lookup) bool {
-	return max(t.nestedTs.Load(), t.observedKeys.getTimestamp(requested.selection.Key)) > requested.validUntilTs
+	return t.getObservedTs(requested.selection.Key) > requested.validUntilTs
+}
+
+// getObservedTs returns the highest timestamp at which a call of the session may have seen or written key during this run.
+func (t *Transaction) getObservedTs(key string) uint64 {
+	return max(t.nestedTs.Load(), t.observedKeys.getTimestamp(key))
 }
 
 // IsBehindSession reports whether a finished call of the session may have seen a newer state of a key than this run has.

@@ -22,6 +22,13 @@ type Read struct {
 	ownSnapshot snapshot
 	// reservations is set if the read may take locks.
 	reservations *reservations
+	// reservesKeys means that the caller of a one-shot read has asked for locks.
+	reservesKeys bool
+	// ownEscalation is that of a one-shot read, and earlierRoundCount counts the rounds of its earlier runs (R9).
+	ownEscalation     escalation
+	earlierRoundCount int
+	// hasFollowedReferences means that this run has added a referenced key.
+	hasFollowedReferences bool
 	// keyLookups and conditionLookups hold the index of the lookup of each key and condition.
 	keyLookups, conditionLookups []int
 	conditions                   []Condition
@@ -32,8 +39,6 @@ type Read struct {
 	replyBytes, restartCount int
 	// deferredKeys holds, for each part of a split request, the keys of the later parts.
 	deferredKeys map[*request][]*message.KeyRead
-	// isValidating means that the current round is a validation (V2).
-	isValidating bool
 	// syncRound is set if the current round is synchronized (V5), and lastSyncRound is the number of the latest such round.
 	syncRound     *syncRound
 	lastSyncRound int
@@ -138,6 +143,9 @@ func (r *Read) addConditionLookups(shardCount int) {
 
 func (r *Read) startOperation() {
 	r.startedAt = r.writer.now
+	if t := r.transaction; t != nil && t.hasRead && t.mode == runLocked {
+		r.reservations = &t.reservations
+	}
 	if r.repeatsReads {
 		r.sendRepeatedReads()
 		return
@@ -157,6 +165,10 @@ func (r *Read) startOperation() {
 	}
 	if r.transaction != nil {
 		isFirstRead := !r.transaction.hasRead
+		if isFirstRead {
+			r.selectRunMode()
+			r.selectReservations()
+		}
 		backoff := r.transaction.startRead(r.writer)
 		if isFirstRead && !r.waitForWatermarks() {
 			return
@@ -195,12 +207,18 @@ func (r *Read) startRound() {
 	s := r.snapshot
 	r.retireRequests()
 	if len(r.indexReads) > 0 {
+		previousCount := len(s.lookups)
 		if err := r.addReferencedLookups(); err != nil {
 			r.finishOperation(err)
 			return
 		}
+		if len(s.lookups) > previousCount && r.hasExhaustedRun() {
+			r.restartForIndex()
+			return
+		}
+		r.hasFollowedReferences = r.hasFollowedReferences || len(s.lookups) > previousCount
 	}
-	r.isFetching, r.isValidating, r.isCheckingToken, r.syncRound = false, false, false, nil
+	r.isFetching, r.isCheckingToken, r.syncRound = false, false, nil
 	//mutation:R4.readAt false predicate
 	//mutation:R5.reread replace candidate.validUntilTs < s.timestamp => !candidate.isExposed && candidate.validUntilTs < s.timestamp
 	isOutdated := func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }
@@ -233,18 +251,18 @@ func (r *Read) sendFirstReads() {
 		r.sendSyncRound(true)
 		return
 	}
+	s.assignViews(r.writer.config.ShardCount)
+	//mutation:V3.readAt false
+	if r.areRoundShardsSynchronized() && !r.isRoundBehindSession() {
+		r.writer.countPath("V3 later key read at the snapshot")
+		r.sendRound(s.timestamp)
+		return
+	}
 	//mutation:R8.busyIndex false
 	if r.followsBusyIndex() {
 		r.writer.countPath("R8 references read in a synchronized round")
 		r.isFetching = false
 		r.sendSyncRound(false)
-		return
-	}
-	s.assignViews(r.writer.config.ShardCount)
-	//mutation:V3.readAt false
-	if r.areRoundShardsSynchronized() && r.session.GetToken() <= s.timestamp {
-		r.writer.countPath("V3 later key read at the snapshot")
-		r.sendRound(s.timestamp)
 		return
 	}
 	for index := range s.views {
@@ -268,7 +286,6 @@ func (r *Read) sendValidation() {
 		}
 	}
 	r.selectLookups(func(candidate *lookup) bool { return !s.views[candidate.viewIndex].isRetained })
-	r.isValidating = true
 	r.sendReads()
 }
 
@@ -406,10 +423,8 @@ func (r *Read) handleReply(request *request, reply *message.Message) {
 		default:
 			r.writer.countPath("R5 restart: key changed")
 			r.transaction.markExclusive(target.selection.Key, target.selection.Names...)
-			if r.isValidating && r.transaction.isReadOnly { // Other transactions reserve the key.
-				//mutation:V3.restarts skip
-				r.transaction.failedValidationCount++
-			}
+			//mutation:V3.restarts skip
+			r.transaction.conflictCount++
 			r.finishOperation(ErrRestart)
 			return
 		}
@@ -440,6 +455,11 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		r.splitRequest(request)
 		return
 	}
+	//mutation:R9.refusal false
+	if r.isSharedLockRefusal(failure) {
+		r.restartWithoutLocks()
+		return
+	}
 	if refusal := request.convertRefusal(failure); refusal != nil {
 		r.writer.recordOverload(request.message.GetRead(), failure)
 		if isLoadRefusal(failure) || failure.Reason == message.Failure_INVALID {
@@ -463,6 +483,7 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 	r.writer.countPath("R4 restart: snapshot too old")
 	//mutation:R5.tooOld false
 	if r.snapshot.hasExposedLookup() {
+		r.transaction.conflictCount++
 		r.finishOperation(ErrRestart)
 		return
 	}
@@ -542,8 +563,6 @@ func (r *Read) finishOperation(err error) {
 	if r.Err = err; r.transaction != nil {
 		r.transaction.err = err
 	}
-	if r.reservations != nil {
-		r.endReservations()
-	}
+	r.endReservations()
 	r.finishTask()
 }

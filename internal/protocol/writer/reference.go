@@ -209,13 +209,16 @@ func (r *Read) appendReferableLookups(lookupIndexes []int) []int {
 
 // isWide reports whether a round of lookupCount lookups is too expensive to repeat in the hope that no key changes.
 func (r *Read) isWide(lookupCount int) bool {
-	return lookupCount > r.writer.config.MaxNarrowKeys && r.reservations == nil
+	return lookupCount > r.writer.config.MaxNarrowKeys && !r.isForUpdate()
 }
 
 // followsBusyIndex reports whether roundLookups are many referenced keys, of an index that is probably being written.
 func (r *Read) followsBusyIndex() bool {
 	return r.isWide(len(r.roundLookups)) && slices.ContainsFunc(r.indexReads, func(read indexRead) bool {
 		source := &r.snapshot.lookups[r.keyLookups[read.keyIndex]]
+		if r.reservations != nil && (source.state == nil || r.transaction != nil) { // A synchronized round would take no locks.
+			return false
+		}
 		//mutation:R8.busyItems false 2 of 2
 		return source.isRecentlyWritten() || r.writer.busyIndexes.Contains(source.selection.Key)
 	})

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -43,7 +44,7 @@ func (t *task) releaseReservations(s *reservations, releasedShards []int) {
 
 // ReserveKeys makes a one-shot read lock its keys for a later commit under id.
 func (r *Read) ReserveKeys(id record.ID) error {
-	r.reservations = &reservations{reservedID: id}
+	r.reservations, r.reservesKeys = &reservations{reservedID: id}, true
 	return validateID("reserving transaction ID", id)
 }
 
@@ -56,13 +57,17 @@ func (r *Read) newReserver() *message.Reserver {
 	reserver := &message.Reserver{StartTimeUs: r.writer.getTimeUs(), TimeoutMs: convertToMs(r.call.Deadline - r.writer.now), WasParked: r.reservations.wasParked}
 	attempt := record.Attempt{ID: r.reservations.reservedID, Number: 1}
 	holdTime := time.Duration(len(r.snapshot.lookups)) * holdTimePerKey
+	//mutation:Q4.holdTime skip
+	holdTime += 2 * r.getEscalation().longestRunTime
 	if t := r.transaction; t != nil {
-		attempt = record.Attempt{ID: t.id, Number: uint32(max(t.restartCount, 1))}
+		attempt = record.Attempt{ID: cmp.Or(t.id, attempt.ID), Number: uint32(max(t.restartCount, 1))} // A read-only closure has no other ID.
 		reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
+		//mutation:R9.longLease false
+		if t.isReadOnly && t.hasAdvanced {
+			holdTime += maxLockedRunTime
+		}
 		//mutation:Q8.inherit false
 		reserver.IsFirstRead = !slices.ContainsFunc(r.snapshot.lookups, func(s lookup) bool { return s.isExposed })
-		//mutation:Q4.holdTime skip
-		holdTime += 2 * t.longestRunTime
 	}
 	reserver.Attempt, reserver.HoldMs = attempt.Encode(), min(convertToMs(holdTime), reserver.TimeoutMs)
 	return reserver
@@ -84,11 +89,13 @@ func (r *Read) setLockModes(keys []*message.KeyRead, lookupIndexes []int) {
 
 func (r *Read) getLockMode(lookupIndex int) message.KeyRead_LockMode {
 	switch t, target := r.transaction, &r.snapshot.lookups[lookupIndex]; {
-	case t == nil && lookupIndex < len(r.keyLookups): // The other lookups belong to conditions.
+	case t == nil && !r.reservesKeys && slices.ContainsFunc(r.indexReads, func(read indexRead) bool { return r.keyLookups[read.keyIndex] == lookupIndex }):
+		return message.KeyRead_SHARED
+	case t == nil && r.reservesKeys && lookupIndex < len(r.keyLookups): // The other lookups belong to conditions.
 		return message.KeyRead_EXCLUSIVE
 	case t == nil || t.restartCount == 0:
 		return message.KeyRead_NO_LOCK
-	case t.needsExclusiveLock(target.selection) && !target.isBoundedCounter:
+	case !t.isReadOnly && t.needsExclusiveLock(target.selection) && !target.isBoundedCounter:
 		return message.KeyRead_EXCLUSIVE
 	}
 	//mutation:Q4.sharedLock replace KeyRead_SHARED => KeyRead_NO_LOCK
@@ -123,18 +130,33 @@ func (t *Transaction) markExclusive(key string, names ...string) {
 	}
 }
 
-// endReservations notes the requests that may still wait for a lock. A failed one-shot read releases its locks.
+// endReservations releases the locks of a one-shot read, unless it has succeeded and its caller has asked for them.
 func (r *Read) endReservations() {
+	t := r.transaction
+	if t != nil && t.isReadOnly { // Its locks must also outlast the validations of its first read.
+		t.runStartedAt = min(t.runStartedAt, r.startedAt)
+	}
+	if t != nil {
+		t.measureRun(r.writer.now)
+	}
+	if r.reservations == nil {
+		return
+	}
 	r.reservations.isInterrupted = r.Err != nil && !errors.Is(r.Err, ErrRestart)
+	if r.recordPendingReservations(); t == nil && !r.reservesKeys {
+		//mutation:R9.indexRelease skip
+		r.writer.releaseSharedLocks(r.reservations)
+	} else if t == nil && r.Err != nil {
+		r.releaseReservations(r.reservations, nil)
+	}
+}
+
+// recordPendingReservations notes the requests that may still wait for a lock.
+func (r *Read) recordPendingReservations() {
 	for _, pending := range r.requests {
 		if reserver := pending.message.GetRead().GetReserver(); pending.isLive && reserver != nil {
 			r.reservations.addReservedShard(reserver.Attempt.Decode().ID, pending.getShard())
 		}
-	}
-	if t := r.transaction; t != nil {
-		t.measureRun(r.writer.now)
-	} else if r.Err != nil {
-		r.releaseReservations(r.reservations, nil)
 	}
 }
 

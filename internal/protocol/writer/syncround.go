@@ -15,6 +15,8 @@ const keylessIndex = -1
 type syncRound struct {
 	// includesAllShards means that the shards without lookups take part, unless they are suspected (V3).
 	includesAllShards bool
+	// isCanceled means that a member has answered as an ordinary Read.
+	isCanceled bool
 }
 
 // sendSyncRound reads all lookups in a synchronized round.
@@ -26,7 +28,7 @@ func (r *Read) sendSyncRound(includesAllShards bool) {
 		s.views[index].isRetained = false
 	}
 	r.selectLookups(func(*lookup) bool { return true })
-	r.syncRound, r.isValidating = &syncRound{includesAllShards: includesAllShards}, !includesAllShards
+	r.syncRound = &syncRound{includesAllShards: includesAllShards}
 	r.sendReads()
 	s.clockSamples, r.lastSyncRound = slices.Clone(s.clockSamples), r.Result.RoundCount
 	if includesAllShards {
@@ -50,6 +52,7 @@ func (r *Read) addSyncMembers(calls []*readCall) []*readCall {
 		}
 	}
 	for index, call := range calls {
+		call.request.isSyncMember = true
 		call.read.SyncMember = &message.SyncMember{GroupId: groupID, RootShard: uint32(rootShard), MemberCount: uint32(len(calls)), Index: uint32(index)}
 	}
 	return calls
@@ -70,6 +73,7 @@ func (r *Read) selectRootShard(calls []*readCall, firstIndex int) int {
 func (r *Read) recordSyncReply(reply *message.Message, view *shardView) {
 	s, result := r.snapshot, reply.GetReadReply()
 	if !result.IsSynchronized {
+		r.recordCanceledRound()
 		return
 	}
 	sample := clockSample{owner: reply.Owner, watermarkTs: result.ReadTs}
@@ -84,12 +88,30 @@ func (r *Read) recordSyncReply(reply *message.Message, view *shardView) {
 	}
 }
 
+// recordCanceledRound follows an ordinary reply, which is that of a member if the current round is synchronized.
+func (r *Read) recordCanceledRound() {
+	if round := r.syncRound; round != nil && !round.isCanceled {
+		r.writer.countPath("V5 round not synchronized")
+		if round.isCanceled = true; round.includesAllShards {
+			r.writer.recordLateShard()
+		}
+	}
+}
+
 // areRoundShardsSynchronized reports whether the shards of all roundLookups have completed the round that started the run (V3).
 func (r *Read) areRoundShardsSynchronized() bool {
 	s := r.snapshot
 	//mutation:V3.allShards false predicate
 	//mutation:V3.someShards replace !s.isShardSynchronized[s.lookups[index].shard] => slices.Contains(s.isShardSynchronized, false)
 	return s.isShardSynchronized != nil && !slices.ContainsFunc(r.roundLookups, func(index int) bool { return !s.isShardSynchronized[s.lookups[index].shard] })
+}
+
+// isRoundBehindSession reports whether the session has seen a key of roundLookups above the snapshot since the closure's first read (R5).
+func (r *Read) isRoundBehindSession() bool {
+	t, s := r.transaction, r.snapshot
+	//mutation:V3.observedKeys false
+	//mutation:V3.unrelatedCalls or r.session.GetToken() > s.timestamp
+	return t != nil && slices.ContainsFunc(r.roundLookups, func(index int) bool { return t.getObservedTs(s.lookups[index].selection.Key) > s.timestamp })
 }
 
 func (s *snapshot) listUnsynchronizedShards() (shards []uint32) {

@@ -28,6 +28,19 @@ func TestSynchronizedRoundDoesNotOccupyNodeWindow(t *testing.T) {
 	require.Zero(t, counter.requestCount)
 }
 
+// One lost message would otherwise cost the next read as much time as the round has taken.
+func TestSynchronizedRoundDoesNotLengthenTimeouts(t *testing.T) {
+	h := newHarness(t)
+	read, timeout := h.startRead(0), h.writer.getTimeout(0)
+	read.retireRequests()
+	h.sent = nil
+	read.sendSyncRound(false)
+	member := h.expectMessages("Read 0")[0]
+	h.advanceTime(timeout * 9 / 10)
+	h.replyRead(member, 1, 2)
+	require.Equal(t, timeout, h.writer.getTimeout(0))
+}
+
 // throttledNode is the window of a node that admits only some calls.
 type throttledNode struct{ requestCounter }
 

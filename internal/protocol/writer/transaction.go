@@ -21,7 +21,7 @@ type TransactionOptions struct {
 
 // Transaction is the state of a closure across its runs. Its operations run one at a time, on one
 // Writer. When one ends with ErrRestart, the host calls Restart and runs the closure again. A
-// read-write Transaction always ends with the operation of NewSettlement, NewCommit or NewRollback.
+// read-write Transaction always ends with the operation of NewSettlement, NewCommit or NewRollback, and a read-only one with NewLockRelease.
 //
 // It keeps one ID and one priority across its runs, so it eventually wins every conflict.
 type Transaction struct {
@@ -50,8 +50,11 @@ type Transaction struct {
 	restartCount int
 	prefetchMode prefetchMode
 	longestWait  shardWait
-	// failedValidationCount counts the restarts of a read-only transaction that a validation caused (V3).
-	failedValidationCount int
+	escalation
+	// readCount counts the reads of this run, and firstRunReadCount those of the first.
+	readCount, firstRunReadCount int
+	// hasAdvanced means that an earlier run has made more reads than the first, so the time of a whole run is unknown.
+	hasAdvanced bool
 	// versionConflictKeys has the key of each restart that a write of an unselected name caused (R5).
 	versionConflictKeys []string
 
@@ -63,7 +66,7 @@ type Transaction struct {
 	// exclusiveNames has the names concerned. The empty name stands for a put or delete.
 	exclusiveNames map[entryName]bool
 	// runStartedAt is Never until the first read of the run has ended.
-	runStartedAt, longestRunTime time.Duration
+	runStartedAt time.Duration
 }
 
 // NewTransaction validates options.
@@ -125,6 +128,8 @@ func (t *Transaction) Restart() {
 		t.markExclusive(t.writes[index].Key, t.writes[index].Name)
 	}
 	t.snapshot, t.runStartedAt, t.isDelegationSuggested = snapshot{lookups: lookups}, Never, false
+	t.firstRunReadCount = cmp.Or(t.firstRunReadCount, t.readCount)
+	t.hasAdvanced, t.readCount = t.hasAdvanced || t.readCount > t.firstRunReadCount, 0
 	t.hasRead, t.writes, t.writeBytes, t.err = false, nil, 0, nil
 	t.restartCount++
 }
@@ -182,6 +187,7 @@ func (t *Transaction) startRead(w *Writer) time.Duration {
 		t.id = w.NewID(keys...)
 	}
 	isFirstRead := !t.hasRead
+	t.readCount++
 	t.hasRead, t.startTimeUs = true, cmp.Or(t.startTimeUs, w.getTimeUs())
 	if !isFirstRead || t.hasReservations() {
 		return 0

@@ -13,6 +13,9 @@ import (
 type shardWait struct {
 	cause    error
 	duration time.Duration
+	// callStartedAt is the start of the call's first operation, once hasCallStarted is set.
+	callStartedAt  time.Duration
+	hasCallStarted bool
 }
 
 func (w *shardWait) keepLongest(cause error, duration time.Duration) {
@@ -98,9 +101,17 @@ func (t *task) findLongestWait() shardWait {
 		longest.keepLongest(t.blockage, t.writer.now-t.blockedAt)
 	}
 	for _, r := range t.requests {
-		if r.isLive && (r.wasParked || t.blockage == nil) {
+		if r.isLive && (r.wasParked || t.blockage == nil && t.isDelayedBy(r)) {
 			longest.addRequest(r)
 		}
 	}
 	return longest
+}
+
+// isDelayedBy reports whether r has timed out, or has taken half of the call's time. Otherwise it was merely in flight when
+// earlier rounds, or the closure itself, had used up that time.
+func (t *task) isDelayedBy(r *request) bool {
+	now := t.writer.now
+	//mutation:R9.blame true
+	return r.timeoutCount+r.failureCount > 0 || r.lockedKey != "" || 2*(now-r.firstSentAt) >= now-t.longestWait.callStartedAt
 }

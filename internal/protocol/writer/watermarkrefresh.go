@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// minRefreshValidationCount is the number of restarts by validations from which a closure refreshes the watermarks. After one, the prefetch of R5 usually suffices.
-	minRefreshValidationCount = 2
 	// refreshIntervalPerShard, times the shard count, is the least time between two refreshes of a Writer.
 	refreshIntervalPerShard = 100 * time.Microsecond
 	// maxRefreshBacklog bounds how far the synchronized rounds of all shards, which count as refreshes, postpone the next refresh.
 	maxRefreshBacklog = time.Second
+	// lateShardMemory is how long a Writer starts no synchronized round of all shards after one of those has missed such a round or a refresh.
+	lateShardMemory = 10 * time.Second
 )
 
 // watermarkRefresh asks every shard that is not suspected for its watermark (V3). A closure that reads a new key in each run
@@ -26,12 +26,7 @@ type watermarkRefresh struct {
 // waitForWatermarks must be called before the first read of a run. It reports whether that can start. If not, wakeUp follows a refresh.
 func (r *Read) waitForWatermarks() bool {
 	w := r.writer
-	if r.transaction.failedValidationCount >= w.config.MaxOrdinaryRounds && w.nextRefreshAt < w.now+maxRefreshBacklog {
-		r.synchronizesAllShards = true
-		w.chargeRefresh()
-		return true
-	}
-	if r.transaction.failedValidationCount < minRefreshValidationCount {
+	if r.transaction.mode != runRefreshed {
 		return true
 	}
 	if w.watermarkRefresh == nil {
@@ -46,6 +41,8 @@ func (w *Writer) chargeRefresh() {
 	w.nextRefreshAt = max(w.nextRefreshAt, w.now) + time.Duration(w.config.ShardCount)*refreshIntervalPerShard
 }
 
+func (w *Writer) recordLateShard() { w.hasLateShardsUntil = w.now + lateShardMemory }
+
 // getOptionalReplyTimeout returns how long a read waits for the shards that hold none of its keys.
 func (w *Writer) getOptionalReplyTimeout() time.Duration {
 	return max(w.config.MinTimeout, min(w.latency.getTimeout(), w.config.MaxTimeout))
@@ -57,6 +54,7 @@ func (f *watermarkRefresh) startOperation() { f.sleepUntil(max(f.writer.now, f.w
 func (f *watermarkRefresh) wakeUp() {
 	w := f.writer
 	if f.isSent {
+		w.recordLateShard()
 		f.cancelOperation(nil)
 		return
 	}

@@ -52,6 +52,8 @@ type Writer struct {
 	// watermarkRefresh is the one in progress, or nil. The next sends nothing before nextRefreshAt.
 	watermarkRefresh *watermarkRefresh
 	nextRefreshAt    time.Duration
+	// hasLateShardsUntil ends the time in which locks replace the synchronized rounds of all shards (R9).
+	hasLateShardsUntil time.Duration
 	// expectsOrderingUntil is shortly after the latest reply of a shard that orders commits (N5).
 	expectsOrderingUntil time.Duration
 	pathCounts           map[string]uint64
@@ -91,7 +93,9 @@ func (w *Writer) startTask(operation Operation, call Call) {
 	t := operation.getTask()
 	t.writer, t.operation, t.call = w, operation, call
 	t.wakeAt, t.timerAt = Never, call.Deadline
-	t.longestWait = cmp.Or(t.longestWait, &t.ownLongestWait)
+	if t.longestWait = cmp.Or(t.longestWait, &t.ownLongestWait); !t.longestWait.hasCallStarted {
+		t.longestWait.callStartedAt, t.longestWait.hasCallStarted = w.now, true
+	}
 	heap.Push(&w.tasks, t)
 	if t.session != nil {
 		w.clock = max(w.clock, t.session.GetToken())

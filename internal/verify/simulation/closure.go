@@ -21,6 +21,8 @@ type closure struct {
 	steps   []closureStep
 	// shouldFail ends the closure with a rollback.
 	shouldFail bool
+	// checkEnd, if set, receives the runs and the error of a read-only closure.
+	checkEnd func(runCount int, err error)
 }
 
 // closureRun is the state of a running closure.
@@ -166,6 +168,12 @@ func (r *closureRun) restartClosure() {
 
 func (r *closureRun) finishClosure(cause error) {
 	if r.options.IsReadOnly {
+		if r.checkEnd != nil {
+			r.checkEnd(r.restartCount+1, cause)
+		}
+		if release := r.transaction.NewLockRelease(); release != nil {
+			r.host.runOperation(release, r.timeout, func() {})
+		}
 		r.done(nil)
 		return
 	}

@@ -193,7 +193,7 @@ func (p *modelProcess) executeOperation(operation kv.Operation) kv.Result {
 	case !isCAS(operation):
 		return stored
 	case stored.Version != operation.ExpectedVersion:
-		if p.dropProbability > 0 {
+		if p.dropProbability > 0 || operation.ExpectedVersion == 0 { // A retry finds a status record that has left the agent's cache.
 			return kv.Result{Mismatch: true}
 		}
 		panic(fmt.Sprintf("CAS of %q expects version %d instead of %d", operation.Key, operation.ExpectedVersion, stored.Version))

@@ -203,6 +203,9 @@ func (s *simulation) runPhases() {
 	s.oracle.checkHistory()
 	s.stopFaults()
 	s.checkLiveness()
+	if s.drawChance(0.3) {
+		s.checkReadProgress()
+	}
 	s.oracle.checkHistory()
 	for _, hosts := range s.hosts {
 		for _, host := range hosts {

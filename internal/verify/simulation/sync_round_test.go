@@ -238,7 +238,9 @@ func TestDistantClosureFollowsHotPointer(t *testing.T) {
 	for _, rewritesTargets := range []bool{false, true} {
 		t.Run(fmt.Sprint("rewritesTargets=", rewritesTargets), func(t *testing.T) {
 			t.Parallel()
-			require.Less(t, runPointerClosure(t, newLatencyModel(3, 3), rewritesTargets), 4*time.Second)
+			m := newLatencyModel(3, 3)
+			require.Less(t, runPointerClosure(t, m, rewritesTargets), 4*time.Second)
+			require.Zero(t, m.writers[0].countLockedRuns())
 		})
 	}
 }
@@ -263,15 +265,13 @@ func TestDistantClosureFollowsHotPointerDuringAndAfterPartition(t *testing.T) {
 				clear(partitioned.lastArrivals)
 			}
 			deadline := m.now + 4*time.Second
-			if !test.isSuspected {
-				deadline += time.Second // One synchronized round waits for the shard until its timeout.
-			}
 			hasJoinedRound := false
 			m.countRequest = func(sender *modelProcess, request *message.Message) {
 				hasJoinedRound = hasJoinedRound || sender == partitioned && request.GetSyncReport() != nil
 			}
 			require.Less(t, runPointerClosure(t, m, true), deadline)
 			require.Equal(t, test.isHealed, hasJoinedRound)
+			require.Equal(t, test.isSuspected, reader.countLockedRuns() == 0)
 		})
 	}
 }
@@ -302,6 +302,9 @@ func followPointer(t *testing.T, reader *modelProcess, pointerKey string, done f
 	var readKey func(key string)
 	readKey = func(key string) {
 		if key == "" {
+			if release := transaction.NewLockRelease(); release != nil {
+				reader.writer.Start(release, writer.Call{Deadline: writer.Never})
+			}
 			done()
 			return
 		}

@@ -191,7 +191,7 @@ func (c *client) drawWriteCall() writeCall {
 	if c.drawChance(c.closureRate) {
 		steps, shouldFail := c.drawSteps(true), c.drawChance(0.05)
 		return func(caller *client, id record.ID, done func(*writer.Commit)) {
-			caller.runClosure(closure{writer.TransactionOptions{ID: id, AfterIDs: afterIDs}, steps, shouldFail}, done)
+			caller.runClosure(closure{options: writer.TransactionOptions{ID: id, AfterIDs: afterIDs}, steps: steps, shouldFail: shouldFail}, done)
 		}
 	}
 	var conditions []writer.Condition
