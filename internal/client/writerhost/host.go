@@ -94,8 +94,6 @@ type Host struct {
 	stopWatcher      context.CancelFunc
 	watcher          sync.WaitGroup
 	watchReadPermits chan struct{}
-	// waiters is not global, because a channel must not pass between the bubbles of testing/synctest.
-	waiters sync.Pool
 
 	// hasRecentReply is cleared by PollContact.
 	hasRecentReply atomic.Bool
@@ -116,7 +114,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	if options.MaxInFlight == 0 {
 		options.MaxInFlight = defaultMaxInFlight
 	}
-	h := &Host{options: options, cluster: cluster, origin: time.Now(), waiters: sync.Pool{New: newWaiter}}
+	h := &Host{options: options, cluster: cluster, origin: time.Now()}
 	h.largeCommits = newLargeCommitBudget()
 	h.watchReadPermits = make(chan struct{}, maxWatchReads)
 	// The stripe count is a power of two, so that the low bits of a request ID select its stripe.

@@ -61,7 +61,7 @@ func TestOnlyACallOfASilentShardJoinsTheBacklogOfALongOutage(t *testing.T) {
 		now := c.getElapsed()
 		c.host.recordOutage(now-2*longOutage, now)
 		for shardSilence, expected := range map[time.Duration]bool{0: true, longOutage / 2: false, 2 * longOutage: true} {
-			w := newWaiter().(*waiter)
+			w := newWaiter()
 			w.RequestAdmission(shardSilence)
 			require.Equal(t, expected, c.host.isInLongBacklog(w, now-time.Second), shardSilence)
 		}

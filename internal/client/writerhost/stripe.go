@@ -9,6 +9,9 @@ import (
 	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
+// maxIdleWaiters covers the calls of a stripe that one batch of replies ends.
+const maxIdleWaiters = 128
+
 // stripe is one Writer and its Environment. Whoever locks mutex ends with unlockWriter.
 type stripe struct {
 	host   *Host
@@ -20,13 +23,32 @@ type stripe struct {
 	timerAt time.Duration
 	// deferredCalls holds calls of the Writer that arose inside one of its callbacks.
 	deferredCalls []func()
+	// idleWaiters is no sync.Pool: each of those takes one global mutex after every garbage collection. In a process with
+	// many clients and saturated CPUs, calls queued there for seconds, before any admission could see them.
+	idleWaiters chan *waiter
 }
 
 func newStripe(host *Host, config writer.Config) *stripe {
-	s := &stripe{host: host, timerAt: writer.Never}
+	s := &stripe{host: host, timerAt: writer.Never, idleWaiters: make(chan *waiter, maxIdleWaiters)}
 	s.writer = writer.New(config, s)
 	s.timer = time.AfterFunc(writer.Never, s.runTimers)
 	return s
+}
+
+func (s *stripe) takeWaiter() *waiter {
+	select {
+	case w := <-s.idleWaiters:
+		return w
+	default:
+		return newWaiter()
+	}
+}
+
+func (s *stripe) releaseWaiter(w *waiter) {
+	select {
+	case s.idleWaiters <- w:
+	default:
+	}
 }
 
 func (s *stripe) GetElapsed() time.Duration { return s.host.getElapsed() }

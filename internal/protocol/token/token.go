@@ -57,9 +57,18 @@ type Codec struct {
 	signers   atomic.Pointer[[]*signer]
 }
 
-// signer holds the HMAC states of one secret.
+// keyedMAC is a reusable HMAC state.
+type keyedMAC struct {
+	hash.Hash
+	key []byte
+}
+
+// macPool serves all signers, because each sync.Pool takes one global mutex after every garbage collection.
+var macPool = sync.Pool{New: func() any { return new(keyedMAC) }}
+
+// signer signs with one secret.
 type signer struct {
-	macs sync.Pool
+	key []byte
 	// id is equal in all signers of one secret.
 	id uint32
 	// caller signs with callerKey, the result of GetCallerKey.
@@ -117,7 +126,7 @@ func deriveKey(secret []byte, purpose string) []byte {
 
 func newSigner(key []byte) *signer {
 	keyDigest := sha256.Sum256(key)
-	return &signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}, id: binary.BigEndian.Uint32(keyDigest[:])}
+	return &signer{key: key, id: binary.BigEndian.Uint32(keyDigest[:])}
 }
 
 // GetCurrentKey returns the key that Format uses now.
@@ -161,8 +170,11 @@ func (c *Codec) signPayload(payload []byte, key Key) string {
 }
 
 func (s *signer) appendMAC(payload []byte) []byte {
-	mac := s.macs.Get().(hash.Hash)
-	defer s.macs.Put(mac)
+	mac := macPool.Get().(*keyedMAC)
+	defer macPool.Put(mac)
+	if !hmac.Equal(mac.key, s.key) {
+		*mac = keyedMAC{hmac.New(sha256.New, s.key), s.key}
+	}
 	mac.Reset()
 	mac.Write(payload)
 	return mac.Sum(payload)[:len(payload)+macBytes]
