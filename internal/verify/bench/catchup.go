@@ -53,5 +53,7 @@ func (c *catchUpMeter) summarize() *CatchUpResult {
 	if endTime != nil {
 		duration = endTime.Sub(c.meter.start)
 	}
+	c.meter.mutex.Lock()
+	defer c.meter.mutex.Unlock()
 	return &CatchUpResult{IsComplete: endTime != nil, DurationSeconds: duration.Seconds(), Summary: c.meter.scheduled.summarize(duration)}
 }

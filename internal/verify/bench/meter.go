@@ -2,7 +2,6 @@ package bench
 
 import (
 	"maps"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -96,7 +95,7 @@ type meter struct {
 	// windows belongs to reportProgress until that returns.
 	windows windowTracker
 
-	mutex                    sync.Mutex
+	mutex                    deferringMutex
 	scheduled                *tally
 	endedCount, endedCommits int64
 	interval                 *tally // What ended since takeInterval; nil before its first call.
@@ -119,9 +118,18 @@ func (m *meter) addReply(transaction *workload.Transaction, result *reply, sched
 		m.affected.addReply(transaction, result, scheduledTime, endTime)
 		return
 	}
-	latency := endTime.Sub(scheduledTime)
-	m.mutex.Lock()
+	if !m.mutex.TryLock() {
+		copied := *result
+		m.mutex.deferUpdate(func() { m.countReply(transaction, &copied, scheduledTime, endTime) })
+		return
+	}
 	defer m.mutex.Unlock()
+	m.countReply(transaction, result, scheduledTime, endTime)
+}
+
+// countReply requires the mutex.
+func (m *meter) countReply(transaction *workload.Transaction, result *reply, scheduledTime, endTime time.Time) {
+	latency := endTime.Sub(scheduledTime)
 	if m.interval != nil {
 		m.interval.addReply(transaction, result, latency)
 	}
@@ -144,14 +152,14 @@ func (m *meter) addUnstarted(failureClass string, count int64, scheduledTime tim
 	if m.scenario != nil && failureClass == failureShed {
 		m.scenario.addShed(scheduledTime)
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.interval != nil {
-		m.interval.failureCounts[failureClass] += count
-	}
-	if m.isInWindow(scheduledTime) {
-		m.scheduled.failureCounts[failureClass] += count
-	}
+	m.mutex.deferUpdate(func() {
+		if m.interval != nil {
+			m.interval.failureCounts[failureClass] += count
+		}
+		if m.isInWindow(scheduledTime) {
+			m.scheduled.failureCounts[failureClass] += count
+		}
+	})
 }
 
 func (m *meter) startIntervals() {
@@ -172,6 +180,8 @@ func (m *meter) takeInterval() *tally {
 
 // summarize returns the figures of the window. Every transaction must have ended.
 func (m *meter) summarize() Summary {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	duration := m.end.Sub(m.start)
 	summary := m.scheduled.summarize(duration)
 	summary.TransactionsPerSecond = float64(m.endedCount) / duration.Seconds()
