@@ -57,11 +57,10 @@ func (r *runner) offerClosedLoop(ctx context.Context, concurrency int, meter *me
 	}
 	startTime := time.Now()
 	for jobCount := 1.0; time.Now().Before(meter.end) && ctx.Err() == nil; jobCount++ {
-		s := r.sources[int(jobCount)%len(r.sources)]
 		if r.options.AbandonRate != nil {
-			s.generator.SetAbandonedFraction(*r.options.AbandonRate * time.Since(startTime).Seconds() / jobCount)
+			r.generator.SetAbandonedFraction(*r.options.AbandonRate * time.Since(startTime).Seconds() / jobCount)
 		}
-		jobs <- s.generateJob(&r.options, time.Time{})
+		jobs <- r.generateJob(time.Time{})
 	}
 	close(jobs)
 	l.group.Wait()

@@ -243,7 +243,7 @@ func (m *member) runSteps(ctx context.Context) (*history.Report, error) {
 // recordSteps records to the last of paths. It also settles what a crash or an error left open in the one before.
 func (m *member) recordSteps(ctx context.Context, paths []string) (lastStep stepKind, err error) {
 	process := m.startCount*processNumberStride + m.peers.GetIndex()
-	m.sources[0].random = rand.New(rand.NewPCG(m.options.Workload.Seed, ^uint64(process)))
+	m.random = rand.New(rand.NewPCG(m.options.Workload.Seed, ^uint64(process)))
 	m.outgoingTokens, m.incomingTokens = make(chan MovedToken, maxMovedTokens), make(chan MovedToken, maxMovedTokens)
 	if err := m.selectWorkload(m.options.Workload.Name); err != nil {
 		return 0, err

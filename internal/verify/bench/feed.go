@@ -55,7 +55,7 @@ func (r *runner) measureFeed(ctx context.Context, load func() error) (result *Fe
 	}
 	defer administrator.Close()
 	m := &feedMeter{
-		runner: r, name: fmt.Sprint("bench-", r.sources[0].random.Uint32()), probeKey: r.options.Workload.KeyPrefix + "feed-probe/",
+		runner: r, name: fmt.Sprint("bench-", r.random.Uint32()), probeKey: r.options.Workload.KeyPrefix + "feed-probe/",
 		acknowledgedAt: map[jubilee.TransactionID]time.Time{}, deliveredAt: map[jubilee.TransactionID]time.Time{},
 	}
 	if m.client, err = jubilee.Open(r.cluster.configPath, jubilee.Options{}); err != nil {

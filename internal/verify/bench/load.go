@@ -38,12 +38,11 @@ type job struct {
 	trace *callTrace
 }
 
-// load is one source's part of an open-loop run at a constant rate. Arrivals form a Poisson process, and never wait for
-// earlier transactions: one that finds its part of MaxOutstanding in progress is shed.
+// load is one open-loop run at a constant rate. Arrivals form a Poisson process, and never wait for
+// earlier transactions: one that finds MaxOutstanding in progress is shed.
 type load struct {
-	runner      *runner
-	meter       *meter
-	sourceIndex int
+	runner *runner
+	meter  *meter
 	// deadlines has the contexts of calls, which are never canceled. Closing the clients ends the calls.
 	deadlines deadlineCache
 	group     sync.WaitGroup
@@ -58,30 +57,12 @@ type load struct {
 // offerLoad offers rate transactions per second from now until the end of the window of meter, and
 // returns when all have ended. share is this process's fraction of the run's load.
 func (r *runner) offerLoad(ctx context.Context, rate, share float64, meter *meter) error {
-	loads, startTime := make([]*load, len(r.sources)), time.Now()
-	var schedulers sync.WaitGroup
-	for index, s := range r.sources {
-		if r.options.AbandonRate != nil {
-			s.generator.SetAbandonedFraction(*r.options.AbandonRate * share / rate)
-		}
-		loads[index] = &load{runner: r, meter: meter, sourceIndex: index}
-		schedulers.Go(func() { loads[index].scheduleJobs(ctx, rate, startTime) })
+	if r.options.AbandonRate != nil {
+		r.generator.SetAbandonedFraction(*r.options.AbandonRate * share / rate)
 	}
-	schedulers.Wait()
-	meter.sampler.recordLoadEnd()
-	for _, l := range loads {
-		l.endWorkers()
-		l.group.Wait()
-	}
-	return context.Cause(ctx)
-}
-
-// scheduleJobs starts the part of rate that belongs to the source of l.
-func (l *load) scheduleJobs(ctx context.Context, rate float64, startTime time.Time) {
-	r, meter := l.runner, l.meter
-	s := r.sources[l.sourceIndex]
+	l := &load{runner: r, meter: meter}
 	timer := time.NewTimer(0)
-	for next := startTime; next.Before(meter.end) && ctx.Err() == nil; {
+	for next := time.Now(); next.Before(meter.end) && ctx.Err() == nil; {
 		now := time.Now()
 		if now.Before(next) {
 			timer.Reset(next.Sub(now))
@@ -93,20 +74,39 @@ func (l *load) scheduleJobs(ctx context.Context, rate float64, startTime time.Ti
 		}
 		stepCount, currentRate := 1, rate
 		if meter.scenario != nil {
-			currentRate = meter.scenario.shapeLoad(s, rate, next)
+			currentRate = meter.scenario.shapeLoad(rate, next)
 		}
 		if now.Sub(next) >= r.options.Timeout {
 			meter.addUnstarted(failureShed, 1, next)
 		} else if worker := l.takeWorker(); worker == nil {
 			meter.addUnstarted(failureShed, 1, next)
 		} else {
-			scheduled := s.generateJob(&r.options, next)
+			scheduled := r.generateJob(next)
 			stepCount = scheduled.transaction.CountSteps()
 			worker <- scheduled
 		}
-		gap := s.random.ExpFloat64() * float64(stepCount*len(r.sources)) / currentRate
+		gap := r.random.ExpFloat64() * float64(stepCount) / currentRate
 		next = next.Add(time.Duration(min(gap, meter.end.Sub(next).Seconds()+1) * float64(time.Second)))
 	}
+	meter.sampler.recordLoadEnd()
+	l.endWorkers()
+	l.group.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *runner) generateJob(scheduledTime time.Time) job {
+	transaction := r.generator.GenerateTransaction()
+	scheduled := job{transaction: transaction, scheduledTime: scheduledTime, shouldHandOff: r.random.IntN(handOffPeriod) == 0}
+	switch {
+	case transaction.IsAbandoned:
+		scheduled.fault = drawCommitFault(r.random, len(transaction.Writes), r.options.SlowWriterDelay)
+	case transaction.Kind == workload.Commit && r.random.IntN(resubmissionPeriod) == 0 && r.options.System == nil:
+		scheduled.isResubmitted = true
+		if r.random.IntN(2) == 0 { // The other half races with the first submission.
+			scheduled.resubmissionDelay = time.Duration(r.random.Int64N(int64(maxResubmissionDelay)))
+		}
+	}
+	return scheduled
 }
 
 func drawCommitFault(random *rand.Rand, writeCount int, slowWriterDelay time.Duration) commitfault.Fault {
@@ -129,8 +129,8 @@ func (l *load) takeWorker() chan job {
 		l.idleWorkers = l.idleWorkers[:last]
 		return worker
 	}
-	workerIndex := l.workerCount*len(l.runner.sources) + l.sourceIndex
-	if workerIndex >= l.runner.options.MaxOutstanding {
+	workerIndex := l.workerCount
+	if workerIndex == l.runner.options.MaxOutstanding {
 		return nil
 	}
 	l.workerCount++
@@ -143,7 +143,7 @@ func (l *load) takeWorker() chan job {
 func (l *load) releaseWorker(worker chan job) {
 	l.workerMutex.Lock()
 	defer l.workerMutex.Unlock()
-	if l.isEnded || len(l.idleWorkers)*len(l.runner.sources) >= maxIdleWorkers {
+	if l.isEnded || len(l.idleWorkers) == maxIdleWorkers {
 		l.workerCount--
 		close(worker)
 		return

@@ -73,7 +73,7 @@ func (m *member) executeSteps(ctx context.Context) (stepKind, error) {
 func (m *member) executeStep(ctx context.Context, step *Step, report *StepReport) error {
 	switch step.Kind {
 	case stepPreload:
-		return m.runInMode(false, func() error { return m.preloadKeys(ctx, m.groupByShard(m.sources[0].generator.GeneratePreload())) })
+		return m.runInMode(false, func() error { return m.preloadKeys(ctx, m.groupByShard(m.generator.GeneratePreload())) })
 	case stepLoad:
 		return m.runInMode(step.Phase.IsWriteAhead, func() error { return m.runLoad(ctx, step, report) })
 	case stepSettle:
@@ -101,14 +101,14 @@ func (m *member) selectWorkload(name string) (err error) {
 		config.Name, config.Stream = name, m.startCount*len(names)+slices.Index(names, name)
 		m.generators[name], err = workload.NewGenerator(config)
 	}
-	m.sources[0].generator = m.generators[name]
+	m.generator = m.generators[name]
 	return err
 }
 
 // readShares reads back this process's keys, and its part of those of the processes that are lost.
 func (m *member) readShares(ctx context.Context, members []int) error {
 	config := m.options.Workload
-	if err := errors.Join(m.selectWorkload(config.Name), m.readBack(ctx, m.groupByShard(m.sources[0].generator.GenerateReadBack()))); err != nil {
+	if err := errors.Join(m.selectWorkload(config.Name), m.readBack(ctx, m.groupByShard(m.generator.GenerateReadBack()))); err != nil {
 		return err
 	}
 	for index := range config.ProcessCount {

@@ -59,7 +59,7 @@ type scenario struct {
 	// catchUp is nil unless node is set.
 	catchUp *catchUpMeter
 
-	// nextCrashTime belongs to the goroutine that schedules the first source, which also fills bursts.
+	// nextCrashTime belongs to the goroutine that schedules transactions, which also fills bursts.
 	nextCrashTime time.Time
 	bursts        chan []*workload.Transaction
 
@@ -107,9 +107,9 @@ func (s *scenario) attachTo(timed *meter) {
 
 func (s *scenario) getFaultWindow() *meter { return s.phases[1].unaffected }
 
-// shapeLoad sets the share of abandoned commits of origin for the arrival at scheduledTime, and
+// shapeLoad sets the generator's share of abandoned commits for the arrival at scheduledTime, and
 // returns the rate there.
-func (s *scenario) shapeLoad(origin *source, rate float64, scheduledTime time.Time) float64 {
+func (s *scenario) shapeLoad(rate float64, scheduledTime time.Time) float64 {
 	options, isActive := &s.runner.options, s.getFaultWindow().isInWindow(scheduledTime)
 	if options.Scenario == ScenarioOverload && isActive {
 		return 2 * rate
@@ -123,15 +123,15 @@ func (s *scenario) shapeLoad(origin *source, rate float64, scheduledTime time.Ti
 	case options.Scenario == ScenarioOrphans:
 		rate += abandonRate
 		fraction = abandonRate / rate
-	case origin == s.runner.sources[0] && !scheduledTime.Before(s.nextCrashTime) && len(s.bursts) == 0:
+	case !scheduledTime.Before(s.nextCrashTime) && len(s.bursts) == 0:
 		burst := make([]*workload.Transaction, int(abandonRate))
 		for index := range burst {
-			burst[index] = origin.generator.GenerateOrphan()
+			burst[index] = s.runner.generator.GenerateOrphan()
 		}
 		s.nextCrashTime = s.nextCrashTime.Add(time.Second)
 		s.bursts <- burst
 	}
-	origin.generator.SetAbandonedFraction(fraction)
+	s.runner.generator.SetAbandonedFraction(fraction)
 	return rate
 }
 

@@ -117,18 +117,6 @@ func (c *Config) applyDefaults() {
 	}
 }
 
-// Split returns at most maxCount configurations, and at least one, whose generators together produce the traffic of c.
-func (c Config) Split(maxCount int) []Config {
-	c.applyDefaults()
-	maxTotalCount := min(maxProcessCount, c.MemberCount, c.KeyCount/minKeysPerProcess)
-	parts := make([]Config, max(1, min(maxCount, maxTotalCount/max(1, c.ProcessCount))))
-	for index := range parts {
-		parts[index] = c
-		parts[index].ProcessIndex, parts[index].ProcessCount = c.ProcessIndex+index*c.ProcessCount, len(parts)*c.ProcessCount
-	}
-	return parts
-}
-
 func (c *Config) validate() error {
 	if _, isKnown := definitions[c.Name]; !isKnown {
 		return fmt.Errorf("workload %q is not one of %s", c.Name, strings.Join(ListNames(), ", "))
