@@ -9,4 +9,4 @@ Commits of 100 KB to other keys had a p95 of 4.7 s, and at 30 puts per second so
 
 **Idea.** Let the commit of a closure that holds locks pass the budget. Release a share at a lock wait, without a sample of its duration.
 
-**Test.** None yet.
+**Test.** `TestReproduction/limits/lock-waiters-hold-large-commit-budget` is expected to fail.

@@ -11,4 +11,4 @@ Its refusals also raise the severity, which keeps the windows small and congeste
 
 **Idea.** End the shedding and reset the severity once the windows have had unused room for some time.
 
-**Test.** None yet.
+**Test.** `TestReproduction/limits/periodic-bursts-stay-refused` is expected to fail.

@@ -11,4 +11,4 @@ In one run, a read of 20 keys from two nodes with a round trip of 500 ms had the
 
 **Idea.** Bound the share of one call in that window.
 
-**Test.** None yet.
+**Test.** `TestReproduction/limits/slow-call-fills-small-client-window` is expected to fail.
