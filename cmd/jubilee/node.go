@@ -270,15 +270,16 @@ type nodeBootstrapCommand struct {
 }
 
 func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error {
-	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		shards, err := client.Bootstrap(ctx, admin.LossPolicy(c.DiscardWrites))
+	return c.runAdministration(ctx, c.Timeout, func(waitContext context.Context, client *admin.Client) error {
+		shards, err := client.Bootstrap(waitContext, admin.LossPolicy(c.DiscardWrites))
 		if err != nil {
-			return fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
+			err = fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
 		}
 		if c.DiscardWrites {
-			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
-				return fmt.Errorf("shards %v were started empty; %w", shards, err)
-			}
+			err = c.completeAcceptance(ctx, env, client, shards, err)
+		}
+		if err != nil {
+			return err
 		}
 		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were started empty, and all shards serve", len(shards))+formatChangedShards(shards))
 	})
@@ -298,7 +299,7 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 		return c.acceptStoreLoss(ctx, env)
 	}
 	if len(c.IDs) == 0 && len(c.NewAddress) == 0 && c.DiscardWrites {
-		return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+		return c.runAdministration(ctx, c.Timeout, func(_ context.Context, client *admin.Client) error {
 			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
 				return err
 			}
@@ -317,26 +318,33 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 		}
 		requests, addresses[id] = append(requests, request), request.Address
 	}
-	return c.runAdministrationAt(ctx, c.Timeout, addresses, func(ctx context.Context, client *admin.Client) error {
-		if err := client.WaitUntilReachable(ctx, slices.Collect(maps.Keys(c.NewAddress))); err != nil {
+	return c.runAdministrationAt(ctx, c.Timeout, addresses, func(waitContext context.Context, client *admin.Client) error {
+		if err := client.WaitUntilReachable(waitContext, slices.Collect(maps.Keys(c.NewAddress))); err != nil {
 			return fmt.Errorf("check --new-address: %w", err)
 		}
-		shards, err := client.AcceptLoss(ctx, c.IDs, admin.LossPolicy(c.DiscardWrites))
-		if err != nil {
-			return fmt.Errorf("accept the loss of nodes %v, after resuming %d shards: %w", c.IDs, len(shards), err)
-		}
-		for _, request := range requests {
-			if err := setNodeAddress(ctx, client, request); err != nil {
-				return fmt.Errorf("set the address of node %d, after resuming %d shards: %w", request.Id, len(shards), err)
-			}
-		}
+		shards, err := c.resumeShards(waitContext, client, requests)
 		if c.DiscardWrites {
-			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
-				return fmt.Errorf("shards %v were resumed; %w", shards, err)
-			}
+			err = c.completeAcceptance(ctx, env, client, shards, err)
+		}
+		if err != nil {
+			return err
 		}
 		return env.printResult(map[string]any{"shards": shards}, fmt.Sprintf("%d shards were resumed without the data of nodes %v", len(shards), c.IDs)+formatChangedShards(shards))
 	})
+}
+
+// resumeShards returns the resumed shards even if it fails.
+func (c *nodeAcceptLossCommand) resumeShards(ctx context.Context, client *admin.Client, requests []*topologypb.Change_SetAddress) ([]int, error) {
+	shards, err := client.AcceptLoss(ctx, c.IDs, admin.LossPolicy(c.DiscardWrites))
+	if err != nil {
+		return shards, fmt.Errorf("accept the loss of nodes %v, after resuming %d shards: %w", c.IDs, len(shards), err)
+	}
+	for _, request := range requests {
+		if err := setNodeAddress(ctx, client, request); err != nil {
+			return shards, fmt.Errorf("set the address of node %d, after resuming %d shards: %w", request.Id, len(shards), err)
+		}
+	}
+	return shards, nil
 }
 
 // formatChangedShards returns a line with the comma-separated shards.

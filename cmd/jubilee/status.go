@@ -45,7 +45,7 @@ func (c *statusCommand) Run(ctx context.Context, env *environment) error {
 			return err
 		}
 		if err := status.CheckNoAgentHalted(); err != nil || len(status.UnavailableShards)+status.ClosedShardCount == 0 {
-			return cmp.Or(err, status.Zones.CheckTolerance(), status.CheckRollbackSetting())
+			return cmp.Or(err, status.CheckNoIDExpiryPending(), status.Zones.CheckTolerance(), status.CheckRollbackSetting())
 		}
 		if len(status.UnavailableShards) == 0 {
 			return fmt.Errorf("%d of %d shards are closed until `jubilee restore` completes", status.ClosedShardCount, len(status.Shards))

@@ -18,14 +18,14 @@ func (c *nodeAcceptLossCommand) acceptStoreLoss(ctx context.Context, env *enviro
 	if len(c.NewAddress) > 0 {
 		return withExitCode(exitUsage, errors.New("--new-address does not apply to --store: change an agent's address in cluster.yaml"))
 	}
-	return c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
-		if err := client.AcceptStoreLoss(ctx, c.IDs); err != nil {
+	return c.runAdministration(ctx, c.Timeout, func(waitContext context.Context, client *admin.Client) error {
+		if err := client.AcceptStoreLoss(waitContext, c.IDs); err != nil {
 			return fmt.Errorf("accept the loss of the store: %w", err)
 		}
-		isServing, text := cluster.Store.Kind != topology.StoreCustom, "The loss was accepted. Restart the agents, in any order, and then run "+expireIDsCommand+".\n"
+		isServing, text := cluster.Store.Kind != topology.StoreCustom, "The loss was accepted. Restart the agents, in any order, and then run "+admin.ExpireIDsCommand+".\n"
 		if isServing {
-			if err := client.WaitUntilReady(ctx); err != nil {
-				return fmt.Errorf("the loss was accepted; %w; once all shards serve, run %s", err, expireIDsCommand)
+			if err := client.WaitUntilReady(waitContext); err != nil {
+				return fmt.Errorf("the loss was accepted; %w; once all shards serve, run %s", err, admin.ExpireIDsCommand)
 			}
 			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
 				return fmt.Errorf("the loss was accepted; %w", err)

@@ -72,7 +72,7 @@ func subtractNodes(nodes, excluded []NodeID) []NodeID {
 }
 
 func describeConfiguration(c *configuration) Configuration {
-	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId, QuorumSize: c.GetMinQuorumSize(), AwaitsRestore: c.AwaitsRestore}
+	described := Configuration{Generation: c.Generation, HistoryID: c.HistoryId, QuorumSize: c.GetMinQuorumSize(), AwaitsRestore: c.AwaitsRestore, LossID: c.LossId}
 	described.Voters, described.Learners = splitMembers(c)
 	described.IsStable = !c.IsJoint() && c.GetVoterSet().IsComplete() && len(described.Learners) == 0
 	if c.Generation > 0 {
@@ -126,7 +126,7 @@ func newSuccessor(c *configuration) *configuration {
 	return &configuration{
 		Generation: c.Generation + 1, HistoryId: c.HistoryId, PlacementVersion: c.PlacementVersion,
 		Members: c.Members, Voters: c.Voters, IsUnanimous: c.IsUnanimous, TrustedPosition: c.TrustedPosition,
-		ClaimTrustedPosition: c.ClaimTrustedPosition, AwaitsRestore: c.AwaitsRestore,
+		ClaimTrustedPosition: c.ClaimTrustedPosition, AwaitsRestore: c.AwaitsRestore, LossId: c.LossId,
 	}
 }
 

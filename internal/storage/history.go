@@ -34,6 +34,8 @@ type ForcedConfiguration struct {
 	SecondVoter, ThirdVoter NodeID
 	// RequestTime orders two forced configurations of which neither is based on the other. The later one wins.
 	RequestTime time.Time
+	// IsLoss makes the new history the LossID of this and every later Configuration.
+	IsLoss bool
 }
 
 // ForceConfiguration makes this node and the given voters the only members of a shard, without a quorum. Writes that
@@ -46,11 +48,12 @@ func (n *Node) ForceConfiguration(ctx context.Context, request ForcedConfigurati
 	return nil
 }
 
-// ShardBootstrap is the argument of Node.BootstrapShard. Its first three fields are as in ForcedConfiguration.
+// ShardBootstrap is the argument of Node.BootstrapShard. Its first four fields are as in ForcedConfiguration.
 type ShardBootstrap struct {
 	Shard              int
 	ExpectedGeneration uint64
 	RequestTime        time.Time
+	IsLoss             bool
 	// IsNewCluster means that no disk of an earlier history exists. The shard then keeps history ID 0.
 	IsNewCluster bool
 	// AwaitsRestore is only stored, in this and every later Configuration.
@@ -68,6 +71,11 @@ func (n *Node) BootstrapShard(ctx context.Context, request ShardBootstrap) error
 // AwaitsRestore returns the Configuration.AwaitsRestore of a hosted shard.
 func (n *Node) AwaitsRestore(shard int) bool {
 	return n.shards[shard].getStatus().Configuration.AwaitsRestore
+}
+
+// GetLossID returns the Configuration.LossID of a hosted shard.
+func (n *Node) GetLossID(shard int) uint64 {
+	return n.shards[shard].getStatus().Configuration.LossID
 }
 
 func (n *Node) runInControlTask(ctx context.Context, action func(*incarnation) error) error {
@@ -103,11 +111,11 @@ func (inc *incarnation) forceConfiguration(request ForcedConfiguration) error {
 	slices.Sort(voters)
 	next := &configuration{
 		Position: storagepb.EncodePosition(r.log.last), ParentHistoryId: r.describeLog().GetHistoryID(), Voters: voters,
-		AwaitsRestore: r.configuration.AwaitsRestore,
+		AwaitsRestore: r.configuration.AwaitsRestore, LossId: r.configuration.LossId,
 	}
 	//mutation:five.forcedQuorum skip
 	next.IsUnanimous = request.ThirdVoter != 0
-	return r.history.startHistory(next, request.ExpectedGeneration, request.RequestTime)
+	return r.history.startHistory(next, request.ExpectedGeneration, request.RequestTime, request.IsLoss)
 }
 
 func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
@@ -124,11 +132,11 @@ func (inc *incarnation) bootstrapShard(request ShardBootstrap) error {
 		r.history.spreadConfiguration(next)
 		return nil
 	}
-	return r.history.startHistory(next, request.ExpectedGeneration, request.RequestTime)
+	return r.history.startHistory(next, request.ExpectedGeneration, request.RequestTime, request.IsLoss)
 }
 
 // startHistory completes next and spreads it.
-func (h *historyGuard) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time) error {
+func (h *historyGuard) startHistory(next *configuration, expectedGeneration uint64, requestTime time.Time, isLoss bool) error {
 	r := h.replica
 	inc, previous, knownGeneration := r.incarnation, r.configuration, r.hosted.configuration.Generation
 	if knownGeneration != expectedGeneration {
@@ -136,6 +144,9 @@ func (h *historyGuard) startHistory(next *configuration, expectedGeneration uint
 	}
 	next.Generation = max(max(knownGeneration, r.log.term)+recovery.MinHistoryStep, uint64(max(requestTime.UnixMicro(), 0)))
 	next.HistoryId, next.PlacementVersion = next.Generation, previous.PlacementVersion
+	if isLoss {
+		next.LossId = next.HistoryId
+	}
 	for _, id := range next.Voters {
 		member := findMember(previous, id)
 		if member == nil {

@@ -45,6 +45,8 @@ type Configuration struct {
 	IsStable bool
 	// AwaitsRestore is that of the shard's last ShardBootstrap.
 	AwaitsRestore bool
+	// LossID is the latest HistoryID whose request had IsLoss, or 0.
+	LossID uint64
 	// Encoded is the value for Assignment.Configuration. It is nil in generation 0.
 	Encoded []byte
 }

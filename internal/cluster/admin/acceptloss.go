@@ -19,7 +19,7 @@ var errOutsideStore = fmt.Errorf("%w: the nodes of a cluster with an outside sto
 
 // AcceptLoss resumes each shard whose outage is due to lostNodes alone, from a quorum of its most recent running replicas.
 // It returns those shards once they serve. It refuses a shard that also waits for another node.
-// With KeepWrites, it resumes no shard while any of them may lose a saved write.
+// With KeepWrites, it resumes no shard while any of them may lose a saved write. With DiscardWrites, they stay closed until the IDs expire (S14).
 func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, policy LossPolicy) (shards []int, err error) {
 	if c.cluster.Store != nil {
 		return nil, errOutsideStore
@@ -69,7 +69,7 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, po
 			return err
 		}
 		for _, report := range resumableShards {
-			if err := c.forceConfiguration(ctx, report.Shard, report.Outage); err != nil {
+			if err := c.forceConfiguration(ctx, report.Shard, report.Outage, policy); err != nil {
 				return err
 			}
 			shards, pendingErr = append(shards, report.Shard), fmt.Errorf("shard %d is not serving", report.Shard)
@@ -111,16 +111,27 @@ func (o *ShardOutage) countNamedNodes(namedNodes []topology.NodeID) int {
 	return len(slices.DeleteFunc(o.listLostNodes(), func(node topology.NodeID) bool { return !slices.Contains(namedNodes, node) }))
 }
 
-func (c *Client) forceConfiguration(ctx context.Context, shard int, outage *ShardOutage) error {
+func (c *Client) forceConfiguration(ctx context.Context, shard int, outage *ShardOutage, policy LossPolicy) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	request := &adminpb.ForcedConfiguration{
 		Shard: uint32(shard), ExpectedGeneration: outage.generation, SecondVoter: outage.survivors[1], UnixTimeUs: time.Now().UnixMicro(),
-		IsLossChecked: true,
+		IsLossChecked: true, AwaitsIdExpiry: policy == DiscardWrites,
 	}
 	if outage.quorumSize > minQuorumSize {
 		request.ThirdVoter = outage.survivors[2]
 	}
 	_, err := c.sendRequest(ctx, outage.survivors[0], &adminpb.Request{Body: &adminpb.Request_ForceConfiguration{ForceConfiguration: request}})
 	return err
+}
+
+// ExpireIDsCommand completes the acceptance of a loss.
+const ExpireIDsCommand = "`jubilee node accept-loss --discard-writes` without node IDs"
+
+// CheckNoIDExpiryPending fails while an accepted loss keeps a shard closed.
+func (s *ClusterStatus) CheckNoIDExpiryPending() error {
+	if s.ExpiringShardCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d shards are closed until the earlier transaction IDs have expired; if the command has stopped, run %s", s.ExpiringShardCount, ExpireIDsCommand)
 }

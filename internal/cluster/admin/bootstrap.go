@@ -23,6 +23,7 @@ const (
 // Bootstrap starts the shards of which no replica has data as empty ones, and returns them once they
 // serve. It first waits for every node that is not marked dead, since one may know where their data is.
 // With KeepWrites, it refuses if any node has evidence of earlier writes, or cannot state that it has none.
+// With DiscardWrites, the shards stay closed until the IDs expire (S14).
 func (c *Client) Bootstrap(ctx context.Context, policy LossPolicy) (shards []int, err error) {
 	return c.bootstrapShards(ctx, policy, bootstrapEmptyShards)
 }
@@ -97,7 +98,7 @@ func (c *Client) bootstrapShards(ctx context.Context, policy LossPolicy, mode bo
 			}
 			options := &adminpb.BootstrapOptions{
 				ExpectedGenerations: generations, UnixTimeUs: time.Now().UnixMicro(), IsNewCluster: isNewCluster, IsLossChecked: true,
-				AwaitsRestore: mode == bootstrapForRestore,
+				AwaitsRestore: mode == bootstrapForRestore, AwaitsIdExpiry: policy == DiscardWrites && mode != bootstrapForRestore,
 			}
 			if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: &adminpb.Request_Bootstrap{Bootstrap: options}}); err != nil {
 				return fmt.Errorf("storage node %d: %w", node, err)

@@ -34,6 +34,8 @@ type ClusterStatus struct {
 	OldClientConnectionCount int `json:"old_client_connection_count"`
 	// ClosedShardCount counts the serving shards that refuse all but an unfinished restore.
 	ClosedShardCount int `json:"closed_shard_count"`
+	// ExpiringShardCount counts the serving shards that an accepted loss has closed.
+	ExpiringShardCount int `json:"expiring_shard_count,omitempty"`
 	// Key is set if StatusOptions.Key is.
 	Key *KeyReport `json:"key,omitempty"`
 
@@ -266,6 +268,9 @@ func (s *ClusterStatus) addAgent(shard int, agent *adminpb.AgentStatus) {
 	s.BlockedKeys += int64(agent.GetBlockedKeys())
 	if agent.GetIsRestoring() {
 		s.ClosedShardCount++
+	}
+	if agent.GetAwaitsIdExpiry() {
+		s.ExpiringShardCount++
 	}
 	for _, snapshotTs := range agent.GetPinnedSnapshots() {
 		s.PinnedSnapshots[snapshotTs]++

@@ -66,6 +66,9 @@ func (s *ClusterStatus) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "nodes\t%d of %d reachable\n", s.ReachableNodeCount, len(s.Nodes))
 	fmt.Fprintf(table, "shards\t%d of %d serving\n", s.ServingShardCount, len(s.Shards))
 	s.writeUnavailableShards(table)
+	if err := s.CheckNoIDExpiryPending(); err != nil {
+		fmt.Fprintf(table, "accepted loss\t%v\n", err)
+	}
 	if s.ClosedShardCount > 0 {
 		fmt.Fprintf(table, "closed shards\t%d refuse reads and commits until a restore completes; if it has stopped, run `jubilee restore --resume`\n", s.ClosedShardCount)
 	}

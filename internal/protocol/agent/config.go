@@ -32,6 +32,8 @@ type Config struct {
 	GetHeadroomBytes func() int64
 	// AwaitsRestore reports whether the shard was created for a restore (S8). It is called only once the agent is ready, and must not block.
 	AwaitsRestore func() bool
+	// GetLossID identifies the latest accepted loss of the shard's store, or returns 0 (S14). It is called after a result of the store, and must not block.
+	GetLossID func() uint64
 
 	// GetOwnEstimateMs returns the node's own estimate of wall time in Unix milliseconds. It bounds IDs while there is no cluster time.
 	GetOwnEstimateMs func() int64
@@ -136,6 +138,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		Owner:                    owner,
 		ReportRefusal:            func(error) {},
 		AwaitsRestore:            func() bool { return false },
+		GetLossID:                func() uint64 { return 0 },
 		IsStoreFull:              func() bool { return false },
 		GetOwnEstimateMs:         func() int64 { return 0 },
 		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },

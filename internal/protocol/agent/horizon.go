@@ -102,12 +102,16 @@ func (h *horizonTracker) estimateIDTimeMs() int64 {
 	return max(h.config.GetOwnEstimateMs(), h.shard.proposedShard.IdHorizonMs+(h.config.IDRetention+h.now-h.horizonAdvancedAt).Milliseconds())
 }
 
+func (h *horizonTracker) getApproximateIDTimeMs() int64 {
+	if timeMs := h.getIDTimeMs(); timeMs != 0 {
+		return timeMs
+	}
+	return h.estimateIDTimeMs()
+}
+
 // checkFutureID refuses an ID whose status record would outlive the retention period by too much.
 func (h *horizonTracker) checkFutureID(id record.ID) *message.Failure {
-	timeMs := h.getIDTimeMs()
-	if timeMs == 0 {
-		timeMs = h.estimateIDTimeMs()
-	}
+	timeMs := h.getApproximateIDTimeMs()
 	//mutation:C1.futureID true
 	if id.GetTimeMs() <= timeMs+h.config.IDFutureTolerance.Milliseconds() {
 		return nil

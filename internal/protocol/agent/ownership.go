@@ -38,6 +38,8 @@ type ownership struct {
 	// lastRequestAt excludes the renewals of watches, the polls of feeds, and status queries without a timestamp.
 	lastRequestAt time.Duration
 	takeoverAt    time.Duration
+	// lossID is Config.GetLossID at the takeover.
+	lossID uint64
 	// handoverEndsAt is the time until which handoverLookaheadDivisor applies.
 	handoverEndsAt time.Duration
 	// shardWriteDurations holds those of the last two writes.
@@ -91,6 +93,7 @@ func (a *Agent) readShardForTakeover() {
 			return
 		}
 		recordPastOwner(shard)
+		a.loadLossID(shard)
 		a.startTs = max(a.startTs, shard.CeilingTs+1)
 		//mutation:G10.oldShard true
 		shard.HasIntents = shard.HasIntents || shard.Epoch == 0 // G10
@@ -124,6 +127,7 @@ func copyShard(shard *record.Shard) *record.Shard {
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
 		FeedState: shard.FeedState, PastOwners: shard.PastOwners, LossHorizonMs: shard.LossHorizonMs, LossTs: shard.LossTs,
+		OpenedLossId: shard.OpenedLossId, FutureIdBoundMs: shard.FutureIdBoundMs,
 	}
 }
 

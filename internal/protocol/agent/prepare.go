@@ -90,7 +90,8 @@ func (r *prepareRequest) makeProgress() {
 		r.finishWithFailure(&message.Failure{Reason: message.Failure_ATTEMPT_DECIDED})
 		return
 	}
-	if r.pins == nil && (!r.waitForStore() || !r.pinKeys()) {
+	//mutation:S14.prepareBound replace !r.waitForIDBound(r.attempt.ID) => false
+	if r.pins == nil && (!r.waitForStore() || !r.waitForIDBound(r.attempt.ID) || !r.pinKeys()) {
 		return
 	}
 	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {

@@ -92,6 +92,11 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_RESTORING})
 		return
 	}
+	//mutation:S14.closed false
+	if a.awaitsIDExpiry() && isRefusedAfterLoss(m) {
+		a.sendFailure(key, &message.Failure{Reason: message.Failure_NOT_OWNER}) // To a client, the outage of the shard continues.
+		return
+	}
 	sizeBytes := m.SizeVT()
 	if failure := a.checkCapacity(m); failure != nil {
 		a.countPath(pathOverloaded)

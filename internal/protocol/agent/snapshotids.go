@@ -149,7 +149,7 @@ func (r *idExpiry) makeProgress() {
 		shard.LossHorizonMs, shard.LossTs = max(shard.LossHorizonMs, r.lossHorizonMs), max(shard.LossTs, r.lossTs)
 		a.shardWaiters = append(a.shardWaiters, &r.task)
 	case a.waitForOwnershipCheck(&r.task):
-		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
+		r.finishWithReply(a.wrapSnapshotReply(a.describeLoss()))
 	}
 }
 
@@ -173,19 +173,6 @@ func (r *idExpiry) mayExpireLiveCommit() bool {
 // mayBeImported reports whether the ID of a loaded status is undecided here, and an import may have brought its writes (S10).
 func (a *Agent) mayBeImported(status *statusState) bool {
 	return status.isUndecidedBelow(a.storedShard.ImportHorizonMs)
-}
-
-// applyLossHorizon returns the outcome of id for an application, after an ownership check. It is EXPIRED if an accepted
-// loss may have discarded the writes of id, or an earlier status record (S14).
-func (a *Agent) applyLossHorizon(id record.ID, outcome *message.Outcome) *message.Outcome {
-	//mutation:S14.idTime false
-	isIDBeforeLoss := id.GetTimeMs() < a.storedShard.LossHorizonMs
-	//mutation:S14.commitTs false
-	isCommitBeforeLoss := outcome.CommitTs != 0 && outcome.CommitTs <= a.storedShard.LossTs
-	if !isIDBeforeLoss && !isCommitBeforeLoss {
-		return outcome
-	}
-	return &message.Outcome{State: message.Outcome_EXPIRED, ExpiredCommitTs: outcome.CommitTs, ClusterTimeMs: a.getIDTimeMs()}
 }
 
 func (s *statusState) isUndecidedBelow(horizonMs int64) bool {

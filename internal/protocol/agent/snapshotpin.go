@@ -43,6 +43,10 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		r := &idExpiry{horizonMs: body.IdHorizonMs, lossHorizonMs: body.IdHorizonMs, lossTs: body.SnapshotTs}
 		r.handler = r
 		return &r.request
+	case message.SnapshotRequest_OPEN_AFTER_LOSS:
+		r := &lossOpening{lossID: body.LossId}
+		r.handler = r
+		return &r.request
 	case message.SnapshotRequest_PURGE:
 		r := &purgeRequest{purgeTs: body.SnapshotTs}
 		r.handler = r

@@ -31,8 +31,10 @@ type Statistics struct {
 	PinnedSnapshots []uint64
 	// IsRestoring reports that the shard is closed (S8).
 	IsRestoring bool
-	Watches     watch.Statistics
-	Feeds       feedlog.Statistics
+	// AwaitsIDExpiry reports that an accepted loss has closed the shard (S14).
+	AwaitsIDExpiry bool
+	Watches        watch.Statistics
+	Feeds          feedlog.Statistics
 	// PathCounts counts, by a name such as "G2 late duplicate dropped", how often each rule's path
 	// ran. Paths that never ran are present with the count 0, except those of the cluster version 5.
 	PathCounts map[string]uint64
@@ -50,6 +52,7 @@ func (a *Agent) GetStatistics() Statistics {
 		Epoch:           a.getEpoch(),
 		IsScanned:       a.collector.isScanned(),
 		IsRestoring:     a.storedShard.GetIsRestoring() || a.IsReady() && a.isClosed(a.storedShard),
+		AwaitsIDExpiry:  a.IsReady() && a.awaitsIDExpiry(),
 		PendingRequests: a.requests.length,
 		CachedKeys:      a.keys.length,
 		CachedStatuses:  a.statuses.length,

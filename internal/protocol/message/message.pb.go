@@ -329,6 +329,8 @@ const (
 	SnapshotRequest_RESTORE_ITEMS SnapshotRequest_Action = 15
 	// EXPIRE_IDS, and also expires the outcomes of the IDs below id_horizon_ms and of the commits at or below snapshot_ts (S14).
 	SnapshotRequest_EXPIRE_OUTCOMES SnapshotRequest_Action = 16
+	// Opens the shard if the loss with loss_id has closed it (S14).
+	SnapshotRequest_OPEN_AFTER_LOSS SnapshotRequest_Action = 17
 )
 
 // Enum value maps for SnapshotRequest_Action.
@@ -351,6 +353,7 @@ var (
 		14: "UPDATE_FEEDS",
 		15: "RESTORE_ITEMS",
 		16: "EXPIRE_OUTCOMES",
+		17: "OPEN_AFTER_LOSS",
 	}
 	SnapshotRequest_Action_value = map[string]int32{
 		"PROBE":           0,
@@ -370,6 +373,7 @@ var (
 		"UPDATE_FEEDS":    14,
 		"RESTORE_ITEMS":   15,
 		"EXPIRE_OUTCOMES": 16,
+		"OPEN_AFTER_LOSS": 17,
 	}
 )
 
@@ -4381,7 +4385,9 @@ type SnapshotRequest struct {
 	// With feed_id: as in FeedRequest.
 	KeyPrefix string `protobuf:"bytes,30,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// For RELEASE with feed_id: the pin lasts for lease_ms unless a new one needs its slot, or it is renewed (F9).
-	IsEvictable   bool `protobuf:"varint,31,opt,name=is_evictable,json=isEvictable,proto3" json:"is_evictable,omitempty"`
+	IsEvictable bool `protobuf:"varint,31,opt,name=is_evictable,json=isEvictable,proto3" json:"is_evictable,omitempty"`
+	// For OPEN_AFTER_LOSS.
+	LossId        uint64 `protobuf:"varint,40,opt,name=loss_id,json=lossId,proto3" json:"loss_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4521,6 +4527,13 @@ func (x *SnapshotRequest) GetIsEvictable() bool {
 	return false
 }
 
+func (x *SnapshotRequest) GetLossId() uint64 {
+	if x != nil {
+		return x.LossId
+	}
+	return 0
+}
+
 type SnapshotReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockTs uint64                 `protobuf:"fixed64,1,opt,name=clock_ts,json=clockTs,proto3" json:"clock_ts,omitempty"`
@@ -4538,7 +4551,10 @@ type SnapshotReply struct {
 	// The pins of the shard.
 	Pins []*record.SnapshotPin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
 	// For PROBE and UPDATE_FEEDS: the stored catalog.
-	FeedCatalog   *record.FeedCatalog `protobuf:"bytes,20,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	FeedCatalog *record.FeedCatalog `protobuf:"bytes,20,opt,name=feed_catalog,json=feedCatalog,proto3" json:"feed_catalog,omitempty"`
+	// For EXPIRE_OUTCOMES: the loss that has closed the shard, or 0, and a time above that of every ID that the shard has accepted (S14).
+	LossId        uint64 `protobuf:"varint,40,opt,name=loss_id,json=lossId,proto3" json:"loss_id,omitempty"`
+	UsedIdBoundMs int64  `protobuf:"varint,41,opt,name=used_id_bound_ms,json=usedIdBoundMs,proto3" json:"used_id_bound_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4634,6 +4650,20 @@ func (x *SnapshotReply) GetFeedCatalog() *record.FeedCatalog {
 		return x.FeedCatalog
 	}
 	return nil
+}
+
+func (x *SnapshotReply) GetLossId() uint64 {
+	if x != nil {
+		return x.LossId
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetUsedIdBoundMs() int64 {
+	if x != nil {
+		return x.UsedIdBoundMs
+	}
+	return 0
 }
 
 // Failure says that this copy of a request has no result. An earlier copy may have taken effect.
@@ -5158,7 +5188,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fKeyScanReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
 	"\x0euncertain_keys\x18\x02 \x03(\tR\runcertainKeys\x12(\n" +
-	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\x8e\a\n" +
+	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xbc\a\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -5178,7 +5208,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x1e \x01(\tR\tkeyPrefix\x12!\n" +
-	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\"\x88\x02\n" +
+	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\x12\x17\n" +
+	"\aloss_id\x18( \x01(\x04R\x06lossId\"\x9d\x02\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +
 	"\x03PIN\x10\x01\x12\b\n" +
@@ -5198,7 +5229,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x05PURGE\x10\r\x12\x10\n" +
 	"\fUPDATE_FEEDS\x10\x0e\x12\x11\n" +
 	"\rRESTORE_ITEMS\x10\x0f\x12\x13\n" +
-	"\x0fEXPIRE_OUTCOMES\x10\x10\"\xad\x03\n" +
+	"\x0fEXPIRE_OUTCOMES\x10\x10\x12\x13\n" +
+	"\x0fOPEN_AFTER_LOSS\x10\x11\"\xef\x03\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
@@ -5209,7 +5241,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"decidedIds\x12\"\n" +
 	"\rid_horizon_ms\x18\a \x01(\x03R\vidHorizonMs\x122\n" +
 	"\x04pins\x18\b \x03(\v2\x1e.jubilee.record.v1.SnapshotPinR\x04pins\x12A\n" +
-	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\"\xca\x06\n" +
+	"\ffeed_catalog\x18\x14 \x01(\v2\x1e.jubilee.record.v1.FeedCatalogR\vfeedCatalog\x12\x17\n" +
+	"\aloss_id\x18( \x01(\x04R\x06lossId\x12'\n" +
+	"\x10used_id_bound_ms\x18) \x01(\x03R\rusedIdBoundMs\"\xca\x06\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +

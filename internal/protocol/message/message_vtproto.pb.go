@@ -4061,6 +4061,13 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsEvictable {
 		i--
 		if m.IsEvictable {
@@ -4249,6 +4256,20 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsedIdBoundMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedIdBoundMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LossId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FeedCatalog != nil {
 		if vtmsg, ok := interface{}(m.FeedCatalog).(interface {
@@ -6242,6 +6263,9 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 	if m.IsEvictable {
 		n += 3
 	}
+	if m.LossId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6313,6 +6337,12 @@ func (m *SnapshotReply) SizeVT() (n int) {
 			l = proto.Size(m.FeedCatalog)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LossId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossId))
+	}
+	if m.UsedIdBoundMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsedIdBoundMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15030,6 +15060,25 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEvictable = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossId", wireType)
+			}
+			m.LossId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15350,6 +15399,44 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossId", wireType)
+			}
+			m.LossId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedIdBoundMs", wireType)
+			}
+			m.UsedIdBoundMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedIdBoundMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

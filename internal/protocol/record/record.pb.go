@@ -1054,8 +1054,12 @@ type Shard struct {
 	// An agent of release 0.5.0 drops both.
 	LossHorizonMs int64  `protobuf:"varint,40,opt,name=loss_horizon_ms,json=lossHorizonMs,proto3" json:"loss_horizon_ms,omitempty"`
 	LossTs        uint64 `protobuf:"fixed64,41,opt,name=loss_ts,json=lossTs,proto3" json:"loss_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shard is closed while its store reports another accepted loss than this one (S14). Earlier releases omit it.
+	OpenedLossId *uint64 `protobuf:"varint,42,opt,name=opened_loss_id,json=openedLossId,proto3,oneof" json:"opened_loss_id,omitempty"`
+	// Bounds the times of the IDs that were ahead of the cluster time when they began or prepared on this shard (S14).
+	FutureIdBoundMs int64 `protobuf:"varint,43,opt,name=future_id_bound_ms,json=futureIdBoundMs,proto3" json:"future_id_bound_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -1210,6 +1214,20 @@ func (x *Shard) GetLossHorizonMs() int64 {
 func (x *Shard) GetLossTs() uint64 {
 	if x != nil {
 		return x.LossTs
+	}
+	return 0
+}
+
+func (x *Shard) GetOpenedLossId() uint64 {
+	if x != nil && x.OpenedLossId != nil {
+		return *x.OpenedLossId
+	}
+	return 0
+}
+
+func (x *Shard) GetFutureIdBoundMs() int64 {
+	if x != nil {
+		return x.FutureIdBoundMs
 	}
 	return 0
 }
@@ -2242,7 +2260,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\xd3\x06\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\xbe\a\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -2268,7 +2286,10 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\vpast_owners\x18\x1f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
 	"pastOwners\x12&\n" +
 	"\x0floss_horizon_ms\x18( \x01(\x03R\rlossHorizonMs\x12\x17\n" +
-	"\aloss_ts\x18) \x01(\x06R\x06lossTsJ\x04\b\x0f\x10\x10R\n" +
+	"\aloss_ts\x18) \x01(\x06R\x06lossTs\x12)\n" +
+	"\x0eopened_loss_id\x18* \x01(\x04H\x00R\fopenedLossId\x88\x01\x01\x12+\n" +
+	"\x12future_id_bound_ms\x18+ \x01(\x03R\x0ffutureIdBoundMsB\x11\n" +
+	"\x0f_opened_loss_idJ\x04\b\x0f\x10\x10R\n" +
 	"history_id\"@\n" +
 	"\tPastOwner\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -2431,6 +2452,7 @@ func file_jubilee_record_v1_record_proto_init() {
 	if File_jubilee_record_v1_record_proto != nil {
 		return
 	}
+	file_jubilee_record_v1_record_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -61,6 +61,17 @@ func (n *Node) awaitsRestore(shard int) bool {
 	return store != nil && store.AwaitsRestore(shard)
 }
 
+// getLossID implements agent.Config.GetLossID.
+func (n *Node) getLossID(shard int) (lossID uint64) {
+	if store := n.store.Load(); store != nil {
+		return store.GetLossID(shard)
+	}
+	if n.guardedStore != nil {
+		lossID, _ = n.guardedStore.GetHaltState()
+	}
+	return lossID
+}
+
 // Bootstrap implements admin.Member.
 func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions) error {
 	store := n.store.Load()
@@ -75,7 +86,7 @@ func (n *Node) Bootstrap(ctx context.Context, request *adminpb.BootstrapOptions)
 	for shard, generation := range request.GetExpectedGenerations() {
 		errs = append(errs, store.BootstrapShard(ctx, storage.ShardBootstrap{
 			Shard: int(shard), ExpectedGeneration: generation, RequestTime: time.UnixMicro(request.UnixTimeUs), IsNewCluster: request.IsNewCluster,
-			AwaitsRestore: request.AwaitsRestore,
+			AwaitsRestore: request.AwaitsRestore, IsLoss: request.AwaitsIdExpiry,
 		}))
 	}
 	return cmp.Or(errs...)
@@ -97,6 +108,6 @@ func (n *Node) ForceConfiguration(ctx context.Context, request *adminpb.ForcedCo
 	return store.ForceConfiguration(ctx, storage.ForcedConfiguration{
 		Shard: int(request.Shard), ExpectedGeneration: request.ExpectedGeneration,
 		SecondVoter: storage.NodeID(request.SecondVoter), ThirdVoter: storage.NodeID(request.ThirdVoter),
-		RequestTime: time.UnixMicro(request.UnixTimeUs),
+		RequestTime: time.UnixMicro(request.UnixTimeUs), IsLoss: request.AwaitsIdExpiry,
 	})
 }

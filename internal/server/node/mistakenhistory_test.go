@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -10,11 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/cluster/placement"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
+	"jubilee.example/jubilee/internal/tools/backup"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -37,9 +40,21 @@ func (c *testCluster) bootstrapByMistake() (originalDirectory string) {
 	c.restartInDirectory(c.t.TempDir(), ids...)
 	_, err := c.admin.Bootstrap(c.ctx, admin.DiscardWrites)
 	require.NoError(c.t, err)
+	c.expireIDs()
 	c.waitForRecordedHistories()
 	c.resetTimeout()
 	return originalDirectory
+}
+
+// expireIDs is the last step of a command that discards writes, which opens the shards.
+func (c *testCluster) expireIDs() {
+	traffic := backup.Traffic{IsRestore: true}
+	cluster, err := backup.Connect(c.Config.ClusterID, c.Config.ShardCount, traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
+		return router.NewAdminClient(c.Config, receiver, nil)
+	}))
+	require.NoError(c.t, err)
+	defer cluster.Close()
+	require.NoError(c.t, cluster.ExpireOutcomes(c.ctx, transporttest.Timeout, slog.New(slog.DiscardHandler)))
 }
 
 // resetTimeout excludes the preceding setup from the test's timeout.
@@ -66,6 +81,7 @@ func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
 	c.restartInDirectory(t.TempDir(), ids...)
 	_, err := c.admin.Bootstrap(c.ctx, admin.DiscardWrites)
 	require.NoError(t, err)
+	c.expireIDs()
 	c.commitValue("card", "given up")
 	transporttest.WaitUntil(t, "the table has the new histories", func() bool {
 		return !slices.ContainsFunc(c.nodes[1].GetPlacement().GetTable().Shards, func(shard *topologypb.Shard) bool { return len(shard.Configuration) == 0 })
@@ -79,5 +95,6 @@ func TestAcceptLossUndoesABootstrapThatATableStates(t *testing.T) {
 	})
 	_, err = c.admin.AcceptLoss(c.ctx, ids, admin.DiscardWrites)
 	require.NoError(t, err)
+	c.expireIDs()
 	require.Equal(t, "saved", c.readValue("card"))
 }

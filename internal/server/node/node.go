@@ -227,6 +227,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 			agentConfig.VersionGate = n.transport.GetVersionGate()
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
 			agentConfig.AwaitsRestore = sync.OnceValue(func() bool { return n.awaitsRestore(agentConfig.Shard) })
+			agentConfig.GetLossID = func() uint64 { return n.getLossID(agentConfig.Shard) }
 			if reporter, isReporter := config.External.Store.(kv.SpaceReporter); isReporter {
 				agentConfig.IsStoreFull = func() bool { return reporter.GetWriteRefusal(agentConfig.Shard) != nil }
 			}

@@ -125,6 +125,7 @@ func convertAgentStatus(status agenthost.AgentStatus, options *adminpb.StatusOpt
 
 		PinnedSnapshots:  statistics.PinnedSnapshots,
 		IsRestoring:      statistics.IsRestoring,
+		AwaitsIdExpiry:   statistics.AwaitsIDExpiry,
 		ReplacementCount: uint32(status.ReplacementCount),
 	}
 	if statistics.UndecidedAttempts > 0 {

@@ -170,6 +170,8 @@ type Configuration struct {
 	ClaimTrustedPosition *LogPosition `protobuf:"bytes,13,opt,name=claim_trusted_position,json=claimTrustedPosition,proto3" json:"claim_trusted_position,omitempty"`
 	// The shard was bootstrapped for a restore, so its agent keeps it closed until one has begun (S8).
 	AwaitsRestore bool `protobuf:"varint,20,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
+	// The latest history_id that may have discarded writes, or 0 (S14). A leader of release 0.5.0 drops it.
+	LossId        uint64 `protobuf:"varint,21,opt,name=loss_id,json=lossId,proto3" json:"loss_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *Configuration) GetAwaitsRestore() bool {
 		return x.AwaitsRestore
 	}
 	return false
+}
+
+func (x *Configuration) GetLossId() uint64 {
+	if x != nil {
+		return x.LossId
+	}
+	return 0
 }
 
 // Member is one replica. A node that leaves and returns has a new one.
@@ -1993,7 +2002,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"ShardState\x129\n" +
 	"\aapplied\x18\x01 \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\aapplied\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\x04R\rinitialVoters\x12G\n" +
-	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xb3\x05\n" +
+	"\rconfiguration\x18\x03 \x01(\v2!.jubilee.storage.v1.ConfigurationR\rconfiguration\"\xcc\x05\n" +
 	"\rConfiguration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2012,7 +2021,8 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\fis_unanimous\x18\v \x01(\bR\visUnanimous\x122\n" +
 	"\x15is_outgoing_unanimous\x18\f \x01(\bR\x13isOutgoingUnanimous\x12U\n" +
 	"\x16claim_trusted_position\x18\r \x01(\v2\x1f.jubilee.storage.v1.LogPositionR\x14claimTrustedPosition\x12%\n" +
-	"\x0eawaits_restore\x18\x14 \x01(\bR\rawaitsRestore\"^\n" +
+	"\x0eawaits_restore\x18\x14 \x01(\bR\rawaitsRestore\x12\x17\n" +
+	"\aloss_id\x18\x15 \x01(\x04R\x06lossId\"^\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12'\n" +
 	"\x0fjoin_generation\x18\x02 \x01(\x04R\x0ejoinGeneration\x12\x17\n" +

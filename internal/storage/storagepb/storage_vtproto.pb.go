@@ -165,6 +165,13 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LossId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.AwaitsRestore {
 		i--
 		if m.AwaitsRestore {
@@ -1954,6 +1961,9 @@ func (m *Configuration) SizeVT() (n int) {
 	if m.AwaitsRestore {
 		n += 3
 	}
+	if m.LossId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3361,6 +3371,25 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestore = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossId", wireType)
+			}
+			m.LossId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LossId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

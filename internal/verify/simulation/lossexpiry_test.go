@@ -99,3 +99,45 @@ func TestDeposedAgentReportsNoCommitFromBeforeAnAcceptedLoss(t *testing.T) {
 		s.ErrorIs(s.startCommit(s.addClient(), request)().Err, writer.ErrIDOutOfRange)
 	}, disableGracePeriod)
 }
+
+func (s *scenario) sendLossRequest(shard int, body *message.SnapshotRequest) *message.Message {
+	sender := s.startWriter().process
+	replies := s.holdMessages(func(e envelope) bool { return e.receiver == sender })
+	request := &message.Message{Shard: uint32(shard), TrafficClass: message.TrafficClass_RESTORE, Body: &message.Message_Snapshot{Snapshot: body}}
+	s.sendMessage(envelope{sender: sender, message: request})
+	replies.waitForMessage()
+	return replies.envelopes[0].message
+}
+
+func TestAcceptedLossClosesShardUntilItIsOpened(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const lossID = 7
+		earlier, _ := s.commitIncrement(s.newID(0))
+		s.agentConfig.GetLossID = func() uint64 { return lossID }
+		s.restartAgent(0)
+		s.agentConfig.GetLossID = func() uint64 { return 0 }
+		late := s.sendLossRequest(0, &message.SnapshotRequest{Action: message.SnapshotRequest_OPEN_AFTER_LOSS, LossId: lossID - 1})
+		s.Equal(message.Failure_INVALID, late.GetFailure().GetReason())
+		s.Error(s.startRead(s.addClient(), s.keys[0])().Err)
+		s.Error(s.startQuery(earlier.ID, true)().Err)
+		s.Error(s.startCommit(s.addClient(), writer.CommitRequest{ID: s.newID(0), Writes: earlier.Writes})().Err)
+
+		s.EqualValues(lossID, s.sendLossRequest(0, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_OUTCOMES}).GetSnapshotReply().GetLossId())
+		s.sendLossRequest(0, &message.SnapshotRequest{Action: message.SnapshotRequest_OPEN_AFTER_LOSS, LossId: lossID})
+		s.EqualValues(lossID, s.loadShardRecord(0).GetOpenedLossId())
+		s.commitIncrement(s.newID(0))
+		s.requireCounters(0, 2)
+	}, disableGracePeriod)
+}
+
+func TestStatusShardAndKeyShardBoundFutureID(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		futureID := record.NewID(s.getWallTimeMs()+5000, 1, 1).MoveToShard(0, s.shardCount)
+		s.commitIncrement(futureID)
+		for shard, expected := range []bool{true, true, false} {
+			s.restartAgent(shard)
+			state := s.sendLossRequest(shard, &message.SnapshotRequest{Action: message.SnapshotRequest_EXPIRE_OUTCOMES}).GetSnapshotReply()
+			s.Equal(expected, state.UsedIdBoundMs > futureID.GetTimeMs(), "shard %d", shard)
+		}
+	}, disableGracePeriod)
+}

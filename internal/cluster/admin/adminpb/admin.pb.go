@@ -321,8 +321,10 @@ type BootstrapOptions struct {
 	IsLossChecked bool `protobuf:"varint,4,opt,name=is_loss_checked,json=isLossChecked,proto3" json:"is_loss_checked,omitempty"`
 	// The shards stay closed until a restore has filled them.
 	AwaitsRestore bool `protobuf:"varint,5,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in ForcedConfiguration.
+	AwaitsIdExpiry bool `protobuf:"varint,6,opt,name=awaits_id_expiry,json=awaitsIdExpiry,proto3" json:"awaits_id_expiry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BootstrapOptions) Reset() {
@@ -390,6 +392,13 @@ func (x *BootstrapOptions) GetAwaitsRestore() bool {
 	return false
 }
 
+func (x *BootstrapOptions) GetAwaitsIdExpiry() bool {
+	if x != nil {
+		return x.AwaitsIdExpiry
+	}
+	return false
+}
+
 // ForcedConfiguration makes the node and one or two others the only replicas of a shard that has no leader.
 type ForcedConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,9 +411,11 @@ type ForcedConfiguration struct {
 	// The sender has found that no saved write is lost, or has --discard-writes. Releases before 0.5.0 do not check that.
 	IsLossChecked bool `protobuf:"varint,5,opt,name=is_loss_checked,json=isLossChecked,proto3" json:"is_loss_checked,omitempty"`
 	// 0 unless ReplicaStatus.quorum_size is 3.
-	ThirdVoter    uint32 `protobuf:"varint,6,opt,name=third_voter,json=thirdVoter,proto3" json:"third_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ThirdVoter uint32 `protobuf:"varint,6,opt,name=third_voter,json=thirdVoter,proto3" json:"third_voter,omitempty"`
+	// The shard stays closed until the earlier transaction IDs have expired (S14).
+	AwaitsIdExpiry bool `protobuf:"varint,7,opt,name=awaits_id_expiry,json=awaitsIdExpiry,proto3" json:"awaits_id_expiry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ForcedConfiguration) Reset() {
@@ -477,6 +488,13 @@ func (x *ForcedConfiguration) GetThirdVoter() uint32 {
 		return x.ThirdVoter
 	}
 	return 0
+}
+
+func (x *ForcedConfiguration) GetAwaitsIdExpiry() bool {
+	if x != nil {
+		return x.AwaitsIdExpiry
+	}
+	return false
 }
 
 // StoreLossAcceptance makes a halted agent node write a higher acceptance number to every lease.
@@ -2041,9 +2059,11 @@ type AgentStatus struct {
 	// The timestamps of the snapshots of unfinished backups and exports.
 	PinnedSnapshots []uint64 `protobuf:"fixed64,30,rep,packed,name=pinned_snapshots,json=pinnedSnapshots,proto3" json:"pinned_snapshots,omitempty"`
 	// An unfinished restore has closed the shard.
-	IsRestoring   bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestoring bool `protobuf:"varint,31,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	// An accepted loss has closed the shard (S14).
+	AwaitsIdExpiry bool `protobuf:"varint,33,opt,name=awaits_id_expiry,json=awaitsIdExpiry,proto3" json:"awaits_id_expiry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -2233,6 +2253,13 @@ func (x *AgentStatus) GetPinnedSnapshots() []uint64 {
 func (x *AgentStatus) GetIsRestoring() bool {
 	if x != nil {
 		return x.IsRestoring
+	}
+	return false
+}
+
+func (x *AgentStatus) GetAwaitsIdExpiry() bool {
+	if x != nil {
+		return x.AwaitsIdExpiry
 	}
 	return false
 }
@@ -2558,17 +2585,18 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x1c.jubilee.admin.v1.NodeStatusR\x06status\x12\x18\n" +
 	"\aprofile\x18\x03 \x01(\fR\aprofile\x12'\n" +
 	"\x0fplacement_table\x18\x14 \x01(\fR\x0eplacementTable\x12!\n" +
-	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\xe1\x02\n" +
+	"\fis_retryable\x18\x15 \x01(\bR\visRetryable\"\x8b\x03\n" +
 	"\x10BootstrapOptions\x12n\n" +
 	"\x14expected_generations\x18\x01 \x03(\v2;.jubilee.admin.v1.BootstrapOptions.ExpectedGenerationsEntryR\x13expectedGenerations\x12 \n" +
 	"\funix_time_us\x18\x02 \x01(\x03R\n" +
 	"unixTimeUs\x12$\n" +
 	"\x0eis_new_cluster\x18\x03 \x01(\bR\fisNewCluster\x12&\n" +
 	"\x0fis_loss_checked\x18\x04 \x01(\bR\risLossChecked\x12%\n" +
-	"\x0eawaits_restore\x18\x05 \x01(\bR\rawaitsRestore\x1aF\n" +
+	"\x0eawaits_restore\x18\x05 \x01(\bR\rawaitsRestore\x12(\n" +
+	"\x10awaits_id_expiry\x18\x06 \x01(\bR\x0eawaitsIdExpiry\x1aF\n" +
 	"\x18ExpectedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x94\x02\n" +
 	"\x13ForcedConfiguration\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12!\n" +
@@ -2577,7 +2605,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"unixTimeUs\x12&\n" +
 	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\x12\x1f\n" +
 	"\vthird_voter\x18\x06 \x01(\rR\n" +
-	"thirdVoter\"[\n" +
+	"thirdVoter\x12(\n" +
+	"\x10awaits_id_expiry\x18\a \x01(\bR\x0eawaitsIdExpiry\"[\n" +
 	"\x13StoreLossAcceptance\x12'\n" +
 	"\x0fexpected_number\x18\x01 \x01(\x04R\x0eexpectedNumber\x12\x1b\n" +
 	"\tis_commit\x18\x02 \x01(\bR\bisCommit\"c\n" +
@@ -2735,7 +2764,7 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x13is_unconfirmed_copy\x18! \x01(\bR\x11isUnconfirmedCopy\x127\n" +
 	"\x18assumes_no_disk_rollback\x18x \x01(\bR\x15assumesNoDiskRollback\x12\x1f\n" +
 	"\vquorum_size\x18y \x01(\rR\n" +
-	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\xe9\b\n" +
+	"quorumSizeJ\x04\b\x1f\x10 J\x04\b \x10!R\x0eis_log_partialR\x0fis_earlier_copy\"\x93\t\n" +
 	"\vAgentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
@@ -2767,7 +2796,8 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\x10 \x01(\tR\tlastError\x12)\n" +
 	"\x10pinned_snapshots\x18\x1e \x03(\x06R\x0fpinnedSnapshots\x12!\n" +
-	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x1a=\n" +
+	"\fis_restoring\x18\x1f \x01(\bR\visRestoring\x12(\n" +
+	"\x10awaits_id_expiry\x18! \x01(\bR\x0eawaitsIdExpiry\x1a=\n" +
 	"\x0fPathCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x11\n" +

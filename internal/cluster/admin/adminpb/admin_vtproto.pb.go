@@ -422,6 +422,16 @@ func (m *BootstrapOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsIdExpiry {
+		i--
+		if m.AwaitsIdExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AwaitsRestore {
 		i--
 		if m.AwaitsRestore {
@@ -504,6 +514,16 @@ func (m *ForcedConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsIdExpiry {
+		i--
+		if m.AwaitsIdExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ThirdVoter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThirdVoter))
@@ -2161,6 +2181,18 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.AwaitsIdExpiry {
+		i--
+		if m.AwaitsIdExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsRestoring {
 		i--
 		if m.IsRestoring {
@@ -2757,6 +2789,9 @@ func (m *BootstrapOptions) SizeVT() (n int) {
 	if m.AwaitsRestore {
 		n += 2
 	}
+	if m.AwaitsIdExpiry {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2784,6 +2819,9 @@ func (m *ForcedConfiguration) SizeVT() (n int) {
 	}
 	if m.ThirdVoter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThirdVoter))
+	}
+	if m.AwaitsIdExpiry {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3437,6 +3475,9 @@ func (m *AgentStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PinnedSnapshots)*8)) + len(m.PinnedSnapshots)*8
 	}
 	if m.IsRestoring {
+		n += 3
+	}
+	if m.AwaitsIdExpiry {
 		n += 3
 	}
 	if m.WatchSubscriptions != 0 {
@@ -4427,6 +4468,26 @@ func (m *BootstrapOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsRestore = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsIdExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsIdExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4593,6 +4654,26 @@ func (m *ForcedConfiguration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsIdExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsIdExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9167,6 +9248,26 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestoring = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsIdExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsIdExpiry = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WatchSubscriptions", wireType)

@@ -1,0 +1,106 @@
+package agent
+
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
+// This file keeps the outcomes from before an accepted loss from applications (S14).
+
+const (
+	// maxUnrecordedIDLeadMs is how far an ID may be ahead of the cluster time without raising futureIDBound.
+	maxUnrecordedIDLeadMs = 1000
+	// idBoundLookaheadMs is added to futureIDBound, so that a client with a fast clock rarely waits for the shard record.
+	idBoundLookaheadMs = 5000
+)
+
+// loadLossID prepares shard for the takeover. A record of an earlier release counts as open, since no command would open it.
+func (o *ownership) loadLossID(shard *record.Shard) {
+	o.lossID = o.config.GetLossID()
+	switch {
+	//mutation:S14.emptyShard false
+	case shard.Epoch == 0:
+		shard.OpenedLossId = new(uint64(0))
+	//mutation:S14.earlierRelease false
+	case shard.OpenedLossId == nil:
+		shard.OpenedLossId = new(o.lossID)
+	}
+}
+
+// awaitsIDExpiry reports whether an accepted loss has closed the shard.
+func (o *ownership) awaitsIDExpiry() bool {
+	return o.lossID != 0 && o.lossID != o.storedShard.GetOpenedLossId()
+}
+
+// isRefusedAfterLoss reports whether m reveals the data of a shard, or reports or decides the outcome of an ID for an application.
+func isRefusedAfterLoss(m *message.Message) bool {
+	switch m.Body.(type) {
+	case *message.Message_Begin, *message.Message_Commit, *message.Message_Read, *message.Message_Prepare,
+		*message.Message_Snapshot, *message.Message_Feed, *message.Message_KeyScan:
+		return m.TrafficClass != message.TrafficClass_RESTORE
+	}
+	return slices.ContainsFunc(m.GetStatus().GetQueries(), func(query *message.StatusQuery) bool {
+		return query.Attempt.GetNumber() == record.FinalAttemptNumber
+	})
+}
+
+// waitForIDBound reports whether the result of describeLoss covers id, or id will be refused. If not, r is woken when it may.
+func (r *request) waitForIDBound(id record.ID) bool {
+	a, timeMs := r.agent, id.GetTimeMs()
+	leadMs := timeMs - a.getApproximateIDTimeMs()
+	if leadMs <= maxUnrecordedIDLeadMs || leadMs > a.config.IDFutureTolerance.Milliseconds() || timeMs < a.storedShard.FutureIdBoundMs {
+		return true
+	}
+	if timeMs >= a.proposedShard.FutureIdBoundMs {
+		a.proposedShard.FutureIdBoundMs, a.isShardDirty = timeMs+idBoundLookaheadMs, true
+	}
+	a.shardWaiters = append(a.shardWaiters, &r.task)
+	return false
+}
+
+// describeLoss limits UsedIdBoundMs to what correct clocks can produce, because the expiry waits until that time.
+func (a *Agent) describeLoss() *message.SnapshotReply {
+	timeMs := a.environment.GetClusterTimeMs()
+	boundMs := min(a.proposedShard.FutureIdBoundMs, timeMs+a.config.IDFutureTolerance.Milliseconds()+1)
+	reply := &message.SnapshotReply{UsedIdBoundMs: max(boundMs, timeMs+maxUnrecordedIDLeadMs+1)}
+	if a.awaitsIDExpiry() {
+		reply.LossId = a.lossID
+	}
+	return reply
+}
+
+// lossOpening implements OPEN_AFTER_LOSS.
+type lossOpening struct {
+	request
+	lossID uint64
+}
+
+func (r *lossOpening) releaseResources() {}
+
+func (r *lossOpening) makeProgress() {
+	switch a := r.agent; {
+	case !a.awaitsIDExpiry():
+		r.finishWithReply(a.wrapSnapshotReply(&message.SnapshotReply{}))
+	//mutation:S14.laterLoss false
+	case r.lossID != a.lossID:
+		r.finishWithFailure(&message.Failure{Reason: message.Failure_INVALID, Detail: "a later loss has closed it"})
+	default:
+		a.proposedShard.OpenedLossId, a.isShardDirty = new(a.lossID), true
+		a.shardWaiters = append(a.shardWaiters, &r.task)
+	}
+}
+
+// applyLossHorizon returns the outcome of id for an application, after an ownership check. It is EXPIRED if an accepted
+// loss may have discarded the writes of id, or an earlier status record (S14).
+func (a *Agent) applyLossHorizon(id record.ID, outcome *message.Outcome) *message.Outcome {
+	//mutation:S14.idTime false
+	isIDBeforeLoss := id.GetTimeMs() < a.storedShard.LossHorizonMs
+	//mutation:S14.commitTs false
+	isCommitBeforeLoss := outcome.CommitTs != 0 && outcome.CommitTs <= a.storedShard.LossTs
+	if !isIDBeforeLoss && !isCommitBeforeLoss {
+		return outcome
+	}
+	return &message.Outcome{State: message.Outcome_EXPIRED, ExpiredCommitTs: outcome.CommitTs, ClusterTimeMs: a.getIDTimeMs()}
+}
