@@ -1,7 +1,11 @@
 package etcd
 
 import (
+	"errors"
+	"net/http"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +39,30 @@ func TestCrashDuringVerificationDoesNotRefuseTheCluster(t *testing.T) {
 	err := m.verifyDurability(t.Context())
 	require.Error(t, err)
 	require.NotErrorIs(t, err, kv.ErrMisconfigured)
+}
+
+type refusingTransport struct{}
+
+func (refusingTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestVerificationLastsAsLongAsItsConnection(t *testing.T) {
+	t.Parallel()
+	for _, deniesStatus := range []bool{false, true} {
+		fake := &fakeMember{version: "3.7.4", deniesStatus: deniesStatus, servesHTTP: true}
+		c, err := newCluster(&Config{ShardCount: 1, Clusters: []Cluster{{URL: "etcd://" + fake.startServer(t)}}}, 0)
+		require.NoError(t, err)
+		m := c.members[0]
+		require.NoError(t, m.probeMember(t.Context()))
+		t.Cleanup(func() { m.client.Close() })
+		m.httpClient.Transport, m.verifiedAt = refusingTransport{}, time.Time{}
+		require.NoError(t, m.probeMember(t.Context()))
+
+		fake.server.CloseClientConnections()
+		transporttest.WaitUntil(t, "the member is refused", func() bool {
+			m.verifiedAt = time.Time{}
+			return errors.Is(m.probeMember(t.Context()), kv.ErrMisconfigured)
+		})
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"jubilee.example/jubilee/internal/base/wait"
@@ -47,6 +48,11 @@ const (
 )
 
 var errNoSync = fmt.Errorf("%w: the member does not sync its log (--unsafe-no-fsync), so a power failure loses acknowledged writes", kv.ErrMisconfigured)
+
+// unverifiedError refuses a member whose HTTP interface does not answer, unless its process has been verified before.
+type unverifiedError struct{ error }
+
+func (e unverifiedError) Unwrap() error { return e.error }
 
 // dialOptions reconnects within a second, not gRPC's two minutes. Static windows need no bandwidth probes.
 var dialOptions = []grpc.DialOption{
@@ -111,9 +117,11 @@ type member struct {
 	// isSlow is set if the last probe took at least probeTimeout.
 	isSlow bool
 	// verifiedAt is zero if the member must be verified, as after each failed probe.
-	verifiedAt     time.Time
-	hasLimits      bool
-	foreignWarning sync.Once
+	verifiedAt time.Time
+	// probedConnection has the addresses of the last probe's TCP connection. verifiedConnection is its value at the last complete verification.
+	probedConnection, verifiedConnection string
+	hasLimits                            bool
+	foreignWarning                       sync.Once
 }
 
 func newMember(owner *cluster, config clientv3.Config) *member {
@@ -202,10 +210,12 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 		}
 	}
 	homeID, knownRevision := m.cluster.homeID.Load(), m.cluster.revision.Load()
-	response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.leaseHead})
+	var server peer.Peer
+	response, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: m.cluster.leaseHead}, grpc.Peer(&server))
 	if err != nil {
 		return err
 	}
+	m.probedConnection = fmt.Sprint(server.LocalAddr, server.Addr)
 	switch state.lacksLease = len(response.Kvs) == 0; {
 	case !state.lacksLease:
 	case homeID == response.Header.ClusterId && knownRevision > 0 && response.Header.Revision >= knownRevision:
@@ -232,10 +242,21 @@ func (m *member) checkHealth(ctx context.Context, state *memberState) (err error
 func (m *member) verifyMember(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*m.getTimeout())
 	defer cancel()
-	if err := m.verifyVersion(ctx); err != nil {
-		return err
+	err := m.verifyVersion(ctx)
+	if err == nil {
+		err = m.verifyDurability(ctx)
 	}
-	return m.verifyDurability(ctx)
+	switch {
+	case err == nil:
+		m.verifiedConnection = m.probedConnection
+	// A connection ends with its process, whose version and flags are constant. HTTP needs a new one, which a draining proxy refuses.
+	//mutation:etcd.sameConnection true 2 of 2
+	case errors.As(err, new(unverifiedError)) && m.probedConnection == m.verifiedConnection:
+		return nil
+	case errors.Is(err, kv.ErrMisconfigured):
+		m.verifiedConnection = ""
+	}
+	return err
 }
 
 // verifyDurability detects --unsafe-no-fsync, which no API reports: such a member logs a write without
@@ -274,8 +295,8 @@ func (m *member) requireLogMetrics(ctx context.Context) (syncCount, writtenBytes
 		}
 		//mutation:etcd.retryMetrics replace attemptCount > 1 && time.Now().After(deadline) => attemptCount > 0 || time.Now().After(deadline)
 		if attemptCount > 1 && time.Now().After(deadline) {
-			return 0, 0, fmt.Errorf("%w: cannot verify that the member syncs its log: %w; "+
-				"serve /metrics on this port, which --listen-client-http-urls or a proxy can prevent", kv.ErrMisconfigured, err)
+			return 0, 0, unverifiedError{fmt.Errorf("%w: cannot verify that the member syncs its log: %w; "+
+				"serve /metrics on this port, which --listen-client-http-urls or a proxy can prevent", kv.ErrMisconfigured, err)}
 		}
 		_ = wait.ForDuration(ctx, probeInterval) // The next write reports the end of ctx.
 	}

@@ -57,6 +57,6 @@ func (m *member) verifyVersion(ctx context.Context) error {
 	case ctx.Err() != nil:
 		return fmt.Errorf("read the version: %w", err)
 	}
-	return fmt.Errorf("%w: the version is unknown, and old releases return stale reads: the user may not read the member's status, "+
-		"and /version failed: %w; upgrade etcd, or serve HTTP on this port", kv.ErrMisconfigured, err)
+	return unverifiedError{fmt.Errorf("%w: the version is unknown, and old releases return stale reads: the user may not read the member's status, "+
+		"and /version failed: %w; upgrade etcd, or serve HTTP on this port", kv.ErrMisconfigured, err)}
 }

@@ -25,6 +25,7 @@ type fakeMember struct {
 	// The first metricsFailureCount requests of /metrics fail.
 	metricsFailureCount int64
 	metricsRequestCount atomic.Int64
+	server              *httptest.Server
 }
 
 func (*fakeMember) Range(context.Context, *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
@@ -67,6 +68,7 @@ func (f *fakeMember) startServer(t *testing.T) (address string) {
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
+	f.server = server
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
 }

@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"context"
+	"time"
 
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology/topologypb"
@@ -26,6 +27,18 @@ func (h *Host) GetTable() *topologypb.Table {
 		return client.GetPlacement().GetTable()
 	}
 	return nil
+}
+
+// GetConfirmedTable is GetTable, if a node has confirmed that table since minTime. Another table may lack a valid credential.
+func (h *Host) GetConfirmedTable(minTime time.Time) (table *topologypb.Table, isConfirmed bool) {
+	client, isClient := h.router.(*router.Client)
+	if !isClient {
+		return nil, true
+	}
+	if current := client.GetConfirmedPlacement(minTime); current != nil {
+		return current.GetTable(), true
+	}
+	return nil, false
 }
 
 // RequestTable asks a node for a newer table soon. It does not block.

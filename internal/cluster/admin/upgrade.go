@@ -65,10 +65,15 @@ func selectUpgradedNodes(current *topology.Placement, reports []NodeReport) (nod
 			ErrRefused, oldNodes, version.Previous.GetRelease(), version.Release)
 	}
 	for _, report := range reports {
-		if report.Status != nil {
-			nodes = append(nodes, report.ID)
-		} else if !topology.FindNode(current.GetTable(), report.ID).GetIsDead() || len(current.GetShards(report.ID)) > 0 {
+		switch {
+		case topology.FindNode(current.GetTable(), report.ID).GetIsDead() && len(current.GetShards(report.ID)) == 0:
+			// It has no vote, and its disk may be unable to store a state. It learns the state from its peers.
+		case report.Status == nil:
 			return nil, fmt.Errorf("the release of a node is unknown: %s", report.Error)
+		case report.Status.DiskError != "":
+			return nil, fmt.Errorf("storage node %d cannot store the cluster version: %s", report.ID, report.Status.DiskError)
+		default:
+			nodes = append(nodes, report.ID)
 		}
 	}
 	return nodes, nil
@@ -83,6 +88,7 @@ func listOldNodes(reports []NodeReport) (nodes []topology.NodeID) {
 	return nodes
 }
 
+// sendVersionState has no timeout of its own, since the duration depends on each node's disk or outside store.
 func (c *Client) sendVersionState(ctx context.Context, nodes []topology.NodeID, state version.State) error {
 	body := &adminpb.Request_RaiseVersionState{RaiseVersionState: &adminpb.VersionState{
 		MinNodeVersion: uint32(state.MinNodeVersion), ClusterVersion: uint32(state.ClusterVersion),
@@ -91,8 +97,6 @@ func (c *Client) sendVersionState(ctx context.Context, nodes []topology.NodeID, 
 	group.SetLimit(maxConcurrentNodes)
 	for _, node := range nodes {
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-			defer cancel()
 			if _, err := c.sendRequest(ctx, node, &adminpb.Request{Body: body}); err != nil {
 				return fmt.Errorf("storage node %d: %w", node, err)
 			}

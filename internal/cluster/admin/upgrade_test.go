@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +21,7 @@ type upgradingNode struct {
 	gate version.Gate
 	// isReverted makes the node act as one that went back just after its status.
 	isOld, isReverted atomic.Bool
+	fenceDelay        time.Duration
 }
 
 func (n *upgradingNode) GetStatus(context.Context, *adminpb.StatusOptions) (*adminpb.NodeStatus, error) {
@@ -34,6 +37,9 @@ func (n *upgradingNode) GetStatus(context.Context, *adminpb.StatusOptions) (*adm
 func (n *upgradingNode) RaiseVersionState(_ context.Context, state version.State) error {
 	if n.isReverted.Load() {
 		return errors.New("admin request has no known body")
+	}
+	if state == version.Fenced {
+		time.Sleep(n.fenceDelay)
 	}
 	n.gate.RaiseState(state)
 	return nil
@@ -68,4 +74,32 @@ func TestNoNodeIsFinalizedUntilAllAreFenced(t *testing.T) {
 		require.Equal(t, version.Finalized, nodes[index].gate.GetState())
 	}
 	require.NotContains(t, client.GetClusterStatus(t.Context(), nil).Format(false), "no node can go back")
+}
+
+func TestFinalizationWaitsForASlowNode(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := transporttest.NewCluster(t, 3, 3), make([]upgradingNode, 3)
+	nodes[2].fenceDelay = attemptTimeout + time.Second
+	var client *Client
+	for index := range nodes {
+		client = startServer(t, cluster, topology.NodeID(index+1), NewServer(&nodes[index]))
+	}
+	require.NoError(t, client.finalizeNodes(t.Context(), client.GetPlacement(), client.GetClusterStatus(t.Context(), nil).Nodes))
+}
+
+func TestDiskErrorDelaysTheFenceUnlessItsNodeIsRebuilt(t *testing.T) {
+	current := topology.NewPlacement(transporttest.NewCluster(t, 4, 1).Config)
+	var reports []NodeReport
+	for _, node := range current.GetNodes() {
+		reports = append(reports, NodeReport{ID: node.ID, Status: &adminpb.NodeStatus{Version: &adminpb.VersionStatus{MaxVersion: uint32(version.Current)}}})
+	}
+	emptyIndex := slices.IndexFunc(reports, func(report NodeReport) bool { return len(current.GetShards(report.ID)) == 0 })
+	reports[emptyIndex].Status.DiskError = "the volume is detached"
+	_, err := selectUpgradedNodes(current, reports)
+	require.ErrorContains(t, err, "the volume is detached")
+
+	topology.FindNode(current.GetTable(), reports[emptyIndex].ID).IsDead = true
+	nodes, err := selectUpgradedNodes(current, reports)
+	require.NoError(t, err)
+	require.ElementsMatch(t, current.GetHolders(0), nodes)
 }

@@ -28,13 +28,15 @@ func selectFormatVersion(state version.State) uint8 {
 	return formatVersion
 }
 
-// CheckVersionState returns an error until a holder of the lease of shard has stored at least state.
-func (g *GuardedStore) CheckVersionState(ctx context.Context, shard int, state version.State) error {
-	current, _, err := readRecord(ctx, g.store, g.cluster, shard)
-	if expected := selectFormatVersion(state); err == nil && current.FormatVersion < expected {
-		return fmt.Errorf("the lease record of shard %d has format version %d, expected %d", shard, current.FormatVersion, expected)
-	}
-	return err
+// CheckVersionStates returns an error until the holders of the leases of shards have stored at least state. g may be nil without shards.
+func (g *GuardedStore) CheckVersionStates(ctx context.Context, shards []int, state version.State) error {
+	return visitShards(len(shards), func(index int) error {
+		current, _, err := readRecord(ctx, g.store, g.cluster, shards[index])
+		if expected := selectFormatVersion(state); err == nil && current.FormatVersion < expected {
+			return fmt.Errorf("the lease record of shard %d has format version %d, expected %d", shards[index], current.FormatVersion, expected)
+		}
+		return err
+	})
 }
 
 // RequiresConversion reports whether a release before the previous one has last written the lease of shard.

@@ -38,10 +38,10 @@ func TestLeaseKeepsThePreviousFormatUntilTheFinalization(t *testing.T) {
 		guard := node.candidate.config.Guard
 		time.Sleep(time.Minute)
 		for _, state := range []version.State{version.Fenced, version.Finalized} {
-			require.Error(t, guard.CheckVersionState(t.Context(), 0, state))
+			require.Error(t, guard.CheckVersionStates(t.Context(), []int{0}, state))
 			guard.VersionGate.RaiseState(state)
 			time.Sleep(time.Minute)
-			require.NoError(t, guard.CheckVersionState(t.Context(), 0, state))
+			require.NoError(t, guard.CheckVersionStates(t.Context(), []int{0}, state))
 		}
 	})
 }

@@ -50,6 +50,8 @@ type FollowerConfig struct {
 	OnChange func(*topology.Placement)
 	// GetNeighbors returns the nodes to which a storage node announces each new version, and which it polls.
 	GetNeighbors func() []topology.NodeID
+	// IsTableConfirmed, if set, reports whether a storage node has reason to take its table for the latest.
+	IsTableConfirmed func() bool
 	// DrawNode, if set, returns the node that a client polls, or zero for a random one.
 	DrawNode func() topology.NodeID
 	Logger   *slog.Logger
@@ -75,9 +77,16 @@ type Follower struct {
 	// olderPollCount is 0, or 1 plus the number of polls since the first of consecutive messages with an older version.
 	olderPollCount atomic.Int32
 	isClient       bool
+	confirmation   atomic.Pointer[tableConfirmation]
 
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+}
+
+// tableConfirmation is a message of a node that took version for the latest.
+type tableConfirmation struct {
+	version    uint64
+	receivedAt time.Time
 }
 
 // NewFollower returns a Follower whose table changes only through Install and Fetch, until Start.
@@ -114,6 +123,15 @@ func (f *Follower) Close() {
 
 // GetPlacement returns the current table.
 func (f *Follower) GetPlacement() *topology.Placement { return f.current.Load() }
+
+// GetConfirmedPlacement returns the current table if a node has confirmed it since minTime, and otherwise nil.
+func (f *Follower) GetConfirmedPlacement(minTime time.Time) *topology.Placement {
+	current, latest := f.GetPlacement(), f.confirmation.Load()
+	if latest == nil || latest.version != current.GetVersion() || latest.receivedAt.Before(minTime) {
+		return nil
+	}
+	return current
+}
 
 // GetError returns nil, or the reason why the process has no table.
 func (f *Follower) GetError() error {
@@ -191,7 +209,9 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 		return nil
 	}
 	if received.RequestsTable {
-		reply := &topologypb.Message{Version: current.GetVersion()}
+		reply := &topologypb.Message{IsUnconfirmed: f.config.IsTableConfirmed != nil && !f.config.IsTableConfirmed()}
+		current = f.GetPlacement() // It must be at least as new as the confirmed one.
+		reply.Version = current.GetVersion()
 		if received.Version < reply.Version {
 			reply.Table = current.Encode()
 		}
@@ -203,6 +223,9 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 	f.unansweredPollCount.Store(0)
 	if received.Version >= current.GetVersion() {
 		f.olderPollCount.Store(0)
+		if f.isClient && !received.IsUnconfirmed {
+			f.confirmation.Store(&tableConfirmation{received.Version, time.Now()})
+		}
 	} else if f.isClient {
 		f.olderPollCount.CompareAndSwap(0, 1)
 		f.RequestRefresh()

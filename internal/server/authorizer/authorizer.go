@@ -16,10 +16,13 @@ const revokedName = "(revoked)"
 
 // Config configures an Authorizer. Every field is required.
 type Config struct {
-	// HasComparedTable reports whether the node has compared its table with others since its start, and knows of no later
-	// revocation. HasLatestTable reports whether it also knows of no newer table.
-	HasComparedTable, HasLatestTable func() bool
-	Logger                           *slog.Logger
+	// HasComparedTable reports whether the node would have heard of each revocation that is confirmed for shard, and has its table.
+	HasComparedTable func(shard uint32) bool
+	// HasLatestTable reports whether it has compared its table with others since its start, and knows of no newer one.
+	HasLatestTable func() bool
+	// GetOtherLeader returns 0 unless the node knows that another one leads shard.
+	GetOtherLeader func(shard uint32) (nodeID uint32)
+	Logger         *slog.Logger
 }
 
 // Authorizer is safe for concurrent use, except that the calls of SetCredentials must be serialized.
@@ -71,11 +74,11 @@ func (a *Authorizer) AuthorizeRequest(request *message.Message) (isPermitted boo
 	sender := (*a.callersByID.Load())[request.CredentialId]
 	switch {
 	//mutation:A4.restart false
-	case !a.config.HasComparedTable():
-		return false, nil
+	case !a.config.HasComparedTable(request.Shard):
+		return false, a.newRedirection(request)
 	//mutation:A4.newCredential false 2 of 2
 	case sender == nil && !a.config.HasLatestTable():
-		return false, nil
+		return false, a.newRedirection(request)
 	case sender == nil:
 		a.recordDenial(a.revokedCaller, request, access.Denial{Action: "send any request"})
 		//mutation:A4.revoked replace false => true
@@ -95,12 +98,24 @@ func (a *Authorizer) AuthorizeRequest(request *message.Message) (isPermitted boo
 	return true, nil
 }
 
-// newRefusal returns nil for a notification.
+// newRedirection returns nil if no other node is known to lead the shard of request.
+func (a *Authorizer) newRedirection(request *message.Message) *message.Message {
+	leader := a.config.GetOtherLeader(request.Shard)
+	if leader == 0 {
+		return nil
+	}
+	return newReply(request, &message.Failure{Reason: message.Failure_NOT_OWNER, OwnerNode: leader})
+}
+
 func newRefusal(request *message.Message, key, detail string) *message.Message {
+	return newReply(request, &message.Failure{Reason: message.Failure_PERMISSION_DENIED, Key: key, Detail: detail})
+}
+
+// newReply returns nil for a notification.
+func newReply(request *message.Message, failure *message.Failure) *message.Message {
 	if !message.ExpectsReply(request) {
 		return nil
 	}
-	failure := &message.Failure{Reason: message.Failure_PERMISSION_DENIED, Key: key, Detail: detail}
 	return &message.Message{Shard: request.Shard, RequestId: request.RequestId, Body: &message.Message_Failure{Failure: failure}}
 }
 

@@ -18,13 +18,15 @@ const searchID = 7
 type fixture struct {
 	*Authorizer
 	hasComparedTable, hasLatestTable bool
+	otherLeader                      uint32
 	log                              bytes.Buffer
 }
 
 func newFixture() *fixture {
 	f := &fixture{hasComparedTable: true, hasLatestTable: true}
 	f.Authorizer = New(Config{
-		HasComparedTable: func() bool { return f.hasComparedTable }, HasLatestTable: func() bool { return f.hasLatestTable },
+		GetOtherLeader:   func(uint32) uint32 { return f.otherLeader },
+		HasComparedTable: func(uint32) bool { return f.hasComparedTable }, HasLatestTable: func() bool { return f.hasLatestTable },
 		Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 	}, []*topologypb.Credential{{Id: searchID, Name: "search", ReadPrefixes: []string{"card/"}}})
 	return f
@@ -56,6 +58,10 @@ func TestOutdatedTableDecidesNoRequestOfAService(t *testing.T) {
 	require.Equal(t, []string{"permitted", "permitted", "dropped"}, getResults())
 	f.hasComparedTable = false
 	require.Equal(t, []string{"permitted", "dropped", "dropped"}, getResults())
+	f.otherLeader = 2
+	isPermitted, redirection := f.AuthorizeRequest(newRead(searchID, "card/1"))
+	require.False(t, isPermitted)
+	require.EqualValues(t, 2, redirection.GetFailure().GetOwnerNode())
 }
 
 func TestEveryDenialIsLoggedOrCounted(t *testing.T) {

@@ -115,7 +115,10 @@ func (h *admissionHandler) identifyCaller(header http.Header) (credentialID uint
 		}
 		return 0, nil
 	}
-	if credentialID = h.serviceTokens.waitForCredential(token); credentialID == 0 {
+	if credentialID, err = h.serviceTokens.waitForCredential(token); err != nil {
+		return 0, newAPIError(connect.CodeUnavailable, err)
+	}
+	if credentialID == 0 {
 		h.metrics.unauthenticated.Inc()
 		return 0, newAPIError(connect.CodeUnauthenticated, errors.New(`header Authorization is not "Bearer" followed by the API token, or its credential is revoked`))
 	}

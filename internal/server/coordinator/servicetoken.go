@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	maxTableWaiters = 256
 )
 
+var errUnconfirmedTable = errors.New("the service token cannot be checked, because no storage node has confirmed the list of credentials")
+
 // serviceTokens maps API tokens to the credentials of the placement table. The nodes enforce their rights (A2).
 type serviceTokens struct {
 	handle  *writerhost.Handle
@@ -38,7 +41,7 @@ func newServiceTokens(handle *writerhost.Handle) *serviceTokens {
 	return &serviceTokens{handle: handle, waiters: semaphore.NewWeighted(maxTableWaiters)}
 }
 
-// getLifetime returns a context that pollRevocations cancels once the table lacks the credential id.
+// getLifetime returns a context that pollRevocations cancels once a confirmed table lacks the credential id.
 func (t *serviceTokens) getLifetime(id uint64) context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	stored, _ := t.lifetimes.LoadOrStore(id, &lifetime{ctx, cancel})
@@ -54,19 +57,29 @@ func (t *serviceTokens) findCredential(token string) uint64 {
 }
 
 // waitForCredential is findCredential, but asks for a newer table if it does not find a service token.
-func (t *serviceTokens) waitForCredential(token string) (id uint64) {
-	if id = t.findCredential(token); id != 0 || !access.IsServiceToken(token) || !t.waiters.TryAcquire(1) {
-		return id
+// It fails if no node has confirmed the table meanwhile, since token may then be valid.
+func (t *serviceTokens) waitForCredential(token string) (id uint64, err error) {
+	if id = t.findCredential(token); id != 0 || !access.IsServiceToken(token) {
+		return id, nil
 	}
-	defer t.waiters.Release(1)
-	ctx, cancel := context.WithTimeout(context.Background(), tableTimeout)
-	defer cancel()
-	for id == 0 && ctx.Err() == nil {
-		t.handle.GetHost().RequestTable()
-		_ = wait.ForDuration(ctx, tablePollInterval) // The loop checks ctx.
-		id = t.findCredential(token)
+	if t.waiters.TryAcquire(1) {
+		defer t.waiters.Release(1)
+		ctx, cancel := context.WithTimeout(context.Background(), tableTimeout)
+		defer cancel()
+		for id == 0 && ctx.Err() == nil {
+			t.handle.GetHost().RequestTable()
+			_ = wait.ForDuration(ctx, tablePollInterval) // The loop checks ctx.
+			id = t.findCredential(token)
+		}
 	}
-	return id
+	if id != 0 {
+		return id, nil
+	}
+	table, isConfirmed := t.handle.GetHost().GetConfirmedTable(time.Now().Add(-tableTimeout))
+	if !isConfirmed {
+		return 0, errUnconfirmedTable
+	}
+	return access.FindToken(table, token), nil
 }
 
 func (t *serviceTokens) watchRevocations(ctx context.Context) {
@@ -78,13 +91,15 @@ func (t *serviceTokens) watchRevocations(ctx context.Context) {
 // pollRevocations ends the lifetimes of revoked credentials, and requests a newer table if another could be revoked.
 func (t *serviceTokens) pollRevocations() {
 	host := t.handle.GetHost()
+	table, isConfirmed := host.GetConfirmedTable(time.Time{})
+	hasLifetime := false
 	for id, stored := range t.lifetimes.Range {
-		if !access.HasCredential(host.GetTable(), id.(uint64)) {
+		if hasLifetime = true; isConfirmed && !access.HasCredential(table, id.(uint64)) {
 			t.lifetimes.Delete(id)
 			stored.(*lifetime).cancel()
 		}
 	}
-	if len(host.GetTable().GetCredentials()) > 0 {
+	if hasLifetime || len(host.GetTable().GetCredentials()) > 0 {
 		host.RequestTable()
 	}
 }

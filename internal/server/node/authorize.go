@@ -30,10 +30,38 @@ func authorizeRequests(a *authorizer.Authorizer, connection *transport.Connectio
 func (n *Node) newAuthorizer(current *topology.Placement) *authorizer.Authorizer {
 	isFixed := n.config.External.Store != nil
 	return authorizer.New(authorizer.Config{
-		HasComparedTable: func() bool { return isFixed || n.membership.isCurrent.Load() && n.membership.hasKnownRevocations() },
-		HasLatestTable:   func() bool { return isFixed || n.membership.hasCurrentTable() },
-		Logger:           n.config.Logger,
+		HasComparedTable: func(shard uint32) bool { return isFixed || n.hasComparedTable(shard) },
+		HasLatestTable:   n.isTableConfirmed,
+		GetOtherLeader: func(shard uint32) uint32 {
+			if leader := n.getLeaderHint(shard); leader != n.config.NodeID {
+				return leader
+			}
+			return 0
+		},
+		Logger: n.config.Logger,
 	}, current.GetTable().GetCredentials())
+}
+
+// isTableConfirmed reports whether the node may state that a credential does not exist.
+func (n *Node) isTableConfirmed() bool {
+	return n.config.External.Store != nil || n.membership.hasCurrentTable()
+}
+
+// hasComparedTable needs no other node than a quorum of shard, since their votes have named the latest revocation (A4).
+func (n *Node) hasComparedTable(shard uint32) bool {
+	m := &n.membership
+	//mutation:A4.leader true 2 of 3
+	//mutation:A4.announcedTable true 3 of 3
+	isCompared := m.isCurrent.Load() || n.getLeaderHint(shard) == n.config.NodeID && m.hasAnnouncedTable()
+	return isCompared && m.hasKnownRevocations()
+}
+
+// getLeaderHint accepts the shard of a request that is not validated yet.
+func (n *Node) getLeaderHint(shard uint32) topology.NodeID {
+	if uint64(shard) >= uint64(len(n.leaders)) {
+		return 0
+	}
+	return n.leaders[shard].Load()
 }
 
 func collectCredentialMetrics(sink metricSink, status *adminpb.NodeStatus) {

@@ -56,7 +56,7 @@ func (n *Node) initializeMembership(current *topology.Placement) {
 	m.revocationVersion.RaiseVersion(current.GetTable().GetRevocationVersion())
 	m.follower = placement.NewFollower(placement.FollowerConfig{
 		Cluster: n.config.Cluster, Initial: current, Transport: n.transport,
-		CheckTable: n.checkListed, OnChange: n.applyPlacement, GetNeighbors: n.gossiper.GetNeighbors, Logger: n.config.Logger,
+		CheckTable: n.checkListed, OnChange: n.applyPlacement, GetNeighbors: n.gossiper.GetNeighbors, IsTableConfirmed: n.isTableConfirmed, Logger: n.config.Logger,
 	})
 	m.controller = placement.NewController(placement.ControllerConfig{
 		NodeID: n.config.NodeID, Store: &n.store, Follower: m.follower, Network: n.transport, AnswerProbe: n.answerProbe, Logger: n.config.Logger,
@@ -84,7 +84,11 @@ func (m *membership) handleLeaderChange(shard int, isReadyLeader bool) {
 }
 
 func (m *membership) hasCurrentTable() bool {
-	return m.isCurrent.Load() && m.follower.GetPlacement().GetVersion() >= m.follower.GetLatestVersion()
+	return m.isCurrent.Load() && m.hasAnnouncedTable()
+}
+
+func (m *membership) hasAnnouncedTable() bool {
+	return m.follower.GetPlacement().GetVersion() >= m.follower.GetLatestVersion()
 }
 
 // hasKnownRevocations requests a newer table if it returns false.

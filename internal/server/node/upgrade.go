@@ -26,12 +26,11 @@ func (n *Node) RaiseVersionState(ctx context.Context, state version.State) error
 	if err := n.transport.AdoptVersionState(state); err != nil {
 		return err
 	}
-	for _, candidate := range n.candidates {
-		if err := n.guardedStore.CheckVersionState(ctx, candidate.shard, state); err != nil {
-			return err
-		}
+	shards := make([]int, len(n.candidates))
+	for index, candidate := range n.candidates {
+		shards[index] = candidate.shard
 	}
-	return nil
+	return n.guardedStore.CheckVersionStates(ctx, shards, state)
 }
 
 // checkPeerReleases precedes a conversion of stored data. It fails if the node could not join its running peers.

@@ -34,6 +34,8 @@ var accessMutations = []mutation{
 	{name: "A4.revoked", detector: "TestOutdatedTableDecidesNoRequestOfAService", testPackage: authorizerPackage},
 	{name: "A4.restart", detector: "TestOutdatedTableDecidesNoRequestOfAService", testPackage: authorizerPackage},
 	{name: "A4.newCredential", detector: "TestOutdatedTableDecidesNoRequestOfAService", testPackage: authorizerPackage},
+	{name: "A4.leader", detector: "TestRestartedNodeServesServicesOnlyOnTheShardsThatItLeads", testPackage: nodePackage},
+	{name: "A4.announcedTable", detector: "TestRestartedNodeServesServicesOnlyOnTheShardsThatItLeads", testPackage: nodePackage},
 	{name: "A4.newTable", detector: "TestCertificateDecidesTheRightsOnEveryPath", testPackage: nodePackage},
 	{name: "A4.idleWatch", detector: "TestCoordinatorActsWithTheRightsOfItsCaller", testPackage: nodePackage},
 	{name: "A4.knownRevocation", detector: "TestNodeThatLacksAKnownRevocationServesNoService", testPackage: nodePackage},

@@ -701,6 +701,8 @@ type Message struct {
 	OutageDurationsMs map[uint32]uint64 `protobuf:"bytes,6,rep,name=outage_durations_ms,json=outageDurationsMs,proto3" json:"outage_durations_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An operator's change that the sender could not store. The receiver dials that address while the node does not answer at its own.
 	FallbackAddress *Change_SetAddress `protobuf:"bytes,7,opt,name=fallback_address,json=fallbackAddress,proto3" json:"fallback_address,omitempty"`
+	// In the reply to requests_table: the sender has just started or knows of a newer table, so it may lack a credential.
+	IsUnconfirmed bool `protobuf:"varint,8,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	// The receiver only forwards the probe or report to this node, with the sender as relayed_from.
 	RelayTo       uint32 `protobuf:"varint,20,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	RelayedFrom   uint32 `protobuf:"varint,21,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
@@ -785,6 +787,13 @@ func (x *Message) GetFallbackAddress() *Change_SetAddress {
 		return x.FallbackAddress
 	}
 	return nil
+}
+
+func (x *Message) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 func (x *Message) GetRelayTo() uint32 {
@@ -1449,7 +1458,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x14dead_node_timeout_ms\x18\x01 \x01(\x04R\x11deadNodeTimeoutMs\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\x127\n" +
 	"\x18assumes_no_disk_rollback\x18\x14 \x01(\bR\x15assumesNoDiskRollback\x12#\n" +
-	"\rreplica_count\x18\x15 \x01(\rR\freplicaCount\"\xfa\x03\n" +
+	"\rreplica_count\x18\x15 \x01(\rR\freplicaCount\"\xa1\x04\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erequests_table\x18\x02 \x01(\bR\rrequestsTable\x12\x14\n" +
@@ -1457,7 +1466,8 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x0frequests_report\x18\x04 \x01(\bR\x0erequestsReport\x123\n" +
 	"\x06report\x18\x05 \x01(\v2\x1b.jubilee.topology.v1.ReportR\x06report\x12c\n" +
 	"\x13outage_durations_ms\x18\x06 \x03(\v23.jubilee.topology.v1.Message.OutageDurationsMsEntryR\x11outageDurationsMs\x12Q\n" +
-	"\x10fallback_address\x18\a \x01(\v2&.jubilee.topology.v1.Change.SetAddressR\x0ffallbackAddress\x12\x19\n" +
+	"\x10fallback_address\x18\a \x01(\v2&.jubilee.topology.v1.Change.SetAddressR\x0ffallbackAddress\x12%\n" +
+	"\x0eis_unconfirmed\x18\b \x01(\bR\risUnconfirmed\x12\x19\n" +
 	"\brelay_to\x18\x14 \x01(\rR\arelayTo\x12!\n" +
 	"\frelayed_from\x18\x15 \x01(\rR\vrelayedFrom\x1aD\n" +
 	"\x16OutageDurationsMsEntry\x12\x10\n" +

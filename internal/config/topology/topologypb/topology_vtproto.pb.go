@@ -639,6 +639,16 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FallbackAddress != nil {
 		size, err := m.FallbackAddress.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1602,6 +1612,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.FallbackAddress != nil {
 		l = m.FallbackAddress.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsUnconfirmed {
+		n += 2
 	}
 	if m.RelayTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelayTo))
@@ -3650,6 +3663,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
