@@ -70,6 +70,7 @@ func (d *diskRegistry) storeClaim(node NodeID, diskID uint64) {
 	}
 	d.claims = slices.DeleteFunc(slices.Clone(d.claims), func(claim *storagepb.DiskClaim) bool { return claim.Node == node || r.findPeer(claim.Node) == nil })
 	d.claims = append(d.claims, &storagepb.DiskClaim{Node: node, DiskId: diskID, Generation: r.configuration.Generation})
+	r.recovery.ClaimCount++
 	//mutation:durable.confirmedClaim skip
 	r.recovery.mayAcknowledge = true
 	r.writeMetadata()

@@ -176,3 +176,19 @@ func TestLeaderPublishesTheClaimOfADiskWithoutRecords(t *testing.T) {
 		require.NotZero(s.t, findMember(s.history.latest, 2).DiskId)
 	})
 }
+
+// The claim of node 2 is the last write of node 3.
+func TestFormerMachineIsNotIntactBesideAVoterWhoseClaimIsDamaged(t *testing.T) {
+	runWithoutClaims(t, 0, func(s *simulation) {
+		s.waitUntilFirstNodeLeads()
+		s.nodes[0].getReplica().leadership.configurationIndex = 1 << 62
+		s.register.isClientPaused = true
+		s.runForDuration(time.Second)
+		s.swapMachine(s.nodes[1])
+		s.waitUntilJoined(s.nodes[1])
+		s.crashNodes(s.nodes[2])
+		s.nodes[2].damageLogTail()
+		s.register.isClientPaused = false
+		s.requireFormerMachineIsDistrusted(s.nodes[0], s.nodes[2])
+	})
+}

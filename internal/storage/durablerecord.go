@@ -25,6 +25,15 @@ import (
 // durableSlotCount is the number of files, which are overwritten in turn, so that a torn write leaves the previous records.
 const durableSlotCount = 2
 
+// stagingName is a path in the state directory that release 0.5.0 deletes at each start. That release updates no durable record,
+// so an empty file there is the record marker: it shows that no such start has followed the last one of this release.
+const stagingName = "staging"
+
+func (d *dataDirectory) hasRecordMarker() bool {
+	info, err := d.fs.Stat(d.getPath(stateName, stagingName))
+	return err == nil && !info.IsDir()
+}
+
 // durableRecordFiles holds those records. The files exist only while there is one.
 type durableRecordFiles struct {
 	// mutex excludes repairFiles from recordWrites. Only the log writer modifies records.
@@ -210,10 +219,38 @@ func (inc *incarnation) loadDurableRecords() error {
 	if err := inc.durableRecords.loadRecords(inc.config); err != nil {
 		return err
 	}
+	if directory := inc.node.directory; inc.config.RecordDirectory != "" && !directory.hasRecordMarker() {
+		if err := inc.revokeOutdatedRecords(); err != nil {
+			return err
+		}
+		// After a failure, as on a full disk, the next start revokes the records again.
+		if directory.createEmptyFile(directory.fs.PathJoin(stateName, stagingName)) == nil {
+			_ = dirsync.SyncDirectory(directory.fs, directory.getPath(stateName))
+		}
+	}
 	records := map[uint32]recovery.SyncRecord{}
 	for shard, record := range inc.durableRecords.records {
 		record.IsDetectionOnly = true // Two voters must also exclude an image of the whole machine.
 		records[shard] = record
 	}
 	return inc.verifyDisks(records)
+}
+
+// revokeOutdatedRecords spares the records that the log does not reach, since those may be of another, intact directory.
+func (inc *incarnation) revokeOutdatedRecords() error {
+	f, isModified := &inc.durableRecords, false
+	for shard, record := range f.records {
+		//mutation:durable.previousRelease false
+		if r := inc.replicas[shard]; r != nil && r.log.last.Index > 0 && !r.log.last.IsBefore(record.Last) {
+			f.records[shard], isModified = record.RevokeProof(), true
+		}
+	}
+	//mutation:durable.storedRevocation true
+	if !isModified {
+		return nil
+	}
+	if err := f.writeRecords(); err != nil {
+		return f.discardFiles(err)
+	}
+	return nil
 }

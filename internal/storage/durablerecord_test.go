@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee/internal/storage/dirsync"
 	"jubilee.example/jubilee/internal/storage/faultfs"
 	"jubilee.example/jubilee/internal/storage/raftlog"
 	"jubilee.example/jubilee/internal/storage/recovery"
@@ -240,4 +241,23 @@ func TestLoadedRecordOfAKilledProcessSurvivesAPowerLoss(t *testing.T) {
 	require.EqualValues(t, 3, loadDurableRecordFiles(t, disk.GetFS()).records[0].Term)
 	require.NoError(t, disk.Crash(faultfs.DropUnsynced, nil))
 	require.EqualValues(t, 3, loadDurableRecordFiles(t, disk.GetFS()).records[0].Term)
+}
+
+// Release 0.5.0 deletes state/staging at each start, and updates no durable record.
+func TestRecordFromBeforeARunOfThePreviousReleaseVerifiesNothing(t *testing.T) {
+	runWithoutDiskRollback(t, 4, func(s *simulation) {
+		s.waitUntilConverged()
+		node := s.nodes[1]
+		outdatedRecords := node.recordDisk.TakeImage()
+		s.waitForWrite(progressTimeout)
+		s.losePowerAfterAWrite()
+		node.recordDisk.Restore(outdatedRecords)
+		require.NoError(t, node.disk.GetFS().RemoveAll("/data/state/staging"))
+		require.NoError(t, dirsync.SyncDirectory(node.disk.GetFS(), "/data/state"))
+		node.damageLogTail()
+		for range 2 {
+			s.rebootNodes(s.nodes[1:]...)
+			s.requireNoLeader()
+		}
+	})
 }

@@ -61,8 +61,10 @@ func (inc *incarnation) startEngine(log *raftlog.Log) error {
 		}
 	}
 	// A directory of version 2 or 3 can have incomplete files there.
-	if err := inc.config.FS.RemoveAll(inc.node.directory.getPath(stateName, "staging")); err != nil {
-		return err
+	if directory := inc.node.directory; !directory.hasRecordMarker() {
+		if err := inc.config.FS.RemoveAll(directory.getPath(stateName, stagingName)); err != nil {
+			return err
+		}
 	}
 	return inc.engine.StartWriting()
 }

@@ -25,13 +25,15 @@ type State struct {
 	PreviousCommitIndex uint64
 	// CopiedHistoryID is nil, or the history in which the replica was opened from copied files.
 	CopiedHistoryID *uint64
+	// ClaimCount counts the disk claims of peers that the replica has stored.
+	ClaimCount uint32
 	// lostCommitIndex is that of the SyncRecord that has set RollbackFloor.
 	lostCommitIndex uint64
 }
 
 // DecodeState is the inverse of EncodeMetadata, for a replica of the history with historyID.
 func DecodeState(metadata *storagepb.ReplicaMetadata, historyID uint64) State {
-	s := State{RebuildFloor: metadata.RebuildFloor.DecodePosition(), RollbackFloor: metadata.RollbackFloor.DecodePosition()}
+	s := State{RebuildFloor: metadata.RebuildFloor.DecodePosition(), RollbackFloor: metadata.RollbackFloor.DecodePosition(), ClaimCount: metadata.ClaimCount}
 	if metadata.IsUnconfirmedCopy {
 		s.CopiedHistoryID = &historyID
 	}
@@ -41,7 +43,7 @@ func DecodeState(metadata *storagepb.ReplicaMetadata, historyID uint64) State {
 // EncodeMetadata returns the configuration and the fields of s that must outlast a restart.
 func (s *State) EncodeMetadata(log Log) *storagepb.ReplicaMetadata {
 	return &storagepb.ReplicaMetadata{
-		Committed: log.Configuration, IsUnconfirmedCopy: s.IsUnconfirmedCopy(log),
+		Committed: log.Configuration, IsUnconfirmedCopy: s.IsUnconfirmedCopy(log), ClaimCount: s.ClaimCount,
 		RebuildFloor: storagepb.EncodePosition(s.RebuildFloor), RollbackFloor: storagepb.EncodePosition(s.RollbackFloor),
 	}
 }
@@ -113,6 +115,8 @@ type SyncRecord struct {
 	Last             Position
 	// CommitIndex is a lower bound of the shard's commit index.
 	CommitIndex uint64
+	// ClaimCount is State.ClaimCount.
+	ClaimCount uint32
 	// IsDetectionOnly means that the record can prove a disk old, but never current.
 	IsDetectionOnly bool
 	// IsIncomplete means that the node may have acknowledged entries beyond Last, on another disk and before its first record.
@@ -143,7 +147,7 @@ func (s *State) NewSyncRecord(log Log, commitIndex uint64, hasJoined bool) SyncR
 	}
 	isComplete := s.IsCaughtUp || s.IsDiskCurrent || (hasJoined && !log.Last.IsBefore(s.Floor))
 	return SyncRecord{
-		Generation: log.Configuration.Generation, Term: log.Term, Last: cmp.Or(rollbackFloor, log.Last),
+		Generation: log.Configuration.Generation, Term: log.Term, Last: cmp.Or(rollbackFloor, log.Last), ClaimCount: s.ClaimCount,
 		CommitIndex: max(commitIndex, lostCommitIndex), IsIncomplete: !isComplete && !s.IsDiskVerified,
 		IsDetectionOnly: !isComplete || !log.IsVoter || !log.Configuration.HasTwoVoters(),
 	}
@@ -158,9 +162,10 @@ func (s *State) VerifyDisk(log Log, record SyncRecord) {
 		isRecordCurrent := !record.IsDetectionOnly && record.Generation >= c.HistoryId && log.Last.Term <= record.Term
 		hasRecordedState := c.Generation >= record.Generation && log.Term >= record.Term
 		s.IsDiskCurrent = isRecordCurrent && hasRecordedState
-		//mutation:durable.incomplete true 2 of 3
-		//mutation:durable.vote true 3 of 3
-		s.IsDiskVerified = s.IsDiskVerified || (!record.IsIncomplete && hasRecordedState)
+		//mutation:durable.incomplete true 2 of 4
+		//mutation:durable.vote true 3 of 4
+		//mutation:durable.claim true 4 of 4
+		s.IsDiskVerified = s.IsDiskVerified || (!record.IsIncomplete && hasRecordedState && s.ClaimCount >= record.ClaimCount)
 		if log.Last == record.Last && c.Generation == record.Generation {
 			s.PreviousCommitIndex = min(record.CommitIndex, record.Last.Index)
 		}

@@ -456,7 +456,9 @@ type ReplicaMetadata struct {
 	// The ID that the replica had claimed when it last caught up, or 0.
 	DiskId uint64 `protobuf:"fixed64,9,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The latest claim of each other member.
-	DiskClaims    []*DiskClaim `protobuf:"bytes,10,rep,name=disk_claims,json=diskClaims,proto3" json:"disk_claims,omitempty"`
+	DiskClaims []*DiskClaim `protobuf:"bytes,10,rep,name=disk_claims,json=diskClaims,proto3" json:"disk_claims,omitempty"`
+	// The number of changes of disk_claims, which the sync record repeats.
+	ClaimCount    uint32 `protobuf:"varint,11,opt,name=claim_count,json=claimCount,proto3" json:"claim_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *ReplicaMetadata) GetDiskClaims() []*DiskClaim {
 		return x.DiskClaims
 	}
 	return nil
+}
+
+func (x *ReplicaMetadata) GetClaimCount() uint32 {
+	if x != nil {
+		return x.ClaimCount
+	}
+	return 0
 }
 
 // Frame is one message between nodes, after one format version byte and a CRC-32C.
@@ -2032,7 +2041,7 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xb6\x04\n" +
+	"generation\"\xd7\x04\n" +
 	"\x0fReplicaMetadata\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2!.jubilee.storage.v1.ConfigurationR\tcommitted\x12=\n" +
 	"\bproposed\x18\x02 \x01(\v2!.jubilee.storage.v1.ConfigurationR\bproposed\x12\x1d\n" +
@@ -2046,7 +2055,9 @@ const file_jubilee_storage_v1_storage_proto_rawDesc = "" +
 	"\adisk_id\x18\t \x01(\x06R\x06diskId\x12>\n" +
 	"\vdisk_claims\x18\n" +
 	" \x03(\v2\x1d.jubilee.storage.v1.DiskClaimR\n" +
-	"diskClaims\"\xc1\n" +
+	"diskClaims\x12\x1f\n" +
+	"\vclaim_count\x18\v \x01(\rR\n" +
+	"claimCount\"\xc1\n" +
 	"\n" +
 	"\x05Frame\x124\n" +
 	"\x06sender\x18\x01 \x01(\v2\x1c.jubilee.storage.v1.EndpointR\x06sender\x12:\n" +

@@ -446,6 +446,11 @@ func (m *ReplicaMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClaimCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.DiskClaims) > 0 {
 		for iNdEx := len(m.DiskClaims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DiskClaims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2049,6 +2054,9 @@ func (m *ReplicaMetadata) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClaimCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3922,6 +3930,25 @@ func (m *ReplicaMetadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimCount", wireType)
+			}
+			m.ClaimCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
