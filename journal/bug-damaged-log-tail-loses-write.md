@@ -37,8 +37,18 @@ The record is never ahead of a log that has not been damaged, so a power loss ca
 | A record that is no longer updated is deleted, or the disk fails. | `durable.deletion`, `durable.outdatedFile` |
 
 **What remains.** Damage to both the latest record file and the last log write looks like a power loss. So does an image of both directories.
-Two more gaps were found by reading, and not reproduced. A run of 0.5.0 leaves the record outdated, so the first start after it does not detect damage to what 0.5.0 has written, as 0.5.0 itself does not.
-And the record does not cover a peer's disk claim, so damage to only that write goes unnoticed; a loss then also needs that peer's former machine.
+
+## Two more gaps
+
+A model found both by reading. Each lost an acknowledged write in the simulation.
+
+- **A run of 0.5.0 left the record outdated,** so damage to what it had written passed. On three processes, a node was reverted, acknowledged a removal, lost power and that frame, and was upgraded. The member returned in 3 of 3 runs, and in 0 of 3 after the fix.
+  A log that is ahead of its record shows nothing, since a power loss leaves that too. But 0.5.0 deletes `state/staging` at each start, so this release keeps an empty file there.
+  A start without it revokes the records that the log reaches, durably and before it creates the file. The node then has no proof until its next write, as after its first upgrade.
+  This relies on the file system storing that deletion no later than the log segment that 0.5.0 then syncs, as ext4 and XFS do.
+- **The record did not cover a peer's disk claim.** A voter lost only that write, and then formed a quorum with the peer's former machine. The metadata and both sync records now count the claims, and a disk with a lower count is unverified.
+
+Neither adds a sync to a write. The mutations are `durable.previousRelease`, `durable.storedRevocation` and `durable.claim`.
 
 ## Cost
 

@@ -38,10 +38,9 @@ The shard record has two more fields. `settle --json` still prints the version o
 
 **Limits.**
 
-- Shards serve before they have the request. Until the command succeeds, they answer as before the fix.
+- Calls during the command, and IDs ahead of the cluster time, needed [a second fix](bug-id-expiry-after-a-loss-has-gaps.md).
 - For a custom store or `--external-agents`, the operator must run the second command that the first one names.
 - An agent of 0.5.0 refuses the request, and drops both fields when it takes a shard. A client of 0.5.0 believes a poll.
-- An ID that is still ahead of the cluster time at the command can begin again if its status record is lost. Its attempt can also commit with a lost Prepare, within the commit window.
 - A [session without an unknown commit](bug-token-misses-loss-of-other-shard.md) names no ID, so this rule does not end it.
 
 **Tests.** `TestIDsExpireWithTheLossOfOneShard`, `TestIDsExpireWithTheLossOfAMajority`, `TestHaltLastsUntilTheLossIsAccepted`, and the detectors of the mutations `S14.*`.

@@ -4,7 +4,7 @@ A model reviewed commit e81cdbf0 ([S14](../docs/internals/protocol/snapshots.md)
 
 ## The gap
 
-State: open. Commit 8c5bf000 gives the same wrong answer.
+It has [since been fixed](bug-id-expiry-after-a-loss-has-gaps.md). Commit 8c5bf000 gives the same wrong answer.
 
 A restore revives the outcome of a lost commit whose ID is still ahead of the cluster time at the backup. 32 IDs were 120 s ahead, and one of two shards was erased.
 After `node bootstrap --discard-writes`, the lost commits with an intact status record settled as expired. After a backup and a restore, they settled as committed: 7 of 7, and 6 of 6 in a second run.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,4 +99,26 @@ func TestConsecutivePollsAskDifferentNodes(t *testing.T) {
 		require.NotEqual(t, previous, next)
 		previous = next
 	}
+}
+
+func TestOnlyAConfirmedTableIsReturned(t *testing.T) {
+	t.Parallel()
+	cluster := transporttest.NewCluster(t, 3, 3)
+	client, node := newTestFollower(t, cluster, cluster.Config, 0), newTestFollower(t, cluster, cluster.Config, 1)
+	client.isClient = true
+	var isConfirmed atomic.Bool
+	node.config.IsTableConfirmed = isConfirmed.Load
+	replies := make(chan struct{}, 1)
+	connection, err := client.config.Transport.Dial(t.Context(), 1, func(connection *transport.Connection, frames []transport.Frame) {
+		client.Receive(connection, frames[0].Payload)
+		replies <- struct{}{}
+	})
+	require.NoError(t, err)
+	for _, expected := range []bool{false, true} {
+		isConfirmed.Store(expected)
+		require.True(t, connection.Send(transport.ChannelPlacement, client.NewRequest(), 0))
+		transporttest.Receive(t, replies)
+		require.Equal(t, expected, client.GetConfirmedPlacement(time.Time{}) != nil)
+	}
+	require.Nil(t, client.GetConfirmedPlacement(time.Now().Add(time.Second)), "the confirmation is too old")
 }

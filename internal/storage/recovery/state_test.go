@@ -12,8 +12,8 @@ import (
 func TestDiskWithAnEarlierTermOrGenerationIsNotCurrent(t *testing.T) {
 	last := Position{Term: 3, Index: 10}
 	for record, expected := range map[SyncRecord]bool{
-		{2, 3, last, 0, false, false}: true, {2, 4, last, 0, false, false}: false, {3, 3, last, 0, false, false}: false, {}: false,
-		{2, 3, last, 0, true, false}: false, {2, 2, Position{Term: 2, Index: 9}, 0, false, false}: false,
+		{2, 3, last, 0, 0, false, false}: true, {2, 4, last, 0, 0, false, false}: false, {3, 3, last, 0, 0, false, false}: false, {}: false,
+		{2, 3, last, 0, 0, true, false}: false, {2, 2, Position{Term: 2, Index: 9}, 0, 0, false, false}: false,
 	} {
 		var state State
 		state.VerifyDisk(Log{Configuration: &storagepb.Configuration{Generation: 2}, Term: 3, Last: last}, record)
