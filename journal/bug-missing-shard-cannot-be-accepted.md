@@ -1,12 +1,19 @@
 # The loss of a whole shard of an outside store cannot be accepted
 
-State: open.
+State: open for agents that have not halted.
 
 Found by a model that followed the manual. Storage nodes with `--external-agents` lost all disks, and `node bootstrap --discard-writes` started their shards empty.
 The agents halted and named `accept-loss --store`, which failed with "shard 2 is missing from its server". After a restart they exited with that error.
 
-- **Effect.** No shard serves, even an intact one. No answer is wrong. The manual now says to restore the server or a backup.
-- **Cause.** The acceptance rewrites leases, and only `init` creates them.
-- **Why it is open.** A wrong prefix or order of servers gives the same error, and an empty shard there would report saved keys as absent.
-  A fix needs its own explicit consent, and agents that start without the shard.
-- **Test.** `TestLossOfAWholeShardCanBeAccepted` is an expected failure.
+**Cause.** The acceptance rewrote leases, and only `init` created them. A wrong prefix or order of servers gives the same error, and an empty shard there would report saved keys as absent.
+
+**Fix for halted agents.** With `--discard-writes`, the command first gives each missing shard its state after `init`, but halted. It writes nothing if another shard is unreachable or foreign. A halted agent now starts without the shard, since it serves nothing.
+
+**Safety.** That state equals a rollback to the time of `init`, which the acceptance already covers. The halt record precedes the lease, so earlier sessions end. If agents use different prefixes, the command fails before it ends the halt.
+
+The reported case passed on real processes, with and without a restart of the halted agents. The command without the flag was refused, and so was the earlier session afterwards.
+
+**What remains.** An agent halts only if it sees its shard vanish. It does not if it was down, or if an emptied etcd looks like a reinstalled member. It then exits at its next start, as an emptied etcd showed.
+Halting there would turn a mistyped prefix into an outage that outlasts its correction. A fix needs a consent at the agent's start.
+
+**Tests.** `TestLossOfAWholeShardCanBeAccepted` and `TestNoShardIsRecreatedBesideOneOfAnotherCluster`. `TestShardThatWasLostWhileNoAgentRanCanBeAccepted` is an expected failure.

@@ -20,8 +20,8 @@ type StoreLossAcceptor interface {
 }
 
 // AcceptStoreLoss ends the halt of the agent nodes, so that they serve what their outside store holds now.
-// Each must be halted and use the same copy of the store, or be unreachable and in stoppedNodes.
-func (c *Client) AcceptStoreLoss(ctx context.Context, stoppedNodes []topology.NodeID) error {
+// Each must be halted and use the same copy of the store, or be unreachable and in stoppedNodes. With DiscardWrites, a missing shard starts empty.
+func (c *Client) AcceptStoreLoss(ctx context.Context, stoppedNodes []topology.NodeID, policy LossPolicy) error {
 	if c.cluster.Store == nil {
 		return fmt.Errorf("%w: the cluster has no outside store", ErrRefused)
 	}
@@ -40,7 +40,7 @@ func (c *Client) AcceptStoreLoss(ctx context.Context, stoppedNodes []topology.No
 			executor = report
 		}
 	}
-	if err := c.sendAcceptance(ctx, executor, false); err != nil {
+	if err := c.sendAcceptance(ctx, executor, &adminpb.StoreLossAcceptance{RecreatesMissingShards: policy == DiscardWrites}); err != nil {
 		return err
 	}
 	if executor.Status, err = c.GetNodeStatus(ctx, executor.ID, nil); err != nil {
@@ -51,7 +51,7 @@ func (c *Client) AcceptStoreLoss(ctx context.Context, stoppedNodes []topology.No
 			return err
 		}
 	}
-	return c.sendAcceptance(ctx, executor, true)
+	return c.sendAcceptance(ctx, executor, &adminpb.StoreLossAcceptance{IsCommit: true})
 }
 
 func getAcceptanceNumber(status *adminpb.NodeStatus) uint64 {
@@ -109,8 +109,8 @@ func (c *Client) waitUntilPrepared(ctx context.Context, node topology.NodeID, ex
 	})
 }
 
-func (c *Client) sendAcceptance(ctx context.Context, executor NodeReport, isCommit bool) error {
-	acceptance := &adminpb.StoreLossAcceptance{ExpectedNumber: getAcceptanceNumber(executor.Status), IsCommit: isCommit}
+func (c *Client) sendAcceptance(ctx context.Context, executor NodeReport, acceptance *adminpb.StoreLossAcceptance) error {
+	acceptance.ExpectedNumber = getAcceptanceNumber(executor.Status)
 	request := &adminpb.Request{Body: &adminpb.Request_AcceptStoreLoss{AcceptStoreLoss: acceptance}}
 	if _, err := c.sendRequest(ctx, executor.ID, request); err != nil {
 		return fmt.Errorf("write the leases through agent node %d: %w", executor.ID, err)

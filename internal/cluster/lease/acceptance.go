@@ -1,11 +1,14 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"sync"
+
+	"github.com/google/uuid"
 )
 
 // A node's halt and positions belong to its acceptance number. It discards them only when every lease has a higher
@@ -40,6 +43,39 @@ func (g *GuardedStore) verifyAcceptance(shard int, current *leaseRecord) {
 	}
 }
 
+// RecreateMissingShards gives each shard without a lease the state after its initialization, but halted. That is a rollback like any other.
+// It writes nothing unless every other shard is reachable and belongs to the cluster.
+func (g *GuardedStore) RecreateMissingShards(ctx context.Context, expectedNumber uint64) error {
+	clusterID, err := uuid.Parse(g.cluster.ClusterID)
+	if err := cmp.Or(err, g.checkHaltState(expectedNumber)); err != nil {
+		return err
+	}
+	isMissing := make([]bool, g.cluster.ShardCount)
+	if err := visitShards(len(isMissing), func(shard int) error {
+		_, _, err := readRecord(ctx, g.store, g.cluster, shard)
+		if isMissing[shard] = errors.Is(err, ErrMissingShard); isMissing[shard] {
+			return nil
+		}
+		//mutation:lease.recreateOnlyInOwnStore replace err => nil
+		return err
+	}); err != nil {
+		return err
+	}
+	return visitShards(len(isMissing), func(shard int) error {
+		if !isMissing[shard] {
+			return nil
+		}
+		initial := leaseRecord{
+			FormatVersion: selectFormatVersion(g.VersionGate.GetState()), ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(len(isMissing)),
+		}.newRelease(expectedNumber, true)
+		if err := g.recordHalt(ctx, expectedNumber, &initial); err != nil {
+			return err
+		}
+		g.logger.Warn("an administrator has given up a missing shard, which starts empty", "shard_id", shard)
+		return createShard(ctx, g.store, g.cluster, initial, 0)
+	})
+}
+
 // PrepareAcceptance gives every lease a new acceptance number, and leaves it halted.
 // A node that then reports that number uses the same copy of every shard as this one.
 func (g *GuardedStore) PrepareAcceptance(ctx context.Context, expectedNumber uint64) error {
@@ -47,7 +83,9 @@ func (g *GuardedStore) PrepareAcceptance(ctx context.Context, expectedNumber uin
 		return err
 	}
 	stored, err := g.readAcceptance(ctx)
-	if err != nil {
+	if errors.Is(err, ErrMissingShard) {
+		return fmt.Errorf("%w; if its keys are lost for good, add --discard-writes to start it empty", err)
+	} else if err != nil {
 		return err
 	}
 	if err := g.raiseStoredNumbers(ctx, max(stored.maxNumber, expectedNumber)+1, true); err != nil {

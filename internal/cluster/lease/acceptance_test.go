@@ -321,11 +321,41 @@ func TestAcceptanceNeedsAConstantNumberOfRequestsPerShard(t *testing.T) {
 }
 
 func TestLossOfAWholeShardCanBeAccepted(t *testing.T) {
-	var err error
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		guard := nodes[0].getGuard()
+		require.ErrorContains(t, guard.RecreateMissingShards(t.Context(), 0), "reports no loss")
 		setStore(nodes, memory.NewStore(1))
 		requireHalt(t, nodes...)
-		err = nodes[0].getGuard().PrepareAcceptance(t.Context(), 0)
+		require.ErrorContains(t, guard.PrepareAcceptance(t.Context(), 0), "--discard-writes")
+		require.NoError(t, guard.RecreateMissingShards(t.Context(), 0))
+		recreated, _, err := readRecord(t.Context(), guard.store, guard.cluster, 0)
+		require.NoError(t, err)
+		require.True(t, recreated.IsHalted)
+		acceptLoss(t, nodes)
+		requireNoHalt(t, nodes)
+	})
+}
+
+func TestShardThatWasLostWhileNoAgentRanCanBeAccepted(t *testing.T) {
+	var err error
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		restartNodes(nodes, memory.NewStore(1), t.TempDir())
+		time.Sleep(time.Minute)
+		if err = nodes[0].getGuard().RecreateMissingShards(t.Context(), 0); err != nil {
+			require.ErrorContains(t, err, "reports no loss")
+		}
 	})
 	knownbug.ExpectFailure(t, "missing-shard-cannot-be-accepted", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestNoShardIsRecreatedBesideOneOfAnotherCluster(t *testing.T) {
+	store, cluster := memory.NewStore(2), newCluster()
+	cluster.ShardCount = 2
+	_, err := executeOperation(t.Context(), store, 1, leaseRecord{FormatVersion: formatVersion, Shard: 1, ShardCount: 2}.newSwap(0))
+	require.NoError(t, err)
+	guard := NewGuardedStore(store, cluster, slog.New(slog.DiscardHandler))
+	guard.haltService(errors.New("a write is missing"))
+	require.ErrorContains(t, guard.RecreateMissingShards(t.Context(), 0), "shard 1 belongs to cluster")
+	_, _, err = readRecord(t.Context(), store, cluster, 0)
+	require.ErrorIs(t, err, ErrMissingShard)
 }

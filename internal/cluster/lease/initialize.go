@@ -109,12 +109,17 @@ func initializeStore(ctx context.Context, store kv.Store, directory string, clus
 	}
 	return visitShards(cluster.ShardCount, func(shard int) error {
 		initial := leaseRecord{FormatVersion: finalizedFormatVersion, ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(cluster.ShardCount)}
-		for _, creation := range []kv.Operation{{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: record.Encode(&record.Shard{})}, initial.newSwap(versions[shard])} {
-			if _, err := executeOperation(ctx, store, shard, creation); err != nil {
-				return err
-			}
-		}
-		_, _, err := readRecord(ctx, store, cluster, shard) // Detects a concurrent initialization.
-		return err
+		return createShard(ctx, store, cluster, initial, versions[shard])
 	})
+}
+
+// createShard stores an empty shard record unless there is one, and replaces the lease with expectedVersion by initial.
+func createShard(ctx context.Context, store kv.Store, cluster *topology.Config, initial leaseRecord, expectedVersion kv.Version) error {
+	for _, creation := range []kv.Operation{{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: record.Encode(&record.Shard{})}, initial.newSwap(expectedVersion)} {
+		if _, err := executeOperation(ctx, store, int(initial.Shard), creation); err != nil {
+			return err
+		}
+	}
+	_, _, err := readRecord(ctx, store, cluster, int(initial.Shard)) // Detects a concurrent initialization.
+	return err
 }

@@ -1,7 +1,7 @@
 // Package lease selects, through an outside store, which agent node runs the agent of each shard.
 // A lease only prevents wasted work: two agents on one shard are safe (O1 to O5).
 //
-// The lease record also names the cluster and the shard. Only CreateCluster creates it, so a store
+// The lease record also names the cluster and the shard. Only CreateCluster and an administrator's request create it, so a store
 // that is empty, reordered or used by another cluster is refused.
 package lease
 
@@ -32,6 +32,9 @@ const (
 
 // ErrWrongStore means that a shard of the store does not hold that shard of this cluster.
 var ErrWrongStore = errors.New("wrong store")
+
+// ErrMissingShard accompanies ErrWrongStore if a shard has no lease record.
+var ErrMissingShard = errors.New("missing from its server")
 
 // leaseRecord is stored in big-endian order.
 type leaseRecord struct {
@@ -77,7 +80,7 @@ func (r leaseRecord) newSwap(expected kv.Version) kv.Operation {
 }
 
 func newMissingShardError(shard int) error {
-	return fmt.Errorf("%w: shard %d is missing from its server: the order or number of the servers, or the prefix, differs from that at initialization, or data was lost", ErrWrongStore, shard)
+	return fmt.Errorf("%w: shard %d is %w: the order or number of the servers, or the prefix, differs from that at initialization, or data was lost", ErrWrongStore, shard, ErrMissingShard)
 }
 
 // decodeRecord parses what a Get of storeKey found, and checks that it belongs to shard of cluster.

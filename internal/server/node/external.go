@@ -123,8 +123,9 @@ func (n *Node) openExternalStore() error {
 	config := &n.config
 	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
 	defer cancel()
-	if err := lease.VerifyStore(ctx, config.External.Store, config.Cluster); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	storeErr := lease.VerifyStore(ctx, config.External.Store, config.Cluster)
+	if storeErr != nil && !errors.Is(storeErr, lease.ErrMissingShard) {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, storeErr)
 	}
 	hasOldLease := func(shard int) bool { return n.guardedStore.RequiresConversion(ctx, shard) }
 	if slices.ContainsFunc(n.GetPlacement().GetShards(config.NodeID), hasOldLease) {
@@ -133,8 +134,9 @@ func (n *Node) openExternalStore() error {
 		}
 	}
 	stateFile, err := lease.LoadStateFile(ctx, n.guardedStore, config.External.StateDirectory, config.NodeID)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	// A node that has halted serves nothing, and the acceptance needs it. For any other, a missing shard suggests a wrong prefix.
+	if err != nil || storeErr != nil && !n.guardedStore.IsHalted() {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, errors.Join(storeErr, err))
 	}
 	n.stateFile = stateFile
 	placement, incarnation := topology.NewPlacement(config.Cluster), rand.Uint64()

@@ -20,6 +20,11 @@ func (n *Node) AcceptStoreLoss(ctx context.Context, request *adminpb.StoreLossAc
 	if n.guardedStore == nil {
 		return errors.New("this is not an agent node")
 	}
+	if request.GetRecreatesMissingShards() {
+		if err := n.guardedStore.RecreateMissingShards(ctx, request.GetExpectedNumber()); err != nil {
+			return err
+		}
+	}
 	if !request.GetIsCommit() {
 		return n.guardedStore.PrepareAcceptance(ctx, request.GetExpectedNumber())
 	}

@@ -99,14 +99,14 @@ func TestAcceptanceIsRefusedWhileAgentsUseDifferentCopies(t *testing.T) {
 	t.Parallel()
 	nodes, client := startAgentNodes(t)
 	require.ErrorContains(t, client.GetClusterStatus(t.Context(), nil).CheckNoAgentHalted(), "agent node 3 has halted")
-	require.ErrorContains(t, client.AcceptStoreLoss(t.Context(), []topology.NodeID{1, 2}), "agent node 1 reports no loss")
+	require.ErrorContains(t, client.AcceptStoreLoss(t.Context(), []topology.NodeID{1, 2}, admin.KeepWrites), "agent node 1 reports no loss")
 	require.False(t, nodes[0].guardedStore.IsHalted())
 
 	nodes[0].config.External.Store.(*lossyStore).hasLoss.Store(true)
 	require.Eventually(t, nodes[1].guardedStore.IsHalted, time.Minute, 50*time.Millisecond)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	require.ErrorContains(t, client.AcceptStoreLoss(ctx, nil), "node 3")
+	require.ErrorContains(t, client.AcceptStoreLoss(ctx, nil, admin.KeepWrites), "node 3")
 	for _, n := range nodes {
 		require.True(t, n.getStoreHalt().NeedsAcceptance)
 	}
@@ -122,7 +122,7 @@ func TestAgentNodesOfACustomStoreResumeOneAtATime(t *testing.T) {
 	store.hasLoss.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	require.NoError(t, client.AcceptStoreLoss(ctx, []topology.NodeID{3}))
+	require.NoError(t, client.AcceptStoreLoss(ctx, []topology.NodeID{3}, admin.KeepWrites))
 	for _, n := range nodes {
 		require.NoError(t, n.Close())
 		config := n.config

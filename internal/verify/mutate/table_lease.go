@@ -26,6 +26,7 @@ var leaseMutations = []mutation{
 	{name: "lease.adoptOnlyCompleteAcceptance", detector: "TestPartialAcceptanceEndsNoHalt", testPackage: leasePackage},
 	{name: "lease.keepPreparedHalt", detector: "TestPreparedAcceptanceAppliesOnlyToItsCopy", testPackage: leasePackage},
 	{name: "lease.refuseDelayedRequest", detector: "TestDelayedRequestsAcceptNoLaterLoss", testPackage: leasePackage},
+	{name: "lease.recreateOnlyInOwnStore", detector: "TestNoShardIsRecreatedBesideOneOfAnotherCluster", testPackage: leasePackage},
 	{name: "lease.refuseWithoutHalt", detector: "TestDelayedRequestsAcceptNoLaterLoss", testPackage: leasePackage},
 	{name: "lease.markNoLaterAcceptance", detector: "TestDelayedMarkDoesNotHaltRestartedAgents", testPackage: leasePackage},
 	{name: "lease.ignoreEarlierReports", detector: "TestHaltedAgentThatMissesTheAcceptanceStopsNoOther", testPackage: leasePackage},

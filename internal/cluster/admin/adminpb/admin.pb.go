@@ -503,9 +503,11 @@ type StoreLossAcceptance struct {
 	// The request fails unless the node has this acceptance number.
 	ExpectedNumber uint64 `protobuf:"varint,1,opt,name=expected_number,json=expectedNumber,proto3" json:"expected_number,omitempty"`
 	// The first request leaves the leases halted. The second one, with is_commit, ends the halt.
-	IsCommit      bool `protobuf:"varint,2,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCommit bool `protobuf:"varint,2,opt,name=is_commit,json=isCommit,proto3" json:"is_commit,omitempty"`
+	// For the first request: a shard that is missing from its server starts empty.
+	RecreatesMissingShards bool `protobuf:"varint,3,opt,name=recreates_missing_shards,json=recreatesMissingShards,proto3" json:"recreates_missing_shards,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoreLossAcceptance) Reset() {
@@ -548,6 +550,13 @@ func (x *StoreLossAcceptance) GetExpectedNumber() uint64 {
 func (x *StoreLossAcceptance) GetIsCommit() bool {
 	if x != nil {
 		return x.IsCommit
+	}
+	return false
+}
+
+func (x *StoreLossAcceptance) GetRecreatesMissingShards() bool {
+	if x != nil {
+		return x.RecreatesMissingShards
 	}
 	return false
 }
@@ -2606,10 +2615,11 @@ const file_jubilee_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fis_loss_checked\x18\x05 \x01(\bR\risLossChecked\x12\x1f\n" +
 	"\vthird_voter\x18\x06 \x01(\rR\n" +
 	"thirdVoter\x12(\n" +
-	"\x10awaits_id_expiry\x18\a \x01(\bR\x0eawaitsIdExpiry\"[\n" +
+	"\x10awaits_id_expiry\x18\a \x01(\bR\x0eawaitsIdExpiry\"\x95\x01\n" +
 	"\x13StoreLossAcceptance\x12'\n" +
 	"\x0fexpected_number\x18\x01 \x01(\x04R\x0eexpectedNumber\x12\x1b\n" +
-	"\tis_commit\x18\x02 \x01(\bR\bisCommit\"c\n" +
+	"\tis_commit\x18\x02 \x01(\bR\bisCommit\x128\n" +
+	"\x18recreates_missing_shards\x18\x03 \x01(\bR\x16recreatesMissingShards\"c\n" +
 	"\tStoreHalt\x12+\n" +
 	"\x11acceptance_number\x18\x01 \x01(\x04R\x10acceptanceNumber\x12)\n" +
 	"\x10needs_acceptance\x18\x02 \x01(\bR\x0fneedsAcceptance\"\x8c\x02\n" +

@@ -593,6 +593,16 @@ func (m *StoreLossAcceptance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecreatesMissingShards {
+		i--
+		if m.RecreatesMissingShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsCommit {
 		i--
 		if m.IsCommit {
@@ -2839,6 +2849,9 @@ func (m *StoreLossAcceptance) SizeVT() (n int) {
 	if m.IsCommit {
 		n += 2
 	}
+	if m.RecreatesMissingShards {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4764,6 +4777,26 @@ func (m *StoreLossAcceptance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCommit = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecreatesMissingShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecreatesMissingShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
