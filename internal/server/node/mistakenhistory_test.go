@@ -49,7 +49,7 @@ func (c *testCluster) bootstrapByMistake() (originalDirectory string) {
 // expireIDs is the last step of a command that discards writes, which opens the shards.
 func (c *testCluster) expireIDs() {
 	traffic := backup.Traffic{IsRestore: true}
-	cluster, err := backup.Connect(c.Config.ClusterID, c.Config.ShardCount, traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
+	cluster, err := backup.Connect(c.ClusterID, c.ShardCount, traffic.MarkRequests(func(receiver router.Receiver) (router.Router, error) {
 		return router.NewAdminClient(c.Config, receiver, nil)
 	}))
 	require.NoError(c.t, err)

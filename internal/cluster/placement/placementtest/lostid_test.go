@@ -71,8 +71,8 @@ func TestIDsExpireWithTheLossOfAMajority(t *testing.T) {
 
 func TestResumedShardIsClosedUntilIDsHaveExpired(t *testing.T) {
 	c := startCluster(t, 2, "", "", "", "", "", "")
-	lostStatus := c.commitOnShards(1, 0)
-	c.eraseShard(1)
+	lostStatus := c.commitOnShards(0, 1)
+	c.eraseShard(0)
 	_, err := c.admin.Bootstrap(c.ctx, admin.DiscardWrites) // The command stops here.
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
@@ -82,7 +82,7 @@ func TestResumedShardIsClosedUntilIDsHaveExpired(t *testing.T) {
 	require.ErrorContains(t, c.admin.GetClusterStatus(c.ctx, nil).CheckNoIDExpiryPending(), "1 shards are closed")
 	c.runNodeCommand("accept-loss", "--discard-writes")
 	c.requireExpired(lostStatus)
-	c.commitOnShards(1, 1)
+	c.commitOnShards(0, 0)
 }
 
 func TestFutureIDsExpireWithALossAndAfterARestore(t *testing.T) {
