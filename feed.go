@@ -124,8 +124,8 @@ func (c Change) ToWrite() Write {
 // they took effect, so each follows everything that its session or its conditions had seen. Real-time order holds between
 // atomic units: apply a batch as a whole, and see [ChangeBatch.IsPartial]. Continuing from a cursor repeats and skips nothing.
 //
-// The scan ends with any error but [ErrFeedDelayed], or when the loop exits. It buffers up to 128 MiB while the loop's
-// body runs. A cursor within a snapshot expires 30 s after its scan has ended.
+// The scan ends with any error but [ErrFeedDelayed], or when the loop exits. It buffers up to 128 MiB beside the batch of
+// the loop's body. A cursor within a snapshot expires 30 s after its scan has ended.
 func (c *Client) ScanChanges(ctx context.Context, request ScanChangesRequest) iter.Seq2[ChangeBatch, error] {
 	callTime := writerhost.GetCallTime(ctx)
 	return func(yield func(ChangeBatch, error) bool) {
@@ -148,7 +148,9 @@ type changeScan struct {
 	// request continues after the latest batch.
 	request  feed.Request
 	callTime time.Time
-	yield    func(ChangeBatch, error) bool
+	// splitCursor is the caller's cursor if that is within a transaction, until the rest of that is yielded.
+	splitCursor *feed.Cursor
+	yield       func(ChangeBatch, error) bool
 }
 
 func (s *changeScan) setRequest(request ScanChangesRequest) error {
@@ -169,7 +171,14 @@ func (s *changeScan) setRequest(request ScanChangesRequest) error {
 		if err != nil {
 			return err
 		}
-		s.request.Cursor = &cursor
+		if s.request.Cursor = &cursor; cursor.RemainingChangeCount != 0 {
+			if !cursor.Partition.Equals(s.request.Partition) {
+				return fmt.Errorf("%w: the cursor is within a transaction of partition %s, so it cannot continue partition %s",
+					ErrInvalidArgument, cursor.Partition, s.request.Partition)
+			}
+			s.splitCursor = new(cursor)
+			cursor.Timestamp, cursor.RemainingChangeCount = cursor.Timestamp-1, 0
+		}
 	}
 	return feed.ValidateName(request.Feed)
 }
@@ -190,7 +199,11 @@ func (s *changeScan) yieldResults(ctx context.Context, host *writerhost.Host) (e
 	for result := range results {
 		var batch ChangeBatch
 		if result.Err == nil {
-			batch, s.request.Cursor = convertBatch(result.Batch), &result.Batch.Cursor
+			batch = convertBatch(result.Batch)
+			if err = s.omitDeliveredChanges(batch); err != nil {
+				return err
+			}
+			s.request.Cursor = new(result.Batch.Cursor)
 			var history writer.Session
 			history.RaiseToken(result.Batch.Cursor.Timestamp)
 			batch.Token = Token(host.FormatToken(&history))
@@ -200,6 +213,20 @@ func (s *changeScan) yieldResults(ctx context.Context, host *writerhost.Host) (e
 		}
 	}
 	return <-readErr
+}
+
+// omitDeliveredChanges shortens the first transaction after splitCursor to its remaining changes.
+func (s *changeScan) omitDeliveredChanges(batch ChangeBatch) error {
+	if s.splitCursor == nil {
+		return nil
+	}
+	count := int(s.splitCursor.RemainingChangeCount)
+	if len(batch.Transactions) == 0 || batch.Transactions[0].Version != Version(s.splitCursor.Timestamp) || len(batch.Transactions[0].Changes) < count {
+		return fmt.Errorf("%w: the feed lacks the transaction that it is within; start again from a snapshot", ErrCursorExpired)
+	}
+	first := &batch.Transactions[0]
+	first.Changes, s.splitCursor = first.Changes[len(first.Changes)-count:], nil
+	return nil
 }
 
 func (s *changeScan) wrapError(err error) error {

@@ -867,8 +867,10 @@ type CommittedTransaction struct {
 	// The writes under the feed's prefix, sorted by key. Those of one key apply in order. A put has
 	// only a value; its fields and counters follow as further writes.
 	Writes []*Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
-	// The position after the transaction.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The position after `writes`.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The transaction would exceed the 64 MiB of a response, so the next batch continues its writes. This one is partial.
+	HasMoreWrites bool `protobuf:"varint,5,opt,name=has_more_writes,json=hasMoreWrites,proto3" json:"has_more_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,13 @@ func (x *CommittedTransaction) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *CommittedTransaction) GetHasMoreWrites() bool {
+	if x != nil {
+		return x.HasMoreWrites
+	}
+	return false
 }
 
 type Item struct {
@@ -3072,12 +3081,13 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\x14is_snapshot_complete\x18\x04 \x01(\bR\x12isSnapshotComplete\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\x05 \x01(\bR\tisPartial\x12#\n" +
-	"\rsession_token\x18\x06 \x01(\tR\fsessionToken\"\x9a\x01\n" +
+	"\rsession_token\x18\x06 \x01(\tR\fsessionToken\"\xc2\x01\n" +
 	"\x14CommittedTransaction\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12)\n" +
 	"\x06writes\x18\x03 \x03(\v2\x11.jubilee.v1.WriteR\x06writes\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa2\x03\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12&\n" +
+	"\x0fhas_more_writes\x18\x05 \x01(\bR\rhasMoreWrites\"\xa2\x03\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x18\n" +

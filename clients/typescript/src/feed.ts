@@ -92,6 +92,15 @@ function convertBatch({ items, isSnapshotComplete, transactions, isPartial, curs
   };
 }
 
+/** Appends `writes` to `joined`. Equal keys share one string, since their repetition is what makes a transaction exceed a response. */
+function appendWrites(joined: api.Write[], writes: readonly api.Write[]): void {
+  for (const write of writes) {
+    const previousKey = joined.at(-1)?.key;
+    if (previousKey === write.key) write.key = previousKey;
+    joined.push(write);
+  }
+}
+
 /** The time without a batch after which a coordinator reports an interruption, unless it has another default timeout. */
 const delayTimeoutMs = 10_000;
 
@@ -175,7 +184,8 @@ export class FeedPool {
       connection.session.getSendTimeHeaders = () => ({ "jubilee-call-age-ms": String(Math.min(Math.ceil(performance.now() - callTimeMs), 2 ** 32 - 1)) });
       const headers = { Authorization: `Bearer ${connection.credentials.apiToken}` };
       const responses = connection.service.scanChanges({ ...message }, { headers, signal: options.signal })[Symbol.asyncIterator]();
-      for (;;) {
+      // The cursor stays before a transaction that has several responses, so the next stream repeats all of them.
+      for (let splitWrites: api.Write[] = []; ; ) {
         // Only a failure of the stream is caught: an exception of `onInterruption` or of a conversion ends the scan.
         const next = await waitForResponse(scan, responses.next().catch((cause: unknown) => ({ done: true as const, value: cause })));
         if (next.done) return isRetired ? "retired" : convertStreamError(url, next.value ?? "the stream ended without a last response");
@@ -183,6 +193,13 @@ export class FeedPool {
         if (isComplete) return "complete";
         if (error) return error.code === "not_found" ? new JubileeError("not_found", error.message) : convertCallError(error);
         if (interruption) reportInterruption(scan, convertCallError(interruption));
+        const first = batch?.transactions[0];
+        if (first && (first.hasMoreWrites || splitWrites.length > 0)) {
+          appendWrites(splitWrites, first.writes);
+          restartWait(scan);
+          if (first.hasMoreWrites) continue;
+          [first.writes, splitWrites] = [splitWrites, []];
+        }
         if (batch) {
           message.cursor = batch.cursor;
           yield convertBatch(batch);

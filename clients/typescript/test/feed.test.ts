@@ -113,3 +113,15 @@ test("the present is that of the call, also if the loop begins after a commit", 
   const { transactionId } = await client.newSession().commit({ writes: [putValue("e/1", "x")] });
   assert.deepEqual((await collectBatches(batches)).flatMap((batch) => batch.transactions.map((transaction) => transaction.transactionId)), [transactionId]);
 });
+
+test("a transaction that exceeds one response arrives whole", { timeout: 120_000 }, async (t) => {
+  runFeedCommand("create", "wide", "--prefix=wide/");
+  const [client, key] = [newClient(t), "wide/".padEnd(1000, "k")];
+  const fields = Object.fromEntries(Array.from({ length: 70_000 }, (_, index) => [`f${index}`, ""]));
+  const session = client.newSession();
+  await session.commit({ writes: [putItem(key, { fields })] });
+  await session.commit({ writes: [deleteKey(key)] });
+  const transactions = (await collectBatches(client.scanChanges({ feed: "wide" }))).flatMap((batch) => batch.transactions);
+  assert.deepEqual(transactions.map(({ changes }) => changes.length), [70_001, 1]);
+  assert.equal(new Set(transactions[0]!.changes.map((change) => (change.kind === "setField" ? change.field : change.kind))).size, 70_001);
+});

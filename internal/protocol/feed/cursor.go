@@ -28,6 +28,9 @@ func (p Partition) includes(other Partition) bool {
 	return other.getCount()%p.getCount() == 0 && other.Index%p.getCount() == p.Index
 }
 
+// Equals compares the shards of two partitions.
+func (p Partition) Equals(other Partition) bool { return p.includes(other) && other.includes(p) }
+
 // Cursor is a position in a feed (F10).
 type Cursor struct {
 	CursorHeader
@@ -35,6 +38,9 @@ type Cursor struct {
 	SnapshotKey string
 	// Witness is zero in a cursor of release 0.5.0, and in the text of one within a snapshot.
 	Witness Witness
+	// RemainingChangeCount, unless it is 0, puts the position before that many last operations of the transaction at Timestamp (F16).
+	// A Reader ignores it. Its text has another format version, which release 0.5.0 refuses.
+	RemainingChangeCount uint32
 }
 
 // Witness identifies the history from which a Cursor has come (F13).
@@ -62,7 +68,9 @@ type CursorHeader struct {
 
 const (
 	cursorFormatVersion = 1
-	cursorHeaderBytes   = 1 + 3*8 + 2*2 + 1 + 2
+	// partFormatVersion ends with RemainingChangeCount.
+	partFormatVersion = 2
+	cursorHeaderBytes = 1 + 3*8 + 2*2 + 1 + 2
 	// These keep a cursor outside a snapshot below 64 characters.
 	witnessChecksumBytes = 3
 	witnessBytes         = witnessChecksumBytes + 2*4
@@ -72,6 +80,9 @@ const (
 func (c Cursor) String() string {
 	var buffer [64]byte
 	encoded := append(buffer[:0], cursorFormatVersion)
+	if c.RemainingChangeCount != 0 {
+		encoded[0] = partFormatVersion
+	}
 	for _, number := range [...]uint64{c.FeedID, c.HistoryDigest, c.Timestamp} {
 		encoded = binary.BigEndian.AppendUint64(encoded, number)
 	}
@@ -87,6 +98,9 @@ func (c Cursor) String() string {
 	} else {
 		encoded = append(encoded, c.SnapshotKey...)
 	}
+	if c.RemainingChangeCount != 0 {
+		encoded = binary.BigEndian.AppendUint32(encoded, c.RemainingChangeCount)
+	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)))
 }
 
@@ -95,7 +109,11 @@ func ParseCursor(text string) (cursor Cursor, err error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	if err == nil && len(encoded) >= cursorHeaderBytes+crc32.Size {
 		_, err = binary.Decode(encoded[1:], binary.BigEndian, &cursor.CursorHeader)
-		cursor.SnapshotKey = string(encoded[cursorHeaderBytes : len(encoded)-crc32.Size])
+		tail := encoded[cursorHeaderBytes : len(encoded)-crc32.Size]
+		if countOffset := len(tail) - 4; encoded[0] == partFormatVersion && countOffset >= 0 && !cursor.IsInSnapshot {
+			tail, cursor.RemainingChangeCount = tail[:countOffset], binary.BigEndian.Uint32(tail[countOffset:])
+		}
+		cursor.SnapshotKey = string(tail)
 	}
 	if err != nil || cursor.String() != text { // This compares the format version and the checksum.
 		return Cursor{}, fmt.Errorf("%w: cursor %.100q is malformed or truncated", ErrInvalidArgument, text)

@@ -48,9 +48,10 @@ func FuzzParseCursor(f *testing.F) {
 		if _, err := ParseCursor(text); err != nil {
 			require.ErrorIs(t, err, ErrInvalidArgument)
 		}
-		expected := Cursor{CursorHeader{number, ^number, number >> 1, Partition{shard, ^shard}, number%2 == 0, shard}, text, Witness{}}
+		expected := Cursor{CursorHeader{number, ^number, number >> 1, Partition{shard, ^shard}, number%2 == 0, shard}, text, Witness{}, 0}
 		if !expected.IsInSnapshot {
 			expected.SnapshotKey, expected.Witness = "", Witness{uint32(number), uint32(shard)}
+			expected.RemainingChangeCount = uint32(shard / 2)
 		}
 		actual, err := ParseCursor(expected.String())
 		require.NoError(t, err)

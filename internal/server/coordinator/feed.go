@@ -16,6 +16,7 @@ import (
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/client/writerhost"
+	"jubilee.example/jubilee/internal/server/coordinator/httpserver"
 )
 
 // callAgeHeader has the time since the caller's first attempt, to which START_PRESENT refers. Release 0.5.0 would refuse a new field.
@@ -28,6 +29,7 @@ type changeStream struct {
 	requestHeader http.Header
 	replyHeader   http.Header
 	write         func(*jubileev1.ScanChangesResponse) error
+	output        *observedWriter
 	heartbeats    heartbeatSender
 }
 
@@ -36,6 +38,7 @@ func (s *service) newChangeHandler() http.HandlerFunc {
 	enveloped := connect.NewServerStreamHandler(jubileev1connect.TransactionServiceScanChangesProcedure,
 		func(ctx context.Context, call *connect.Request[encodedRequest], stream *connect.ServerStream[jubileev1.ScanChangesResponse]) error {
 			changes := &changeStream{service: s, body: getAdmittedBody(ctx), requestHeader: call.Header(), replyHeader: stream.ResponseHeader(), write: stream.Send}
+			changes.output = ctx.Value(observedWriterKey{}).(*observedWriter)
 			err := changes.sendChanges(ctx, call.Msg)
 			if err != nil {
 				_ = changes.sendResponse(newLastResponse(err)) // The caller may be gone.
@@ -43,15 +46,17 @@ func (s *service) newChangeHandler() http.HandlerFunc {
 			return err
 		}, handlerOptions)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		lines, isPlainJSON := newWatchEncoder(writer, request).(*lineEncoder)
+		httpserver.ReplaceTransferTimeout(writer, s.feedScans.getStallPolicy())
+		output := &observedWriter{ResponseWriter: writer}
+		lines, isPlainJSON := newWatchEncoder(output, request).(*lineEncoder)
 		if !isPlainJSON {
-			enveloped.ServeHTTP(writer, request)
+			enveloped.ServeHTTP(output, request.WithContext(context.WithValue(request.Context(), observedWriterKey{}, output)))
 			return
 		}
 		encoded, _, err := lines.receiveRequest(request)
 		if err == nil {
 			writeLine := func(response *jubileev1.ScanChangesResponse) error { return lines.writeLine(response) }
-			changes := &changeStream{service: s, body: getAdmittedBody(request.Context()), requestHeader: request.Header, replyHeader: writer.Header(), write: writeLine}
+			changes := &changeStream{service: s, body: getAdmittedBody(request.Context()), requestHeader: request.Header, replyHeader: writer.Header(), write: writeLine, output: output}
 			err = changes.sendChanges(request.Context(), encoded)
 		}
 		if err != nil && lines.hasLine {
@@ -77,16 +82,16 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 		return newAPIError(connect.CodeInvalidArgument, fmt.Errorf("header %s must be an integer from 0 to %d", callAgeHeader, uint32(math.MaxUint32)))
 	}
 	ctx = writerhost.AttachCallAge(ctx, time.Duration(callAgeMs)*time.Millisecond)
-	if !s.feedCapacity.TryAcquire(1) {
+	if !s.feedScans.tryAcquireSlot() {
 		s.metrics.feedLimit.Inc()
 		return newAPIError(connect.CodeResourceExhausted,
 			fmt.Errorf("coordinator is at its limit of %d feed scans", c.body.handler.options.MaxFeedScans))
 	}
-	defer s.feedCapacity.Release(1)
+	defer s.feedScans.releaseSlot()
 	s.metrics.feedScans.Inc()
 	defer s.metrics.feedScans.Dec()
 	c.body.releaseCapacity()
-	c.heartbeats.startHeartbeats(c.requestHeader, c.replyHeader, func() error { return c.writeResponse(&jubileev1.ScanChangesResponse{}) })
+	c.heartbeats.startHeartbeats(c.requestHeader, c.replyHeader, func() error { return c.write(&jubileev1.ScanChangesResponse{}) })
 	defer c.heartbeats.stopHeartbeats()
 
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -97,23 +102,22 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 		PartitionIndex: int(message.GetPartitionIndex()), PartitionCount: int(message.GetPartitionCount()),
 	}
 	for batch, err := range s.client.ScanChanges(ctx, request) {
-		response := &jubileev1.ScanChangesResponse{}
-		switch {
-		case ctx.Err() != nil:
+		if ctx.Err() != nil {
 			return convertError(context.Cause(ctx))
-		case errors.Is(err, jubilee.ErrFeedDelayed):
-			response.Interruption = newErrorResult(convertError(err), "").GetError()
-		case err != nil:
+		} else if err != nil && !errors.Is(err, jubilee.ErrFeedDelayed) {
 			return convertError(err)
-		default:
-			response.Batch = convertChangeBatch(batch)
-			s.metrics.feedTransactions.Add(float64(len(batch.Transactions)))
 		}
 		if err := c.body.handler.authenticateCaller(c.requestHeader); err != nil {
 			return convertError(err) // If the cause lasts, the caller's next call gets its own code.
 		}
-		if err := c.sendResponse(response); err != nil {
-			return convertError(err)
+		if err != nil {
+			err = c.sendResponse(&jubileev1.ScanChangesResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
+		} else {
+			s.metrics.feedTransactions.Add(float64(len(batch.Transactions)))
+			err = c.sendBatch(ctx, batch)
+		}
+		if err != nil {
+			return convertError(cmp.Or(context.Cause(ctx), err))
 		}
 	}
 	c.heartbeats.stopHeartbeats()
@@ -121,42 +125,54 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 }
 
 func (c *changeStream) sendResponse(response *jubileev1.ScanChangesResponse) error {
-	return c.heartbeats.sendResponse(func() error { return c.writeResponse(response) })
+	return c.heartbeats.sendResponse(func() error { return c.write(response) })
 }
 
-func (c *changeStream) writeResponse(response *jubileev1.ScanChangesResponse) error {
-	_ = c.body.controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // HTTP/2 has that timeout for each write.
-	return c.write(response)
-}
-
-func convertChangeBatch(batch jubilee.ChangeBatch) *jubileev1.ChangeBatch {
-	converted := &jubileev1.ChangeBatch{Cursor: string(batch.Cursor), Items: convertItems(batch.Items), IsSnapshotComplete: batch.IsSnapshotComplete}
-	converted.IsPartial, converted.SessionToken = batch.IsPartial, string(batch.Token)
-	for _, transaction := range batch.Transactions {
-		writes := make([]*jubileev1.Write, len(transaction.Changes))
-		for index, change := range transaction.Changes {
-			writes[index] = convertChange(change)
-		}
-		converted.Transactions = append(converted.Transactions, &jubileev1.CommittedTransaction{
-			TransactionId: transaction.ID.String(), Version: transaction.Version.String(), Writes: writes, Cursor: string(transaction.Cursor),
+// sendBatch holds a share of feedScanLimiter.encodings from the conversion of each part to its first write, which may wait for the consumer.
+func (c *changeStream) sendBatch(ctx context.Context, batch jubilee.ChangeBatch) error {
+	parts, err := splitBatch(batch, maxFeedResponseBytes, feedPartBytes)
+	for ; err == nil && len(parts) > 0; parts = parts[1:] {
+		part := parts[0]
+		parts[0] = batchPart{} // Only the encoding stays in memory during the write.
+		err = c.heartbeats.sendResponse(func() error {
+			release, err := c.service.feedScans.admitEncoding(ctx, part.estimateMemory())
+			if err != nil {
+				return err
+			}
+			response := &jubileev1.ScanChangesResponse{Batch: part.convertBatch()}
+			part = batchPart{}
+			c.output.beforeWrite = func() {
+				response.Batch = nil
+				release()
+			}
+			defer c.output.notifyObserver()
+			return c.write(response)
 		})
 	}
-	return converted
+	return err
 }
 
-func convertChange(change jubilee.Change) *jubileev1.Write {
-	write := &jubileev1.Write{Key: change.Key}
-	switch change.Kind {
-	case jubilee.ChangePut:
-		write.Kind = &jubileev1.Write_Put{Put: &jubileev1.Put{Value: change.Value}}
-	case jubilee.ChangeDelete:
-		write.Kind = &jubileev1.Write_Delete{Delete: &jubileev1.Delete{}}
-	case jubilee.ChangeSetField:
-		write.Kind = &jubileev1.Write_SetField{SetField: &jubileev1.SetField{Field: change.Name, Value: change.Value}}
-	case jubilee.ChangeDeleteField:
-		write.Kind = &jubileev1.Write_DeleteField{DeleteField: &jubileev1.DeleteField{Field: change.Name}}
-	case jubilee.ChangeAddCounter:
-		write.Kind = &jubileev1.Write_AddCounter{AddCounter: &jubileev1.AddCounter{Counter: change.Name, Delta: change.Delta}}
-	}
-	return write
+type observedWriterKey struct{}
+
+// observedWriter reports the first write of a response, which follows its encoding.
+type observedWriter struct {
+	http.ResponseWriter
+	// beforeWrite is nil once it has been called.
+	beforeWrite func()
 }
+
+func (w *observedWriter) notifyObserver() {
+	if observer := w.beforeWrite; observer != nil {
+		w.beforeWrite = nil
+		observer()
+	}
+}
+
+func (w *observedWriter) Write(data []byte) (int, error) {
+	w.notifyObserver()
+	return w.ResponseWriter.Write(data)
+}
+
+func (w *observedWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+
+func (w *observedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

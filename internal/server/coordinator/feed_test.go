@@ -1,11 +1,15 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/jubileetest"
 )
@@ -59,5 +63,35 @@ func TestFeedScansHaveTheirOwnLimitAndEndAtShutdown(t *testing.T) {
 			require.False(s, stream.Msg().GetIsComplete())
 		}
 		require.EqualError(s, stream.Err(), "unavailable: coordinator is shutting down")
+	})
+}
+
+func TestStuckScanHoldsNoEncodingAndYieldsItsSlotOnlyToARefusedOne(t *testing.T) {
+	const valueCount, stallTimeout = 40, 200 * time.Millisecond // The values exceed the buffers of a connection.
+	runOnBothProtocols(t, Options{MaxFeedScans: 1}, func(s *testServer) {
+		limiter := s.server.service.feedScans
+		limiter.stallTimeout = stallTimeout
+		require.NoError(s, s.cluster.CreateFeed(s.Context(), "cards", jubileetest.FeedOptions{}))
+		for index := range valueCount {
+			_, err := s.cluster.Client.NewSession().Commit(s.Context(), jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue(fmt.Sprint(index), make([]byte, 1<<20))}})
+			require.NoError(s, err)
+		}
+		stuck := s.startScan(&jubileev1.ScanChangesRequest{Feed: "cards", Follow: true})
+		defer stuck.Close()
+		require.True(s, stuck.Receive(), stuck.Err())
+		time.Sleep(5 * stallTimeout)
+
+		ctx, cancel := context.WithTimeout(s.Context(), maxCallTimeout)
+		defer cancel()
+		release, err := limiter.admitEncoding(ctx, maxEncodingBytes)
+		require.NoError(s, err)
+		release()
+		batches, last := s.readBatches(&jubileev1.ScanChangesRequest{Feed: "cards"})
+		require.Equal(s, "resource_exhausted", last.GetCode())
+		for last != nil {
+			require.NoError(s, ctx.Err(), last)
+			batches, last = s.readBatches(&jubileev1.ScanChangesRequest{Feed: "cards"})
+		}
+		require.Len(s, listWrittenFields(batches), valueCount)
 	})
 }

@@ -84,7 +84,7 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	methods := &service{client: client, defaultTimeout: options.DefaultTimeout, shutdown: make(chan struct{}), metrics: newMetrics()}
 	methods.workers = workerpool.New(methods.shutdown)
 	methods.watchCapacity = semaphore.NewWeighted(int64(options.MaxWatches))
-	methods.feedCapacity = semaphore.NewWeighted(int64(options.MaxFeedScans))
+	methods.feedScans = newFeedScanLimiter(options)
 	admission := newAdmissionHandler(options, methods.metrics, newServiceTokens((*writerhost.Handle)(client)))
 	methods.gate = admission.gate
 	return &Server{options: options, service: methods, admission: admission}, nil

@@ -32,7 +32,7 @@ type service struct {
 	// watchCapacity has Options.MaxWatches, and watchLifetime ends at shutdown.
 	watchCapacity *semaphore.Weighted
 	watchLifetime context.Context
-	feedCapacity  *semaphore.Weighted // It has Options.MaxFeedScans.
+	feedScans     *feedScanLimiter
 }
 
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.

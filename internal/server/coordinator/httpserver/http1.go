@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -28,7 +29,11 @@ func (s *Server) serveHTTP1(writer http.ResponseWriter, request *http.Request) {
 	}
 	body, selected := &http1Body{source: request.Body}, *request
 	selected.Body = body
-	s.SelectHandler(request.URL.EscapedPath(), request.Header.Get("Content-Type")).ServeHTTP(http1Writer{writer, s.StallPolicy}, &selected)
+	reply := &http1Writer{ResponseWriter: writer, policy: s.StallPolicy}
+	s.SelectHandler(request.URL.EscapedPath(), request.Header.Get("Content-Type")).ServeHTTP(reply, &selected)
+	if reply.hasOwnPolicy { // net/http writes the end of the reply.
+		reply.setWriteDeadline(time.Now().Add(s.TransferTimeout))
+	}
 	awaitsContinue := !body.wasRead && request.Header["Expect"] != nil
 	if !awaitsContinue && (isExpired || writer.Header()["Connection"] == nil) && request.ContentLength <= s.MaxDiscardedBytes {
 		_, _ = io.CopyN(io.Discard, request.Body, s.MaxDiscardedBytes) // Otherwise net/http closes the connection.

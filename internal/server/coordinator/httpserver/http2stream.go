@@ -38,6 +38,8 @@ type http2Stream struct {
 	pendingData            []byte
 	sendWindow             int
 	isSender, isReplyEnded bool
+	// ownPolicy is that of ReplaceTransferTimeout, or nil.
+	ownPolicy *StallPolicy
 }
 
 // openStream refuses the request that c.header holds, or starts its handler.
@@ -217,6 +219,10 @@ func (s *http2Stream) sendBody(data []byte) error {
 		c.encodePendingData()
 	}
 	for policy, checkCount := c.server.StallPolicy, 0; len(s.pendingData) > 0; {
+		if s.ownPolicy != nil { // A slow peer may also leave its socket unread.
+			policy, deadline = *s.ownPolicy, time.Now().Add(c.server.TransferTimeout/2)
+			_ = c.socket.SetWriteDeadline(deadline.Add(c.server.TransferTimeout / 2))
+		}
 		progress, checkAt := s.getSendProgress(), time.Now().Add(min(policy.getCheckInterval(), time.Until(deadline)))
 		var err error
 		for len(s.pendingData) > 0 && err == nil {
@@ -225,7 +231,7 @@ func (s *http2Stream) sendBody(data []byte) error {
 		if checkCount++; !s.isStalledSince(progress) {
 			checkCount = 0
 		}
-		if err != nil && (time.Until(deadline) <= 0 || policy.shouldAbort(checkCount)) {
+		if err != nil && (s.ownPolicy == nil && time.Until(deadline) <= 0 || policy.shouldAbort(checkCount)) {
 			c.resetStream(s.id, http2.ErrCodeCancel)
 		}
 	}

@@ -51,21 +51,51 @@ func (p StallPolicy) WatchTransfer(abort func()) (stop func() time.Duration) {
 	}
 }
 
+// ReplaceTransferTimeout lets the peer set the pace of the reply of writer, which is that of a handler of a Server. Only policy
+// then ends a write, instead of the Server's TransferTimeout and StallPolicy. It must precede the first write.
+func ReplaceTransferTimeout(writer http.ResponseWriter, policy StallPolicy) {
+	switch w := writer.(type) {
+	case *replyWriter:
+		w.stream.updateState(func() { w.stream.ownPolicy = &policy })
+	case *http1Writer:
+		w.policy, w.hasOwnPolicy = policy, true
+		w.setWriteDeadline(time.Time{})
+	}
+}
+
 // http1Writer applies a StallPolicy to an HTTP/1.1 reply.
 type http1Writer struct {
 	http.ResponseWriter
-	policy StallPolicy
+	policy       StallPolicy
+	hasOwnPolicy bool
 }
 
-func (w http1Writer) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *http1Writer) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-func (w http1Writer) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+func (w *http1Writer) setWriteDeadline(deadline time.Time) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline) // It fails only for a closed connection.
+}
 
-func (w http1Writer) Write(data []byte) (writtenBytes int, err error) {
+// SetWriteDeadline serves http.ResponseController. It has no effect after ReplaceTransferTimeout.
+func (w *http1Writer) SetWriteDeadline(deadline time.Time) error {
+	if !w.hasOwnPolicy {
+		w.setWriteDeadline(deadline)
+	}
+	return nil
+}
+
+func (w *http1Writer) abortWrite() { w.setWriteDeadline(time.Unix(1, 0)) }
+
+func (w *http1Writer) Flush() {
+	if w.hasOwnPolicy {
+		defer w.policy.WatchTransfer(w.abortWrite)()
+	}
+	w.ResponseWriter.(http.Flusher).Flush()
+}
+
+func (w *http1Writer) Write(data []byte) (writtenBytes int, err error) {
 	for chunk := range slices.Chunk(data, http1ChunkBytes) {
-		stop := w.policy.WatchTransfer(func() {
-			_ = http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0)) // It fails only for a closed connection.
-		})
+		stop := w.policy.WatchTransfer(w.abortWrite)
 		count, err := w.ResponseWriter.Write(chunk)
 		stop()
 		if writtenBytes += count; err != nil {
