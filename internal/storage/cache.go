@@ -33,7 +33,7 @@ func (inc *incarnation) getCacheShare(shardCount int) int {
 // getMaxIndexBytes lets the indexes of table files take memory from the tables, because a missing index costs far more.
 func (c *Config) getMaxIndexBytes() int64 { return c.BlockCacheBytes + c.KeyCacheBytes/2 }
 
-// resizeCaches divides KeyCacheBytes among the tables.
+// resizeCaches divides KeyCacheBytes among the tables, and trims the tails of the replicas that get no further entries.
 func (inc *incarnation) resizeCaches() {
 	if count := uint64(len(inc.checkpointOrder)); count == 0 || inc.tickCount%(1+count/resizesPerTick) != 0 {
 		return
@@ -56,5 +56,6 @@ func (inc *incarnation) resizeCaches() {
 		}
 		r.cacheBytes = limits.ShareBytes
 		r.applier.store.SetLimits(limits, maxCacheShrinkBytes)
+		r.trimTail()
 	}
 }

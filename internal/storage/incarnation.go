@@ -50,6 +50,7 @@ type incarnation struct {
 	// controlFrameCount is the number of frames in events.
 	controlFrameCount atomic.Int64
 	unsyncedBytes     memory.Account
+	committedBytes    memory.Account
 	space             *space.Allocator
 	// hasUnverifiedFiles means that the start has skipped table files, and that the first scrub has not ended.
 	hasUnverifiedFiles atomic.Bool
@@ -97,6 +98,8 @@ type incarnation struct {
 	checkpointOrder       []*replica
 	// totalAppendedBytes is the size of all entries that the incarnation has appended, as of the last tick.
 	totalAppendedBytes int64
+	// lastAwaitedFlush is the last replica whose flush the latest truncateLog has requested.
+	lastAwaitedFlush *replica
 	// firstKeptSegment is the segment before which a purge truncates the log.
 	firstKeptSegment uint64
 	// dataTraces is DataEvidence.Traces. It is constant once the disk is open.
@@ -123,10 +126,11 @@ func openIncarnation(node *Node) (*incarnation, error) {
 		replicas: map[uint32]*replica{}, busyShards: map[uint32]bool{}, sessions: map[NodeID]*peerSession{},
 		events: newMailbox[func()](), suspensions: make([]suspension, len(node.shards)),
 		flushes: newMailbox[func() error](), diskReads: newReadQueues(),
-		readProber:    readProber{requests: make(chan struct{}, 1)},
-		inboxBytes:    memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.ReceivedFrames)},
-		unsyncedBytes: memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.UnsyncedEntries)},
-		links:         linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},
+		readProber:     readProber{requests: make(chan struct{}, 1)},
+		inboxBytes:     memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.ReceivedFrames)},
+		unsyncedBytes:  memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.UnsyncedEntries)},
+		committedBytes: memory.Account{Quota: node.config.MemoryPool.GetQuota(memory.CommittedEntries)},
+		links:          linkquality.Monitor{TickInterval: node.config.TickInterval, SilenceTicks: maxFrameIntervalTicks + electionTicks},
 		memoryMonitor: rollback.MemoryMonitor{
 			Logger: node.config.Logger, MaxPause: node.config.DemotionTimeout,
 			ClockVerificationTimeout: clockVerificationTicks * node.config.TickInterval,
@@ -173,6 +177,7 @@ func (inc *incarnation) openDisk() error {
 func (inc *incarnation) closeDisk() {
 	inc.inboxBytes.Close()
 	inc.unsyncedBytes.Close()
+	inc.committedBytes.Close()
 	if inc.engine != nil {
 		_ = inc.engine.Close()
 	}
@@ -240,9 +245,9 @@ func (inc *incarnation) handleTick() {
 	inc.links.HandleTick(inc.balancer.getTimestamp())
 	for _, p := range inc.partitions {
 		inc.meter.operationCount += p.operationCount
-		inc.checkpointCreditBytes += int64(p.appendedBytes)
+		inc.checkpointCreditBytes += max(int64(p.appendedBytes), int64(p.committedEntryCount)*inc.config.LogRetentionBytes/inc.getMaxEntryCount())
 		inc.totalAppendedBytes += int64(p.appendedBytes)
-		p.operationCount, p.appendedBytes = 0, 0
+		p.operationCount, p.appendedBytes, p.committedEntryCount = 0, 0, 0
 	}
 	inc.meter.updateRate(time.Now())
 	inc.updateAdmissionInterval()
@@ -256,7 +261,9 @@ func (inc *incarnation) handleTick() {
 	}
 	inc.balancer.handleTick()
 	inc.advanceCheckpoint()
-	inc.truncateLog()
+	if inc.tickCount%uint64(1+len(inc.replicas)/truncationChecksPerTick) == 0 {
+		inc.truncateLog()
+	}
 	inc.releaseDamagedState()
 }
 

@@ -12,13 +12,15 @@ import (
 )
 
 const (
-	// A replica keeps recentEntryCount entries in memory, and a leader also those that a follower lacks, within recentTailBytes.
+	// A replica keeps recentEntryCount entries in memory within its share, and a leader also those that a follower lacks, within recentTailBytes.
 	// It keeps up to maxTailBytes while they are unapplied, and all that are unsynced. Each entry costs the garbage collector time.
 	recentEntryCount = 128
 	recentTailBytes  = 1 << 20
 	maxTailBytes     = 16 << 20
 	// entryOverheadBytes is what an entry in memory counts in addition to its data.
 	entryOverheadBytes = 128
+	// retainedEntryBytes is the memory of a decoded entry beyond that.
+	retainedEntryBytes = 384
 )
 
 // These bound what one replica sends to a lagging follower from the disk in one iteration of the Raft loop.
@@ -50,6 +52,7 @@ type replicaLog struct {
 	hasReadForFollower bool
 	catchUp            catchUpLimiter
 	tailBytes          int
+	backlog            entryBacklog
 }
 
 var _ raft.Storage = (*replicaLog)(nil)
@@ -107,14 +110,26 @@ func (l *replicaLog) applyUpdate(update *raftlog.Update) {
 	}
 }
 
-// hasExcessTail reports whether the oldest entry in memory is not needed for the followers, which have those through replicatedIndex.
-func (l *replicaLog) hasExcessTail(replicatedIndex uint64) bool {
-	return l.tailBytes > recentTailBytes || (len(l.tail) > recentEntryCount && l.getFirstTailIndex() <= replicatedIndex)
+func (l *replicaLog) getTailMemoryBytes() int { return l.tailBytes + len(l.tail)*retainedEntryBytes }
+
+// tailLimits says which applied entries stay in memory.
+type tailLimits struct {
+	// The followers have the entries through replicatedIndex. Those stay within shareBytes, and the later ones within maxBytes.
+	replicatedIndex      uint64
+	shareBytes, maxBytes int
+}
+
+// hasExcessTail reports whether the oldest entry in memory exceeds limits.
+func (l *replicaLog) hasExcessTail(limits tailLimits) bool {
+	if l.getFirstTailIndex() > limits.replicatedIndex {
+		return l.tailBytes > limits.maxBytes
+	}
+	return len(l.tail) > recentEntryCount || l.getTailMemoryBytes() > limits.shareBytes
 }
 
 // trimTail drops old entries from memory, but none from firstUnsyncedIndex on.
-func (l *replicaLog) trimTail(replicatedIndex, firstUnsyncedIndex uint64) {
-	for l.hasExcessTail(replicatedIndex) {
+func (l *replicaLog) trimTail(limits tailLimits, firstUnsyncedIndex uint64) {
+	for l.hasExcessTail(limits) {
 		index := l.tail[0].GetIndex()
 		if index >= firstUnsyncedIndex || (index > l.applied.Index && l.tailBytes <= maxTailBytes) {
 			return

@@ -28,6 +28,8 @@ const (
 	LargeUploads
 	// FeedPages are the segments that agents have read, or are about to read, for consumers. At the limit, further pages wait.
 	FeedPages
+	// CommittedEntries wait for an applier, for a flush beyond their table's share, or for a follower. At the limit, their shards take no appends.
+	CommittedEntries
 	classCount
 )
 
@@ -35,18 +37,19 @@ const (
 type share struct{ minDivisor, maxDivisor, ceilingBytes int64 }
 
 var shares = [classCount]share{
-	SmallRequests:   {32, 32, 256 << 20},
-	LargeRequests:   {32, 32, 256 << 20},
-	WaitingPrepares: {16, 16, 256 << 20},
-	Loads:           {64, 9, 1 << 40},
-	StoreRequests:   {32, 32, 128 << 20},
-	UnsyncedEntries: {32, 12, 128 << 20},
-	ReceivedFrames:  {32, 8, 256 << 20},
-	LargeMessages:   {64, 8, 512 << 20},
-	QueuedFrames:    {64, 4, 256 << 20},
-	MediumUploads:   {64, 16, 256 << 20},
-	LargeUploads:    {64, 12, 512 << 20},
-	FeedPages:       {64, 16, 256 << 20},
+	SmallRequests:    {32, 32, 256 << 20},
+	LargeRequests:    {32, 32, 256 << 20},
+	WaitingPrepares:  {16, 16, 256 << 20},
+	Loads:            {64, 9, 1 << 40},
+	StoreRequests:    {32, 32, 128 << 20},
+	UnsyncedEntries:  {32, 12, 128 << 20},
+	ReceivedFrames:   {32, 8, 256 << 20},
+	LargeMessages:    {64, 8, 512 << 20},
+	QueuedFrames:     {64, 4, 256 << 20},
+	MediumUploads:    {64, 16, 256 << 20},
+	LargeUploads:     {64, 12, 512 << 20},
+	FeedPages:        {64, 16, 256 << 20},
+	CommittedEntries: {64, 8, 1 << 40},
 }
 
 const (
@@ -58,6 +61,7 @@ const (
 
 // Pool has a Quota for each Class. Its methods are safe for concurrent use.
 type Pool struct {
+	budgetBytes   int64
 	sharedBytes   int64
 	borrowedBytes atomic.Int64
 	quotas        [classCount]Quota
@@ -65,7 +69,7 @@ type Pool struct {
 
 // NewPool returns the Pool of a process with a memory budget of budgetBytes.
 func NewPool(budgetBytes int64) *Pool {
-	p := &Pool{sharedBytes: budgetBytes / sharedDivisor}
+	p := &Pool{budgetBytes: budgetBytes, sharedBytes: budgetBytes / sharedDivisor}
 	for class, s := range shares {
 		q := &p.quotas[class]
 		q.pool, q.maxBytes = p, min(budgetBytes/s.maxDivisor, s.ceilingBytes)
@@ -85,6 +89,9 @@ func (p *Pool) FixLimit(class Class, limitBytes int64) *Pool {
 
 // GetQuota returns the Quota of class.
 func (p *Pool) GetQuota(class Class) *Quota { return &p.quotas[class] }
+
+// GetBudgetBytes returns the argument of NewPool.
+func (p *Pool) GetBudgetBytes() int64 { return p.budgetBytes }
 
 // GetCapacity returns the bytes at which every class is at its limit.
 func (p *Pool) GetCapacity() int64 {

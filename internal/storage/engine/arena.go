@@ -1,5 +1,7 @@
 package engine
 
+import "jubilee.example/jubilee/kv"
+
 const (
 	// Class c has cells of c times cellStepBytes. Class 0 holds the records above maxCellBytes, each in its own allocation.
 	cellStepBytes = 64
@@ -134,4 +136,10 @@ func (b *RecordBuffer) takeBytes(sizeBytes int) []byte {
 	return b.data[start:start:len(b.data)]
 }
 
-func (b *RecordBuffer) releaseRecords() { b.data = b.data[:0] }
+// AllocateRecord is NewRecord for a record that is valid until ReleaseRecords. Shard.Apply copies it if necessary.
+func (b *RecordBuffer) AllocateRecord(key string, version kv.Version, valueBytes int) Record {
+	return startRecord(b.takeBytes(keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
+}
+
+// ReleaseRecords lets b reuse the memory of its records.
+func (b *RecordBuffer) ReleaseRecords() { b.data = b.data[:0] }

@@ -19,8 +19,9 @@ func formatValue(key string, version kv.Version) []byte {
 
 func applyPrivateValue(shard *Shard, key string, version kv.Version) {
 	value := formatValue(key, version)
-	record := append(shard.AllocateRecord(key, version, len(value)), value...)
-	shard.ApplyPrivate([]Record{record}, []byte("state"))
+	record := append(new(RecordBuffer).AllocateRecord(key, version, len(value)), value...)
+	shard.Apply([]Record{record}, []byte("state"))
+	clear(record) // The owner of a RecordBuffer reuses it.
 }
 
 func countUsedCells(shard *Shard) (count int) {

@@ -21,26 +21,29 @@ func openBenchmarkShard(b *testing.B) (*Shard, []string) {
 	for _, index := range rand.Perm(len(keys)) {
 		key, value := fmt.Sprintf("dbench/0123456789ab/card/%d", index), make([]byte, 200+rand.IntN(900))
 		keys[index] = key
-		shard.ApplyPrivate([]Record{append(shard.AllocateRecord(key, 1, len(value)), value...)}, []byte("state"))
+		shard.Apply([]Record{append(NewRecord(key, 1, len(value)), value...)}, []byte("state"))
 	}
 	require.NoError(b, shard.Flush())
 	return shard, keys
 }
 
+var benchmarkBases, benchmarkRecords RecordBuffer
+
 // rewriteRandomKeys does what a follower does for an entry of deltas.
 func rewriteRandomKeys(b *testing.B, shard *Shard, keys []string) {
 	var lookups [16]Lookup
 	var records [len(lookups)]Record
-	set := LookupSet{Lookups: lookups[:0], IsBorrowed: true}
+	set := LookupSet{Lookups: lookups[:0]}
 	for range lookups {
 		set.AddKey(keys[rand.IntN(len(keys))])
 	}
-	require.True(b, shard.FindCached(&set))
+	require.True(b, shard.BorrowCached(&set, &benchmarkBases))
 	for index, lookup := range set.Lookups {
 		value := lookup.Record.GetResult().Value
-		records[index] = append(shard.AllocateRecord(lookup.Key, 2, len(value)), value...)
+		records[index] = append(benchmarkRecords.AllocateRecord(lookup.Key, 2, len(value)), value...)
 	}
-	shard.ApplyPrivate(records[:], []byte("state"))
+	shard.Apply(records[:], []byte("state"))
+	benchmarkRecords.ReleaseRecords()
 }
 
 func BenchmarkRewrite16Keys(b *testing.B) {

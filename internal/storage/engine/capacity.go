@@ -43,3 +43,10 @@ func (s *Shard) evictFlushedRecords() {
 		s.mutex.Unlock()
 	}
 }
+
+// GetOverflowBytes returns the size of the unflushed records beyond ShareBytes.
+func (s *Shard) GetOverflowBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(s.table.dirtyBytes+s.table.flushingBytes-s.table.ShareBytes, 0)
+}

@@ -75,6 +75,8 @@ type Engine struct {
 	indexes indexCache
 	handles handleCache
 	budget  backgroundBudget
+	// diskBytes is the sum of Shard.GetDiskBytes.
+	diskBytes atomic.Int64
 	// isFlushUrgent means that a table has been nearly full since the last flush.
 	isFlushUrgent  atomic.Bool
 	flushedBytes   atomic.Int64
@@ -96,12 +98,7 @@ func (e *Engine) listShards() []*Shard {
 }
 
 // GetDiskBytes returns the size of the files in use.
-func (e *Engine) GetDiskBytes() (sizeBytes int64) {
-	for _, shard := range e.listShards() {
-		sizeBytes += shard.GetDiskBytes()
-	}
-	return sizeBytes
-}
+func (e *Engine) GetDiskBytes() int64 { return e.diskBytes.Load() }
 
 // GetDiskBytes returns the size of the files in use.
 func (s *Shard) GetDiskBytes() int64 { return sumRunBytes(s.getManifest().runs) }

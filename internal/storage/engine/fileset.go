@@ -86,25 +86,31 @@ type fileSet struct {
 	referenceCount atomic.Int64
 	// lastKeys maps a first byte to an upper bound of the keys in the files that start with it. Keys that
 	// are created in ascending order exceed it, so their absence is known without I/O.
-	lastKeys [256][]byte
+	// It holds indexes in lastKeyValues, whose first element is empty, since most shards use few first bytes.
+	lastKeys      [256]uint16
+	lastKeyValues [][]byte
 }
 
 // newFileSet returns a set with one reference. Its files must be new, or belong to a set that has a reference.
 func newFileSet(contents manifest) *fileSet {
-	set := &fileSet{manifest: contents}
+	set := &fileSet{manifest: contents, lastKeyValues: [][]byte{nil}}
 	set.referenceCount.Store(1)
 	for file := range set.iterateFiles {
 		file.referenceCount.Add(1)
 		for _, key := range file.LastKeys {
-			if set.isAfterLastKey(string(key)) {
-				set.lastKeys[key[0]] = key
+			if index := &set.lastKeys[key[0]]; *index == 0 {
+				*index, set.lastKeyValues = uint16(len(set.lastKeyValues)), append(set.lastKeyValues, key)
+			} else if set.isAfterLastKey(string(key)) {
+				set.lastKeyValues[*index] = key
 			}
 		}
 	}
 	return set
 }
 
-func (f *fileSet) isAfterLastKey(key string) bool { return key > string(f.lastKeys[key[0]]) }
+func (f *fileSet) isAfterLastKey(key string) bool {
+	return key > string(f.lastKeyValues[f.lastKeys[key[0]]])
+}
 
 // releaseFiles performs no I/O.
 func (f *fileSet) releaseFiles() {
@@ -116,6 +122,12 @@ func (f *fileSet) releaseFiles() {
 			sendSignal(file.shard.engine.removalSignal)
 		}
 	}
+}
+
+// setFiles requires the mutex once the engine is open.
+func (s *Shard) setFiles(files *fileSet) {
+	s.engine.diskBytes.Add(sumRunBytes(files.runs) - sumRunBytes(s.files.runs))
+	s.files = files
 }
 
 // acquireFiles returns the current files. The caller must release them.
@@ -146,7 +158,8 @@ func (s *Shard) commitManifest(next manifest, updateMemory func()) error {
 	}
 	s.mutex.Lock()
 	previous := s.files
-	if s.files, s.cursors = files, nil; updateMemory != nil {
+	s.setFiles(files)
+	if s.cursors = nil; updateMemory != nil {
 		s.generation++
 		updateMemory()
 	}

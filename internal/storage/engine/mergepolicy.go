@@ -41,6 +41,7 @@ func (e *Engine) runMerger() {
 	e.waitForRecovery()
 	var postponed postponedMerges
 	for e.lifetime.Err() == nil {
+		scanStartTime := time.Now()
 		purged, delay := e.planPurge(&postponed)
 		selected, retryDelay := e.selectMerge(&postponed), postponed.getDelay()
 		switch {
@@ -49,6 +50,8 @@ func (e *Engine) runMerger() {
 		case delay <= 0:
 			selected.shard, selected.isFull, selected.isTrim = purged, true, false
 		case selected.score <= 1:
+			// Each flush causes a scan of all shards, and each of thousands of small tables is flushed often.
+			_ = wait.ForDuration(e.lifetime, min(idleScanPauseFactor*time.Since(scanStartTime), maxIdleScanPause, delay, retryDelay))
 			select {
 			case <-e.lifetime.Done():
 			case <-e.mergeSignal:
@@ -77,6 +80,9 @@ func (e *Engine) waitForRecovery() {
 		}
 	}
 }
+
+// After a scan that has found no merge, the merger pauses for idleScanPauseFactor times its duration.
+const idleScanPauseFactor, maxIdleScanPause = 50, 500 * time.Millisecond
 
 // mergeCandidate is a merge that is due if its score exceeds 1.
 type mergeCandidate struct {

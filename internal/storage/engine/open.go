@@ -76,7 +76,7 @@ func (s *Shard) loadFiles(manifestName string, names []string) error {
 			return s.engine.recordCorruption(fmt.Errorf("file %s is missing", file.getName()))
 		}
 	}
-	s.files = newFileSet(contents)
+	s.setFiles(newFileSet(contents))
 	s.hasManifest.Store(true)
 	return nil
 }

@@ -24,8 +24,8 @@ const (
 func (r Record) IsPatch() bool { return len(r) > 0 && binary.LittleEndian.Uint16(r)&patchFlag != 0 }
 
 // AllocatePatch is AllocateRecord for a patch. The key must not be in the table.
-func (s *Shard) AllocatePatch(key string, version, baseVersion kv.Version, valueBytes int, encoded []byte) Record {
-	patch := s.AllocateRecord(key, version, patchHeaderBytes+len(encoded))
+func (b *RecordBuffer) AllocatePatch(key string, version, baseVersion kv.Version, valueBytes int, encoded []byte) Record {
+	patch := b.AllocateRecord(key, version, patchHeaderBytes+len(encoded))
 	binary.LittleEndian.PutUint16(patch, uint16(len(key))|patchFlag)
 	return append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(patch, uint64(baseVersion)), uint32(valueBytes)), encoded...)
 }

@@ -14,8 +14,8 @@ import (
 	"jubilee.example/jubilee/kv"
 )
 
-func newTestPatch(shard *Shard, key string, base, target kv.Result) Record {
-	return shard.AllocatePatch(key, target.Version, base.Version, len(target.Value), new(delta.Encoder).AppendDelta(nil, base.Value, target.Value, 0))
+func newTestPatch(key string, base, target kv.Result) Record {
+	return new(RecordBuffer).AllocatePatch(key, target.Version, base.Version, len(target.Value), new(delta.Encoder).AppendDelta(nil, base.Value, target.Value, 0))
 }
 
 func TestPatchOfAnotherVersionIsCorruption(t *testing.T) {
@@ -31,7 +31,7 @@ func TestPatchOfAnotherVersionIsCorruption(t *testing.T) {
 		shard.Apply([]Record{NewRecord("key", 1, 0)}, []byte("state"))
 		require.NoError(t, shard.Flush())
 		dropTable(shard)
-		shard.Apply([]Record{newTestPatch(shard, "key", kv.Result{Version: 2}, kv.Result{Version: 3})}, []byte("state"))
+		shard.Apply([]Record{newTestPatch("key", kv.Result{Version: 2}, kv.Result{Version: 3})}, []byte("state"))
 		require.ErrorIs(t, complete(shard), ErrCorrupt, name)
 	}
 }
@@ -70,7 +70,7 @@ func TestReadsCompletePatchesDuringFlushesAndMerges(t *testing.T) {
 			key := fmt.Sprint(index)
 			record := append(NewRecord(key, version, 0), getState(version).Value...)
 			if !shard.FindCached(&LookupSet{Lookups: newLookupSet(key).Lookups, AcceptsPatches: true}) && version > 1 {
-				record, patchCount = newTestPatch(shard, key, getState(version-1), getState(version)), patchCount+1
+				record, patchCount = newTestPatch(key, getState(version-1), getState(version)), patchCount+1
 			}
 			shard.Apply([]Record{record}, []byte("state"))
 			appliedVersions[index].Store(uint64(version))

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"jubilee.example/jubilee/kv"
 )
 
 // Shard holds the keys of one shard. Its methods are safe for concurrent use, except that calls of
@@ -14,10 +12,9 @@ type Shard struct {
 	engine *Engine
 	number uint32
 
-	// The buffers belong to the caller of Apply, and the others to the engine's merger.
-	baseBuffer, writeBuffer RecordBuffer
-	mergeRatio              float64
-	lastTrim                trimState
+	// These belong to the engine's merger.
+	mergeRatio float64
+	lastTrim   trimState
 
 	// filePermit has an element while a goroutine changes the files. See lockFiles.
 	filePermit chan struct{}
@@ -73,8 +70,6 @@ type Lookup struct {
 // succeeds even if the table has evicted those records.
 type LookupSet struct {
 	Lookups []Lookup
-	// IsBorrowed declares that the set belongs to the caller of Apply, and is not used after its next call.
-	IsBorrowed bool
 	// IsForWrite keeps the lookups from counting as reads. The read that preceded the write has counted.
 	IsForWrite bool
 	// AcceptsPatches lets FindCached return patches. Otherwise their keys need Load.
@@ -89,15 +84,12 @@ func (l *LookupSet) AddKey(key string) {
 
 // FindCached sets each lookup to the current state of its key, and returns false if any needs Load.
 func (s *Shard) FindCached(set *LookupSet) bool {
-	if set.IsBorrowed {
-		return s.BorrowCached(set, &s.baseBuffer)
-	}
 	return s.findCached(set, nil)
 }
 
 // BorrowCached is FindCached without allocations. If it returns true, set is valid only until the next use of buffer.
 func (s *Shard) BorrowCached(set *LookupSet, buffer *RecordBuffer) bool {
-	buffer.releaseRecords()
+	buffer.ReleaseRecords()
 	return s.findCached(set, buffer)
 }
 
@@ -153,17 +145,6 @@ func (s *Shard) Apply(records []Record, state []byte) {
 		s.applyChunk(chunk)
 	}
 	s.state = state
-}
-
-// AllocateRecord is NewRecord for ApplyPrivate. It must not overlap a call of Apply.
-func (s *Shard) AllocateRecord(key string, version kv.Version, valueBytes int) Record {
-	return startRecord(s.writeBuffer.takeBytes(keyLengthBytes+len(key)+versionBytes+valueBytes), key, version)
-}
-
-// ApplyPrivate is Apply for records from AllocateRecord, which then reuses their memory.
-func (s *Shard) ApplyPrivate(records []Record, state []byte) {
-	s.Apply(records, state)
-	s.writeBuffer.releaseRecords()
 }
 
 // prefetchCount is the number of writes whose cache misses overlap.

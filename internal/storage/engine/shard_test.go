@@ -62,7 +62,7 @@ func TestShardMatchesModelAtEveryCapacity(t *testing.T) {
 				record := append(NewRecord(key, written.Version, len(written.Value)), written.Value...)
 				if previous := model[key]; choice >= 25 && previous.Version != 0 && !shard.FindCached(&LookupSet{Lookups: newLookupSet(key).Lookups, AcceptsPatches: true}) {
 					written.Value = slices.Concat(previous.Value, []byte("12345678"), written.Value)
-					record = newTestPatch(shard, key, previous, written)
+					record = newTestPatch(key, previous, written)
 				}
 				shard.Apply([]Record{record}, []byte("state"))
 				model[key] = written

@@ -238,7 +238,9 @@ func (t *recordTable) finishFlush() {
 	for _, replaced := range t.replacedCells {
 		t.arena.freeCell(replaced)
 	}
+	overflowBytes := max(t.flushingBytes-t.ShareBytes, 0)
 	t.cleanSequence, t.flushingBytes, t.replacedCells = t.flushingSequence, 0, nil
+	t.enforceLimits(overflowBytes)
 }
 
 // enforceLimits grows the table, and evicts until it fits or maxEvictedBytes are free. Clean records

@@ -179,7 +179,7 @@ func TestPinsPreventReuseUntilTruncationIsSynced(t *testing.T) {
 	appendEntries(t, log, 2, 1, 24, testSegmentBytes/4)
 	require.Equal(t, []Pin{{Group: 1, Index: 2}, {Group: 2, Index: 4}}, log.GetUsage().Pins)
 	truncateEntries(t, log, 2, 24, true)
-	require.Equal(t, Usage{SegmentCount: 7, FirstSegment: 1, Pins: []Pin{{Group: 1, Index: 2}}}, log.GetUsage())
+	require.Equal(t, Usage{SegmentCount: 7, FirstSegment: 1, EntryCount: 2, Pins: []Pin{{Group: 1, Index: 2}}}, log.GetUsage())
 	truncateEntries(t, log, 1, 2, false)
 	require.Equal(t, Usage{SegmentCount: 7, FirstSegment: 1}, log.GetUsage())
 	require.NoError(t, log.Write(nil, true))

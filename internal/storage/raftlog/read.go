@@ -137,6 +137,8 @@ type Usage struct {
 	SegmentCount int
 	// FirstSegment is the number of the oldest segment.
 	FirstSegment uint64
+	// EntryCount is the sum over all groups, or 0 if the oldest segment is the active one.
+	EntryCount int64
 	// Pins lists, by ascending group, what prevents the reuse of the oldest segment. It is empty if
 	// that segment is the active one. The first sync after the last pin is released retires the segment.
 	Pins []Pin
@@ -154,6 +156,7 @@ func (l *Log) GetUsage() Usage {
 		return usage
 	}
 	for id, state := range l.groups {
+		usage.EntryCount += int64(len(state.locations))
 		count := sort.Search(len(state.locations), func(index int) bool { return state.locations[index].segmentNumber != usage.FirstSegment })
 		if count > 0 {
 			usage.Pins = append(usage.Pins, Pin{Group: id, Index: state.truncated.Index + uint64(count)})
