@@ -181,11 +181,11 @@ func checkNodeIDs(placement *topology.Placement, nodes []topology.NodeID) error 
 
 // newNode creates every component except the store.
 func newNode(config Config, placement *topology.Placement, nodeCredentials *credentials.Credentials) *Node {
-	cluster := config.Cluster
+	cluster, memoryPool := config.Cluster, divideMemoryBudget(&config, placement, memlimit.GetBudgetBytes())
 	n := &Node{
 		config:        config,
 		startTime:     time.Now(),
-		memoryPool:    memory.NewPool(memlimit.GetBudgetBytes()),
+		memoryPool:    memoryPool,
 		clusterTime:   clustertime.New(len(placement.GetNodes()), clustertime.NewSystemClock()),
 		leaders:       make([]atomic.Uint32, cluster.ShardCount),
 		predecessors:  make([]atomic.Pointer[predecessor], cluster.ShardCount),
