@@ -199,7 +199,9 @@ func (s *changeScan) yieldResults(ctx context.Context, host *writerhost.Host) (e
 	for result := range results {
 		var batch ChangeBatch
 		if result.Err == nil {
-			batch = convertBatch(result.Batch)
+			if batch, err = convertBatch(result.Batch); err != nil {
+				return err
+			}
 			if err = s.omitDeliveredChanges(batch); err != nil {
 				return err
 			}
@@ -236,7 +238,7 @@ func (s *changeScan) wrapError(err error) error {
 	return fmt.Errorf("read feed %.64q: %w", s.request.Name, err)
 }
 
-func convertBatch(batch feed.Batch) ChangeBatch {
+func convertBatch(batch feed.Batch) (ChangeBatch, error) {
 	converted := ChangeBatch{Cursor: Cursor(batch.Cursor.String()), IsSnapshotComplete: batch.IsSnapshot && !batch.Cursor.IsInSnapshot}
 	converted.IsPartial = batch.IsPartial
 	converted.Items = slices.Grow(converted.Items, len(batch.Items))
@@ -246,15 +248,34 @@ func convertBatch(batch feed.Batch) ChangeBatch {
 	}
 	converted.Transactions = slices.Grow(converted.Transactions, len(batch.Transactions))
 	for _, transaction := range batch.Transactions {
-		changes := make([]Change, 0, len(transaction.Writes))
-		for _, write := range transaction.Writes {
-			for _, operation := range write.Operations {
-				changes = append(changes, Change{ChangeKind(operation.Kind), write.Key, operation.Name, operation.Value, operation.Delta})
-			}
+		id, writes, err := transaction.ListWrites()
+		if err != nil {
+			return ChangeBatch{}, err
+		}
+		changes, err := decodeChanges(writes)
+		if err != nil {
+			return ChangeBatch{}, err
 		}
 		batch.Cursor.Timestamp = transaction.CommitTs
 		converted.Transactions = append(converted.Transactions,
-			CommittedTransaction{transaction.ID.UUID(), Version(transaction.CommitTs), changes, Cursor(batch.Cursor.String())})
+			CommittedTransaction{id.UUID(), Version(transaction.CommitTs), changes, Cursor(batch.Cursor.String())})
 	}
-	return converted
+	return converted, nil
+}
+
+func decodeChanges(writes []record.EncodedWrite) ([]Change, error) {
+	count := 0
+	for _, write := range writes {
+		count += write.CountOperations()
+	}
+	changes := make([]Change, 0, count)
+	for _, write := range writes {
+		err := write.VisitOperations(func(operation *record.Operation) {
+			changes = append(changes, Change{ChangeKind(operation.Kind), write.Key, operation.Name, operation.Value, operation.Delta})
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
 }

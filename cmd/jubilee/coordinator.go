@@ -36,7 +36,7 @@ type coordinatorCommand struct {
 	MaxConnectionAge time.Duration   `default:"2m" help:"Ask a caller to connect again after 50 to 100% of this time, so that a load balancer can spread the callers."`
 	MaxCalls         int             `default:"8192" help:"Limit on the calls in progress."`
 	MaxWatches       int             `default:"131072" help:"Limit on the open watches."`
-	MaxFeedScans     int             `default:"16" help:"Limit on the open calls of ScanChanges, each of which can buffer 128 MiB."`
+	MaxFeedScans     int             `default:"16" help:"Limit on the open calls of ScanChanges. They divide a further --max-buffered-bytes."`
 	MaxBufferedBytes int64           `default:"268435456" help:"Limit on the size of the requests and replies in progress."`
 	TraceEndpoint    string          `placeholder:"URL" help:"Send the spans of calls with a sampled traceparent header to this OTLP/HTTP URL, such as http://localhost:4318/v1/traces."`
 

@@ -177,6 +177,13 @@ func GetCallTime(ctx context.Context) time.Time {
 	return time.Now().Add(-age)
 }
 
+type feedBufferKey struct{}
+
+// AttachFeedBuffer lowers the buffer of a scan of a feed with the returned context to bufferBytes.
+func AttachFeedBuffer(ctx context.Context, bufferBytes int) context.Context {
+	return context.WithValue(ctx, feedBufferKey{}, bufferBytes)
+}
+
 // ReadFeed sends the results of request to results, and returns after the last, or when ctx ends. It keeps reading
 // ahead, and renews the lease of a snapshot, while the receiver is busy. callTime replaces request.CallAge.
 func (h *Host) ReadFeed(ctx context.Context, request feed.Request, callTime time.Time, results chan<- FeedResult) error {
@@ -193,7 +200,11 @@ func (h *Host) ReadFeed(ctx context.Context, request feed.Request, callTime time
 	defer loop.cancelCalls()
 	request.CallAge = time.Since(callTime)
 	consumer := feedConsumer{feedLoop: loop, delayTimer: time.NewTimer(h.options.DefaultTimeout)}
-	consumer.reader = feed.StartReader(feed.NewReaderConfig(h.cluster.ShardCount, request.Partition), request, loop)
+	config := feed.NewReaderConfig(h.cluster.ShardCount, request.Partition)
+	if bufferBytes, isAttached := ctx.Value(feedBufferKey{}).(int); isAttached {
+		config.BufferBytes = min(config.BufferBytes, bufferBytes)
+	}
+	consumer.reader = feed.StartReader(config, request, loop)
 	defer consumer.reader.Close()
 	return consumer.sendResults(ctx, results)
 }

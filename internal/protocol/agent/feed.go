@@ -113,7 +113,11 @@ func newFeedRead(body *message.FeedRequest) *request {
 	return &r.request
 }
 
-func (r *feedRead) releaseResources() {}
+func (r *feedRead) releaseResources() {
+	if r.page != nil {
+		r.page.Release()
+	}
+}
 
 func (r *feedRead) makeProgress() {
 	a := r.agent
@@ -151,7 +155,11 @@ func (r *feedRead) readSegments() bool {
 		r.page = a.feeds.NewPage(r.body, a.config.Owner)
 	}
 	scan, needsScan := r.page.GetNextScan()
-	if needsScan {
+	if needsScan && !r.page.TryReserveScan() {
+		// Other agents free the quota. Requests that have arrived together retry at different times.
+		const retrySteps = 32
+		a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval*time.Duration(1+(r.id+uint64(a.config.Shard))%retrySteps)/(2*retrySteps))
+	} else if needsScan {
 		r.scanStore(scan, func(result kv.ScanResult) { r.page.AddSegments(result, a.now-r.arrivedAt > a.config.RequestTimeout/4) })
 	}
 	return !needsScan

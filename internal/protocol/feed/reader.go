@@ -1,12 +1,9 @@
 package feed
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
@@ -44,8 +41,10 @@ type ReaderConfig struct {
 	ShardCount int
 	// PollInterval is the pause after a page that reached the present.
 	PollInterval time.Duration
-	// PageBytes is the size of the pages of one shard. The Reader buffers up to two of each.
-	PageBytes int
+	// BufferBytes bounds the undelivered changes and the pages in transit. They can exceed it by a quarter, a batch and two transactions (F15).
+	BufferBytes int
+	// MaxPageBytes bounds a page of several transactions.
+	MaxPageBytes int
 	// BatchBytes ends a batch. Its last transaction may exceed it.
 	BatchBytes int
 	// SnapshotLookahead is how far above the clocks the first try pins a snapshot (S1).
@@ -63,26 +62,21 @@ type ReaderConfig struct {
 	PartialBatchDelay time.Duration
 }
 
+// DefaultBufferBytes keeps a consumer within 128 MiB with transactions of any size.
+const DefaultBufferBytes = 48 << 20
+
 // NewReaderConfig returns the default configuration of a consumer of partition.
 func NewReaderConfig(shardCount int, partition Partition) ReaderConfig {
-	const pollsPerSecond, bufferBytes = 4000, 32 << 20
+	const pollsPerSecond = 4000
 	readCount := max(shardCount/int(partition.getCount()), 1)
 	return ReaderConfig{
 		ShardCount:   shardCount,
 		PollInterval: min(max(time.Duration(readCount)*time.Second/pollsPerSecond, 100*time.Millisecond), time.Second),
-		PageBytes:    min(max(bufferBytes/readCount, 32<<10), 512<<10), BatchBytes: 256 << 10,
+		BufferBytes:  DefaultBufferBytes, MaxPageBytes: 1 << 20, BatchBytes: 256 << 10,
 		SnapshotLookahead: 250 * time.Millisecond, SnapshotLease: SnapshotLease, SnapshotPageSize: 512,
 		MinPauseTimeout: 25 * time.Millisecond, StatusTimeout: time.Second, PromptProbeTime: 100 * time.Millisecond,
 		DelegationRoundTrip: 50 * time.Millisecond, PartialBatchDelay: time.Second,
 	}
-}
-
-// Transaction is the part of a committed transaction that belongs to a feed and partition.
-type Transaction struct {
-	ID       record.ID
-	CommitTs hlc.Timestamp
-	// Writes is in the order of keys.
-	Writes []*record.KeyWrite
 }
 
 // Batch has either items of the snapshot or transactions, or only a later position.
@@ -131,31 +125,14 @@ type readerState struct {
 	callClocks []hlc.Timestamp
 	// streams is nil until the shards are probed and the snapshot is read.
 	streams []*stream
+	buffer  streamBuffer
 	// merged holds the undelivered transactions up to mergedTs, in order.
-	merged      []mergedTransaction
+	merged      []Transaction
 	mergedBytes int
 	mergedTs    hlc.Timestamp
 	// takenAt is the time of the last batch, or of the first requests for pages.
 	takenAt time.Duration
 	points  pointSchedule
-}
-
-type mergedTransaction struct {
-	Transaction
-	sizeBytes int
-}
-
-// stream holds the changes of one shard above mergedTs and up to throughTs.
-type stream struct {
-	shard, blockingShard int
-	changes              []*record.Change
-	sizeBytes            int
-	throughTs            hlc.Timestamp
-	// scanStartTs and scanOwner are those of the next FeedRequest.
-	scanStartTs hlc.Timestamp
-	scanOwner   uint64
-	// isBusy reports that a request or a poll interval is in progress.
-	isBusy bool
 }
 
 // StartReader returns a Reader that has sent its first requests.
@@ -247,56 +224,14 @@ func (r *Reader) startStreams() {
 		r.streams = append(r.streams, &stream{shard: shard, blockingShard: shard})
 	}
 	for _, s := range r.streams {
-		r.requestPage(s)
+		s.isBusy = true
+		r.requestPage(s, r.getMinPageBytes())
 	}
 	if r.request.EndTs != 0 {
 		r.points.pendingTs = []hlc.Timestamp{r.request.EndTs}
 	}
 	r.points.isNeeded = !r.isConsistent || !r.request.Follows
 	r.requestPoint()
-}
-
-func (r *Reader) requestPage(s *stream) {
-	if s.isBusy || s.sizeBytes >= r.config.PageBytes || s.throughTs >= r.endTs {
-		return
-	}
-	s.isBusy = true
-	body := &message.FeedRequest{
-		FeedId: r.position.FeedID, AfterTs: max(s.throughTs, r.mergedTs), MaxBytes: uint32(r.config.PageBytes),
-		ScanStartTs: s.scanStartTs, ScanOwner: s.scanOwner, ClockTs: r.clockTs, KeyPrefix: r.keyPrefix,
-	}
-	addPage := func(reply *message.Message) {
-		page := reply.GetFeedReply()
-		if page.ScanStartTs != 0 {
-			s.scanStartTs, s.scanOwner = page.ScanStartTs, reply.Owner
-		}
-		r.updateWitness(reply)
-		s.changes, s.throughTs, s.blockingShard = append(s.changes, page.Changes...), page.ThroughTs, int(page.BlockingShard)
-		s.sizeBytes += sumChangeBytes(page.Changes)
-		r.points.isNeeded = r.points.isNeeded || len(page.Changes) > 0
-		r.requestPoint()
-		resume := func() {
-			s.isBusy = false
-			r.requestPage(s)
-		}
-		if page.HasMore {
-			resume()
-		} else if s.throughTs < r.endTs {
-			r.environment.ScheduleAfter(r.config.PollInterval, r.bindCallback(resume))
-		}
-	}
-	r.callShard(newFeedMessage(s.shard, body), func(reply *message.Message) { r.checkWitness(reply, s.throughTs, addPage) })
-}
-
-func sumChangeBytes(changes []*record.Change) (sizeBytes int) {
-	for _, change := range changes {
-		sizeBytes += change.SizeVT()
-	}
-	return sizeBytes
-}
-
-func (r *Reader) findSlowestStream() *stream {
-	return slices.MinFunc(r.streams, func(x, y *stream) int { return cmp.Compare(x.throughTs, y.throughTs) })
 }
 
 // FindBlockingShard returns the shard for which the next batch waits, if that is known.
@@ -320,6 +255,7 @@ func (r *Reader) TakeBatch() (batch Batch, isTaken bool) {
 		batch, isTaken = r.snapshot.takePage()
 	} else if hasPages {
 		batch, isTaken = r.takeTransactions()
+		r.requestPages()
 	}
 	if isTaken {
 		r.hasDelivered, r.takenAt = true, r.environment.GetElapsed()
@@ -333,62 +269,10 @@ func (r *Reader) hasFullBatch() bool {
 	return len(r.merged) > 1 && r.mergedBytes-r.merged[len(r.merged)-1].sizeBytes >= r.config.BatchBytes
 }
 
-// mergeStreams extends merged unless that has a full batch, and reports whether every shard has sent a page.
-func (r *Reader) mergeStreams() bool {
-	if r.hasFullBatch() {
-		return true
-	}
-	throughTs := r.findSlowestStream().throughTs
-	//mutation:F10.slowestShard replace throughTs => max(throughTs, r.streams[0].throughTs)
-	mergedTs := hlc.MinBound(min(throughTs, r.endTs), r.points.maxMergedTs)
-	if throughTs == 0 || mergedTs <= r.mergedTs {
-		return throughTs != 0
-	}
-	r.mergedTs = mergedTs
-	var changes []*record.Change
-	for _, s := range r.streams {
-		count := sort.Search(len(s.changes), func(index int) bool { return s.changes[index].Timestamp > mergedTs })
-		changes = append(changes, s.changes[:count]...)
-		s.sizeBytes -= sumChangeBytes(s.changes[:count])
-		s.changes = slices.Delete(s.changes, 0, count)
-		r.requestPage(s)
-	}
-	slices.SortFunc(changes, func(x, y *record.Change) int { return cmp.Compare(x.Timestamp, y.Timestamp) })
-	for len(changes) > 0 {
-		count := 1
-		for count < len(changes) && changes[count].Timestamp == changes[0].Timestamp {
-			count++
-		}
-		r.addTransaction(changes[:count])
-		changes = changes[count:]
-	}
-	r.skipEarlierTransactions()
-	return true
-}
-
-// addTransaction joins the parts of one transaction. It omits the progress items of imports, as exports do.
-func (r *Reader) addTransaction(parts []*record.Change) {
-	writes := slices.Clip(parts[0].Writes)
-	for _, part := range parts[1:] {
-		writes = append(writes, part.Writes...)
-	}
-	isProgress := func(write *record.KeyWrite) bool { return record.IsProgressKey(write.Key) }
-	if len(writes) > 1 || slices.ContainsFunc(writes, isProgress) {
-		writes = slices.SortedFunc(slices.Values(writes), func(x, y *record.KeyWrite) int { return strings.Compare(x.Key, y.Key) })
-		//mutation:F10.duplicates skip
-		writes = slices.CompactFunc(writes, func(x, y *record.KeyWrite) bool { return x.Key == y.Key })
-		writes = slices.DeleteFunc(writes, isProgress)
-	}
-	if len(writes) > 0 {
-		added := mergedTransaction{Transaction{parts[0].Attempt.Decode().ID, parts[0].Timestamp, writes}, sumChangeBytes(parts)}
-		r.merged, r.mergedBytes = append(r.merged, added), r.mergedBytes+added.sizeBytes
-	}
-}
-
 // takeTransaction moves the position past the first merged transaction.
-func (r *Reader) takeTransaction() mergedTransaction {
+func (r *Reader) takeTransaction() Transaction {
 	taken := r.merged[0]
-	r.merged[0] = mergedTransaction{}
+	r.merged[0], r.buffer.usedBytes = Transaction{}, r.buffer.usedBytes-taken.sizeBytes
 	r.merged, r.mergedBytes, r.position.Timestamp, r.isConsistent = r.merged[1:], r.mergedBytes-taken.sizeBytes, taken.CommitTs, false
 	return taken
 }
@@ -411,7 +295,7 @@ func (r *Reader) takeTransactions() (batch Batch, isTaken bool) {
 	}
 	for sizeBytes := 0; len(batch.Transactions) < count && sizeBytes < r.config.BatchBytes; {
 		taken := r.takeTransaction()
-		batch.Transactions, sizeBytes = append(batch.Transactions, taken.Transaction), sizeBytes+taken.sizeBytes
+		batch.Transactions, sizeBytes = append(batch.Transactions, taken), sizeBytes+taken.sizeBytes
 	}
 	//mutation:F11.partial before r.isConsistent = true
 	if hasPoint && len(batch.Transactions) == count {

@@ -13,9 +13,11 @@ import (
 
 const (
 	maxSnapshotLookahead = 32 * time.Second
-	// prefetchedShardCount is the number of shards that have a page in flight or in memory.
+	// prefetchedShardCount bounds the shards that have a page in flight or in memory.
 	prefetchedShardCount = 8
-	renewalsPerLease     = 4
+	// entryOverheadBytes is the memory of a decoded field or counter beyond its encoding.
+	entryOverheadBytes = 128
+	renewalsPerLease   = 4
 	// maxPinCollisions bounds the retries of a pin that only some shards have refused.
 	maxPinCollisions = 4
 )
@@ -30,6 +32,8 @@ type snapshotReader struct {
 	pinnedTs hlc.Timestamp
 	// scans holds the shards that are not completely delivered, in order.
 	scans []*shardScan
+	// maxPageBytes is the memory of the largest page so far, or 0 before the first.
+	maxPageBytes int
 }
 
 type shardScan struct {
@@ -151,8 +155,13 @@ func (s *snapshotReader) renewLease(shard int) {
 	s.environment.CallShard(request, func(*message.Message) { renewLater() })
 }
 
+// requestScans prefetches as many pages as fit the buffer, if they are no larger than the earlier ones. It starts with one.
 func (s *snapshotReader) requestScans() {
-	for index, scan := range s.scans[:min(len(s.scans), prefetchedShardCount)] {
+	count := 1
+	if s.maxPageBytes > 0 {
+		count = min(max(s.config.BufferBytes/s.maxPageBytes, 1), prefetchedShardCount)
+	}
+	for index, scan := range s.scans[:min(len(s.scans), count)] {
 		if scan.isRequested {
 			continue
 		}
@@ -164,6 +173,11 @@ func (s *snapshotReader) requestScans() {
 		request := &message.Message{Shard: uint32(scan.shard), Body: &message.Message_Snapshot{Snapshot: body}}
 		s.callShard(request, func(reply *message.Message) {
 			scan.page = reply.GetSnapshotReply()
+			sizeBytes := max(scan.page.SizeVT(), 1)
+			for _, item := range scan.page.GetItems() {
+				sizeBytes += entryOverheadBytes * len(item.Entries)
+			}
+			s.maxPageBytes = max(s.maxPageBytes, sizeBytes)
 			s.updateWitness(reply)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
@@ -29,6 +30,8 @@ type Config struct {
 	TargetRecordBytes int
 	// MaxScanLimit bounds the records of one Scan.
 	MaxScanLimit int
+	// PageQuota bounds the memory of the pages of all Logs of one process. It may be nil.
+	PageQuota *memory.Quota
 }
 
 // NewConfig returns the default configuration.
@@ -88,11 +91,16 @@ type Log struct {
 	trimmer
 	segmentBounds
 	purger
+	pageMemory
 }
 
 // New returns a Log that Start starts.
 func New(config Config, environment Environment, clock *hlc.Clock) *Log {
-	return &Log{config: config, environment: environment, clock: clock}
+	l := &Log{config: config, environment: environment, clock: clock}
+	if config.PageQuota != nil {
+		l.pageAccount = &memory.Account{Quota: config.PageQuota}
+	}
+	return l
 }
 
 // Start runs after the takeover.
@@ -253,15 +261,21 @@ func (l *Log) GetStatistics() Statistics {
 // decodeBlock stops the agent and returns nil if stored is malformed.
 func (l *Log) decodeBlock(stored kv.Entry) *record.ChangeBlock {
 	block := &record.ChangeBlock{}
-	err := record.DecodeSharedBlock(stored.Value, block)
-	if err == nil && len(block.Changes) == 0 {
+	if err := record.DecodeSharedBlock(stored.Value, block); !l.checkBlock(stored, len(block.Changes), err) {
+		return nil
+	}
+	return block
+}
+
+// checkBlock takes the result of decoding stored. It stops the agent and returns false if that is malformed.
+func (l *Log) checkBlock(stored kv.Entry, changeCount int, err error) bool {
+	if err == nil && changeCount == 0 {
 		err = errEmptyBlock
 	}
 	if err != nil {
 		l.environment.StopAgent(fmt.Errorf("read store key %q: %w", stored.Key, err))
-		return nil
 	}
-	return block
+	return err == nil
 }
 
 var errEmptyBlock = errors.New("the record has no changes")

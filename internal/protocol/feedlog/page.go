@@ -31,9 +31,11 @@ type Page struct {
 	// nextScan has a Limit of 0 once all segments are read.
 	nextScan kv.ScanRequest
 	// segments holds those with a change above AfterTs.
-	segments  []*record.ChangeBlock
-	sizeBytes int
-	hasMore   bool
+	segments                 [][]record.EncodedChange
+	sizeBytes, reservedBytes int
+	hasMore                  bool
+	// nextBytes is that of the reply.
+	nextBytes int
 }
 
 // NewPage starts the answer to request. owner is the ID of the agent.
@@ -69,8 +71,11 @@ func (p *Page) GetNextScan() (kv.ScanRequest, bool) {
 func (p *Page) getMaxBytes() int { return min(int(p.request.MaxBytes), maxPageBytes) }
 
 // AddSegments consumes the result of the scan of GetNextScan. If isLate is set, the page ends as soon as the consumer
-// has made progress, so that a slow store does not make every request time out.
+// has made progress, so that a slow store does not make every request time out. So it does while the quota is full.
 func (p *Page) AddSegments(result kv.ScanResult, isLate bool) {
+	p.reserveBytes(p.sizeBytes)
+	defer func() { p.reserveBytes(p.sizeBytes) }()
+	isLate = isLate || len(p.segments) > 0 && p.log.isPageQuotaFull()
 	limit := min(4*p.nextScan.Limit, p.log.config.MaxScanLimit)
 	p.nextScan.Limit = 0
 	for _, stored := range result.Entries {
@@ -88,11 +93,11 @@ func (p *Page) AddSegments(result kv.ScanResult, isLate bool) {
 		if key.lastTs <= p.request.AfterTs {
 			continue
 		}
-		block := p.log.decodeBlock(stored)
-		if block == nil {
+		changes, err := record.SplitBlock(stored.Value)
+		if !p.log.checkBlock(stored, len(changes), err) {
 			return
 		}
-		p.segments, p.sizeBytes = append(p.segments, block), p.sizeBytes+max(len(stored.Value), minSegmentBytes)
+		p.segments, p.sizeBytes = append(p.segments, changes), p.sizeBytes+max(len(stored.Value), minSegmentBytes)
 	}
 	if result.HasMore {
 		segmentBytes := max(len(result.Entries[0].Value), minSegmentBytes)
@@ -122,35 +127,46 @@ func (p *Page) BuildReply() (*message.FeedReply, *message.Failure) {
 		return nil, failure
 	}
 	p.log.ObserveCursor(p.request.FeedId, p.throughTs)
-	reply := &message.FeedReply{Changes: p.selectChanges(), ThroughTs: p.throughTs, HasMore: p.hasMore}
-	reply.ScanStartTs = p.endTs
-	for _, block := range p.segments {
+	changes := p.selectChanges()
+	reply := &message.FeedReply{ThroughTs: p.throughTs, HasMore: p.hasMore, NextBytes: uint32(p.nextBytes), ScanStartTs: p.endTs}
+	reply.Changes = slices.Grow(reply.Changes, len(changes))
+	for _, change := range changes {
+		reply.Changes = append(reply.Changes, change.Data)
+	}
+	for _, segment := range p.segments {
 		//mutation:F6.scanStart false
-		if getLastTs(block) > p.throughTs {
-			reply.ScanStartTs = min(reply.ScanStartTs, block.Changes[0].Timestamp)
+		if segment[len(segment)-1].Timestamp > p.throughTs {
+			reply.ScanStartTs = min(reply.ScanStartTs, segment[0].Timestamp)
 		}
 	}
 	return reply, nil
 }
 
-// selectChanges returns the changes of the page in order. It lowers throughTs if they exceed its size.
-func (p *Page) selectChanges() (changes []*record.Change) {
-	for _, block := range p.segments {
-		for _, change := range block.Changes {
+// selectChanges returns the changes of the page in order. If they exceed its size, it lowers throughTs to just below the first that it omits.
+func (p *Page) selectChanges() (changes []record.EncodedChange) {
+	for _, segment := range p.segments {
+		for _, change := range segment {
 			if change.Timestamp > p.request.AfterTs && change.Timestamp <= p.throughTs {
 				changes = append(changes, change)
 			}
 		}
 	}
-	slices.SortFunc(changes, func(x, y *record.Change) int { return cmp.Compare(x.Timestamp, y.Timestamp) })
-	sizeBytes := 0
-	for index, change := range changes {
-		//mutation:F6.wholeTransaction true 3 of 3
-		if index > 0 && sizeBytes >= p.getMaxBytes() && change.Timestamp > changes[index-1].Timestamp {
-			p.throughTs, p.hasMore = changes[index-1].Timestamp, true
-			return changes[:index]
+	slices.SortFunc(changes, func(x, y record.EncodedChange) int { return cmp.Compare(x.Timestamp, y.Timestamp) })
+	sizeBytes, memoryBytes := 0, 0
+	for start, end := 0, 0; start < len(changes); start = end {
+		commitTs, transactionBytes := changes[start].Timestamp, 0
+		isFull := start > 0 && sizeBytes >= p.getMaxBytes()
+		//mutation:F6.wholeTransaction and end == start
+		for end < len(changes) && changes[end].Timestamp == commitTs {
+			end, sizeBytes, transactionBytes = end+1, sizeBytes+len(changes[end].Data), transactionBytes+changes[end].GetMemoryBytes()
 		}
-		sizeBytes += change.SizeVT()
+		memoryBytes += transactionBytes
+		//mutation:F15.strictSize false 2 of 3
+		if isFull || p.request.IsSizeStrict && memoryBytes > int(p.request.MaxBytes) {
+			//mutation:F15.omittedTransaction replace commitTs-1 => commitTs
+			p.throughTs, p.hasMore, p.nextBytes = commitTs-1, true, transactionBytes
+			return changes[:start]
+		}
 	}
 	return changes
 }

@@ -53,6 +53,7 @@ func (l *Log) sealEntries() {
 	sealed, sizeBytes := l.committed, l.committedBytes
 	l.committed, l.committedBytes, l.segmentCount, l.isSealDue = make([]*entry, 0, len(sealed)), 0, 1, true
 	slices.SortFunc(sealed, func(x, y *entry) int { return cmp.Compare(x.commitTs, y.commitTs) })
+	l.recordSealSize(sizeBytes, sealed[len(sealed)-1].commitTs)
 	l.isBulk = sizeBytes > l.config.TargetRecordBytes && sizeBytes < maxBulkRecords*l.config.TargetRecordBytes
 	countSegment := func() {
 		l.segmentCount--

@@ -3695,7 +3695,9 @@ type FeedRequest struct {
 	// The request fails unless the feed's prefix begins with this, for which the node checks the credential (A3).
 	KeyPrefix string `protobuf:"bytes,10,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// With feed_id 0: the reply has `barrier` instead of the state. An agent of release 0.5.0 ignores it.
-	Barrier       *FeedBarrierRequest `protobuf:"bytes,11,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Barrier *FeedBarrierRequest `protobuf:"bytes,11,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// The page omits the transaction that would exceed max_bytes, even its first (F15). An agent of release 0.5.0 ignores it.
+	IsSizeStrict  bool `protobuf:"varint,12,opt,name=is_size_strict,json=isSizeStrict,proto3" json:"is_size_strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3784,6 +3786,13 @@ func (x *FeedRequest) GetBarrier() *FeedBarrierRequest {
 		return x.Barrier
 	}
 	return nil
+}
+
+func (x *FeedRequest) GetIsSizeStrict() bool {
+	if x != nil {
+		return x.IsSizeStrict
+	}
+	return false
 }
 
 // FeedBarrierRequest opens or closes a barrier for the keys with FeedRequest.key_prefix (F11).
@@ -4111,8 +4120,9 @@ type FeedReply struct {
 	// The stored state, if feed_id is 0.
 	State *record.FeedState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The shard's part of every transaction of the feed above after_ts and up to through_ts, in that order.
-	Changes   []*record.Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	ThroughTs uint64           `protobuf:"fixed64,3,opt,name=through_ts,json=throughTs,proto3" json:"through_ts,omitempty"`
+	// Each is an encoded jubilee.record.v1.Change.
+	Changes   [][]byte `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	ThroughTs uint64   `protobuf:"fixed64,3,opt,name=through_ts,json=throughTs,proto3" json:"through_ts,omitempty"`
 	// max_bytes has ended the page.
 	HasMore bool `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// No segment that begins below this is needed for the transactions above through_ts. It may be 0.
@@ -4126,6 +4136,8 @@ type FeedReply struct {
 	JumpAgeMs  uint64              `protobuf:"varint,13,opt,name=jump_age_ms,json=jumpAgeMs,proto3" json:"jump_age_ms,omitempty"`
 	// With the state or `barrier`: the part of the budget for pauses that the shard has not yet regained (F11).
 	SpentBudgetMs uint32 `protobuf:"varint,14,opt,name=spent_budget_ms,json=spentBudgetMs,proto3" json:"spent_budget_ms,omitempty"`
+	// Unless it is 0, the max_bytes with which a strict page has the transaction at through_ts + 1.
+	NextBytes     uint32 `protobuf:"varint,15,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4167,7 +4179,7 @@ func (x *FeedReply) GetState() *record.FeedState {
 	return nil
 }
 
-func (x *FeedReply) GetChanges() []*record.Change {
+func (x *FeedReply) GetChanges() [][]byte {
 	if x != nil {
 		return x.Changes
 	}
@@ -4233,6 +4245,13 @@ func (x *FeedReply) GetJumpAgeMs() uint64 {
 func (x *FeedReply) GetSpentBudgetMs() uint32 {
 	if x != nil {
 		return x.SpentBudgetMs
+	}
+	return 0
+}
+
+func (x *FeedReply) GetNextBytes() uint32 {
+	if x != nil {
+		return x.NextBytes
 	}
 	return 0
 }
@@ -5125,7 +5144,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12)\n" +
 	"\x10registration_ids\x18\x03 \x03(\x04R\x0fregistrationIds\x12(\n" +
-	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\x9d\x02\n" +
+	"\x10is_agent_stopped\x18\x04 \x01(\bR\x0eisAgentStopped\"\xc3\x02\n" +
 	"\vFeedRequest\x12\x17\n" +
 	"\afeed_id\x18\x01 \x01(\x06R\x06feedId\x12\x19\n" +
 	"\bafter_ts\x18\x02 \x01(\x06R\aafterTs\x12\x1b\n" +
@@ -5137,7 +5156,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"key_prefix\x18\n" +
 	" \x01(\tR\tkeyPrefix\x12@\n" +
-	"\abarrier\x18\v \x01(\v2&.jubilee.message.v1.FeedBarrierRequestR\abarrier\"\xb6\x01\n" +
+	"\abarrier\x18\v \x01(\v2&.jubilee.message.v1.FeedBarrierRequestR\abarrier\x12$\n" +
+	"\x0eis_size_strict\x18\f \x01(\bR\fisSizeStrict\"\xb6\x01\n" +
 	"\x12FeedBarrierRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12(\n" +
 	"\x10pause_timeout_ms\x18\x02 \x01(\rR\x0epauseTimeoutMs\x12\x1b\n" +
@@ -5164,10 +5184,10 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\rstatus_shards\x18\x02 \x03(\rR\fstatusShards\x12\x1b\n" +
 	"\tis_intact\x18\x03 \x01(\bR\bisIntact\x12\x1b\n" +
 	"\tpaused_us\x18\x04 \x01(\rR\bpausedUs\x12=\n" +
-	"\x06result\x18\x05 \x01(\v2%.jubilee.message.v1.FeedBarrierResultR\x06result\"\xdb\x03\n" +
+	"\x06result\x18\x05 \x01(\v2%.jubilee.message.v1.FeedBarrierResultR\x06result\"\xdf\x03\n" +
 	"\tFeedReply\x122\n" +
-	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x123\n" +
-	"\achanges\x18\x02 \x03(\v2\x19.jubilee.record.v1.ChangeR\achanges\x12\x1d\n" +
+	"\x05state\x18\x01 \x01(\v2\x1c.jubilee.record.v1.FeedStateR\x05state\x12\x18\n" +
+	"\achanges\x18\x02 \x03(\fR\achanges\x12\x1d\n" +
 	"\n" +
 	"through_ts\x18\x03 \x01(\x06R\tthroughTs\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\"\n" +
@@ -5178,7 +5198,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\vpast_owners\x18\f \x03(\v2\x1c.jubilee.record.v1.PastOwnerR\n" +
 	"pastOwners\x12\x1e\n" +
 	"\vjump_age_ms\x18\r \x01(\x04R\tjumpAgeMs\x12&\n" +
-	"\x0fspent_budget_ms\x18\x0e \x01(\rR\rspentBudgetMs\"f\n" +
+	"\x0fspent_budget_ms\x18\x0e \x01(\rR\rspentBudgetMs\x12\x1d\n" +
+	"\n" +
+	"next_bytes\x18\x0f \x01(\rR\tnextBytes\"f\n" +
 	"\x0eKeyScanRequest\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x01 \x01(\tR\tkeyPrefix\x12\x1f\n" +
@@ -5364,12 +5386,11 @@ var file_jubilee_message_v1_message_proto_goTypes = []any{
 	(*record.Condition)(nil),      // 51: jubilee.record.v1.Condition
 	(*record.Operation)(nil),      // 52: jubilee.record.v1.Operation
 	(*record.FeedState)(nil),      // 53: jubilee.record.v1.FeedState
-	(*record.Change)(nil),         // 54: jubilee.record.v1.Change
-	(*record.PastOwner)(nil),      // 55: jubilee.record.v1.PastOwner
-	(*record.DecidedId)(nil),      // 56: jubilee.record.v1.DecidedId
-	(*record.Item)(nil),           // 57: jubilee.record.v1.Item
-	(*record.FeedCatalog)(nil),    // 58: jubilee.record.v1.FeedCatalog
-	(*record.SnapshotPin)(nil),    // 59: jubilee.record.v1.SnapshotPin
+	(*record.PastOwner)(nil),      // 54: jubilee.record.v1.PastOwner
+	(*record.DecidedId)(nil),      // 55: jubilee.record.v1.DecidedId
+	(*record.Item)(nil),           // 56: jubilee.record.v1.Item
+	(*record.FeedCatalog)(nil),    // 57: jubilee.record.v1.FeedCatalog
+	(*record.SnapshotPin)(nil),    // 58: jubilee.record.v1.SnapshotPin
 }
 var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	0,  // 0: jubilee.message.v1.Message.traffic_class:type_name -> jubilee.message.v1.TrafficClass
@@ -5438,23 +5459,22 @@ var file_jubilee_message_v1_message_proto_depIdxs = []int32{
 	40, // 63: jubilee.message.v1.FeedBarrierRequest.delegation:type_name -> jubilee.message.v1.FeedBarrierDelegation
 	41, // 64: jubilee.message.v1.FeedBarrierReply.result:type_name -> jubilee.message.v1.FeedBarrierResult
 	53, // 65: jubilee.message.v1.FeedReply.state:type_name -> jubilee.record.v1.FeedState
-	54, // 66: jubilee.message.v1.FeedReply.changes:type_name -> jubilee.record.v1.Change
-	42, // 67: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
-	55, // 68: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
-	5,  // 69: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
-	56, // 70: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	57, // 71: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
-	58, // 72: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	57, // 73: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
-	56, // 74: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
-	59, // 75: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
-	58, // 76: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
-	6,  // 77: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	42, // 66: jubilee.message.v1.FeedReply.barrier:type_name -> jubilee.message.v1.FeedBarrierReply
+	54, // 67: jubilee.message.v1.FeedReply.past_owners:type_name -> jubilee.record.v1.PastOwner
+	5,  // 68: jubilee.message.v1.SnapshotRequest.action:type_name -> jubilee.message.v1.SnapshotRequest.Action
+	55, // 69: jubilee.message.v1.SnapshotRequest.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	56, // 70: jubilee.message.v1.SnapshotRequest.items:type_name -> jubilee.record.v1.Item
+	57, // 71: jubilee.message.v1.SnapshotRequest.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	56, // 72: jubilee.message.v1.SnapshotReply.items:type_name -> jubilee.record.v1.Item
+	55, // 73: jubilee.message.v1.SnapshotReply.decided_ids:type_name -> jubilee.record.v1.DecidedId
+	58, // 74: jubilee.message.v1.SnapshotReply.pins:type_name -> jubilee.record.v1.SnapshotPin
+	57, // 75: jubilee.message.v1.SnapshotReply.feed_catalog:type_name -> jubilee.record.v1.FeedCatalog
+	6,  // 76: jubilee.message.v1.Failure.reason:type_name -> jubilee.message.v1.Failure.Reason
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_jubilee_message_v1_message_proto_init() }

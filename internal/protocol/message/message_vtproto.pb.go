@@ -3418,6 +3418,16 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSizeStrict {
+		i--
+		if m.IsSizeStrict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Barrier != nil {
 		size, err := m.Barrier.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3795,6 +3805,11 @@ func (m *FeedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBytes))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.SpentBudgetMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpentBudgetMs))
 		i--
@@ -3874,24 +3889,9 @@ func (m *FeedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Changes[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Changes[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
+			i -= len(m.Changes[iNdEx])
+			copy(dAtA[i:], m.Changes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Changes[iNdEx])))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -5959,6 +5959,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 		l = m.Barrier.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsSizeStrict {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6086,14 +6089,8 @@ func (m *FeedReply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Changes) > 0 {
-		for _, e := range m.Changes {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
+		for _, b := range m.Changes {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6133,6 +6130,9 @@ func (m *FeedReply) SizeVT() (n int) {
 	}
 	if m.SpentBudgetMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpentBudgetMs))
+	}
+	if m.NextBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13404,6 +13404,26 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSizeStrict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSizeStrict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14139,7 +14159,7 @@ func (m *FeedReply) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14149,33 +14169,23 @@ func (m *FeedReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Changes = append(m.Changes, &record.Change{})
-			if unmarshal, ok := interface{}(m.Changes[len(m.Changes)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Changes[len(m.Changes)-1]); err != nil {
-					return err
-				}
-			}
+			m.Changes = append(m.Changes, make([]byte, postIndex-iNdEx))
+			copy(m.Changes[len(m.Changes)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 1 {
@@ -14358,6 +14368,25 @@ func (m *FeedReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SpentBudgetMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBytes", wireType)
+			}
+			m.NextBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/eventloop"
+	"jubilee.example/jubilee/internal/base/memory"
 	"jubilee.example/jubilee/internal/protocol/agent"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -66,6 +67,7 @@ func (s *supervisor) createAgent() {
 	agentConfig := agent.NewConfig(s.shard, config.ShardCount, rand.Uint64()|1, config.IDRetention)
 	agentConfig.CacheBytes = min(agentConfig.CacheBytes, config.CacheBytes/config.ExpectedAgentCount)
 	agentConfig.MaxSkippedCollections = min(config.ExpectedAgentCount/agentsPerSkippedCollection, maxSkippedCollections)
+	agentConfig.Feeds.PageQuota = config.MemoryPool.GetQuota(memory.FeedPages)
 	agentConfig.LoadBudget, agentConfig.TicketLink = s.host.loadBudget, s.host.ticketLink
 	if agentConfig.NodeRoundTrip = &s.host.roundTrip; config.ShardCount < minHostsForTakeoverWait*config.ExpectedAgentCount {
 		agentConfig.MaxTakeoverWait = 0

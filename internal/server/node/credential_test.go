@@ -165,13 +165,15 @@ func TestFeedIsReadableOnlyUnderItsOwnPrefix(t *testing.T) {
 		}
 	}
 
-	var changes []*record.Change
+	var changes [][]byte
 	transporttest.WaitUntil(t, "the feed has the write", func() bool {
 		page := newPage(&message.FeedRequest{FeedId: definition.Id, AfterTs: definition.StartTs, MaxBytes: 1 << 20})
 		changes = auditor.sendRequest(page, selectNoRelay).GetFeedReply().GetChanges()
 		return len(changes) > 0
 	})
-	require.Zero(t, changes[0].Attempt.Nonce)
+	var change record.Change
+	require.NoError(t, change.UnmarshalVT(changes[0]))
+	require.Zero(t, change.Attempt.Nonce)
 }
 
 func TestCoordinatorActsWithTheRightsOfItsCaller(t *testing.T) {

@@ -101,7 +101,11 @@ func (w *logWriter) copyShard(ctx context.Context, shard int) error {
 		if err != nil {
 			return err
 		}
-		for _, change := range page.Changes {
+		for _, data := range page.Changes {
+			change := &record.Change{}
+			if err := change.UnmarshalVTUnsafe(data); err != nil {
+				return fmt.Errorf("decode a change of shard %d: %w", shard, err)
+			}
 			//mutation:B2.intervalEnd true
 			if change.Timestamp <= w.ThroughTs {
 				stored := &record.Change{Timestamp: change.Timestamp, Writes: change.Writes}
@@ -137,8 +141,14 @@ func (w *logWriter) finishShard(ctx context.Context, shard, blockCount int) erro
 		} else if err != nil {
 			return err
 		}
+		var first record.EncodedChange
+		if len(page.Changes) > 0 {
+			if first, err = record.ParseChange(page.Changes[0]); err != nil {
+				return err
+			}
+		}
 		//mutation:B3.lastCommit false
-		if page.ThroughTs >= lastTs && (len(page.Changes) == 0 || page.Changes[0].Timestamp != lastTs) {
+		if page.ThroughTs >= lastTs && first.Timestamp != lastTs {
 			return fmt.Errorf("%w: shard %d lacks its commit at the timestamp %d", errRolledBack, shard, lastTs)
 		}
 	}

@@ -27,6 +27,7 @@ var feedMutations = []mutation{
 	{name: "F6.lookback", detector: "feeds"},
 	{name: "F6.ownershipCheck", detector: "TestDeposedAgentReportsNoClockToAConsumer"},
 	{name: "F6.pageEnd", detector: "feeds"},
+	{name: "F6.pageQuota", detector: "TestPageWaitsForTheQuotaOfTheProcess", testPackage: agentPackage},
 	{name: "F6.scanOwner", detector: "feeds"},
 	{name: "F6.scanStart", detector: "feeds"},
 	{name: "F6.slowStore", detector: "feeds"},
@@ -65,4 +66,12 @@ var feedMutations = []mutation{
 	{name: "F10.duplicates", detector: "feeds"},
 	{name: "F10.runningHistory", detector: "TestAcceptedLossExpiresEarlierCursorsOnly"},
 	{name: "F10.slowestShard", detector: "feeds"},
+	{name: "F15.blockingStream", detector: "TestTransactionAboveTheBufferIsDelivered", testPackage: feedPackage},
+	{name: "F15.buffer", detector: "TestBufferDoesNotGrowWithTheShards", testPackage: feedPackage},
+	{name: "F15.omittedTransaction", detector: "feeds"},
+	{name: "F15.oversizeShare", detector: "TestBusyShardGetsLargePagesBesideLaterTransactionsOfAllShards", testPackage: feedPackage},
+	{name: "F15.strictSize", detector: "TestStrictPageNamesTheTransactionThatExceedsIt", testPackage: agentPackage},
+	{name: "F15.traffic", detector: "TestBusyShardGetsLargePagesBesideLaterTransactionsOfAllShards", testPackage: feedPackage},
 }
+
+const feedPackage = "./internal/protocol/feed"

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"jubilee.example/jubilee/internal/protocol/feed"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -49,7 +51,32 @@ type savedCursor struct {
 type feedDelivery struct {
 	consumer           *feedConsumer
 	afterTs, throughTs hlc.Timestamp
-	transactions       []feed.Transaction
+	transactions       []feedTransaction
+}
+
+// feedTransaction is a decoded feed.Transaction.
+type feedTransaction struct {
+	ID       record.ID
+	CommitTs hlc.Timestamp
+	Writes   []*record.KeyWrite
+}
+
+func (c *feedConsumer) decodeTransactions(transactions []feed.Transaction) (decoded []feedTransaction) {
+	for _, delivered := range transactions {
+		id, writes, err := delivered.ListWrites()
+		added := feedTransaction{ID: id, CommitTs: delivered.CommitTs}
+		for _, encoded := range writes {
+			write := &record.KeyWrite{Key: encoded.Key}
+			err = errors.Join(err, encoded.VisitOperations(func(operation *record.Operation) {
+				write.Operations = append(write.Operations, proto.CloneOf(operation))
+			}))
+			added.Writes = append(added.Writes, write)
+		}
+		if decoded = append(decoded, added); err != nil {
+			c.reportViolation("encoding", "%v", err)
+		}
+	}
+	return decoded
 }
 
 func (s *simulation) startRandomConsumer() *feedConsumer {
@@ -82,8 +109,10 @@ func (s *simulation) startConsumer(settings *record.Feed, request feed.Request) 
 	if c.callSequence = c.start.startSequence; request.Cursor != nil {
 		c.position, c.startTs, c.start = *request.Cursor, request.Cursor.Timestamp, callContext{}
 	}
+	pollInterval := chooseMilliseconds(s.scheduler, 1, 5, 20)
+	bufferBytes := 4 * s.shardCount * choose(s.scheduler, 1, 100, 600, 1<<20)
 	config := feed.ReaderConfig{
-		ShardCount: s.shardCount, PollInterval: chooseMilliseconds(s.scheduler, 1, 5, 20), PageBytes: choose(s.scheduler, 1, 100, 600, 1<<20),
+		ShardCount: s.shardCount, PollInterval: pollInterval, BufferBytes: bufferBytes, MaxPageBytes: 1 << 20,
 		BatchBytes: choose(s.scheduler, 1, 1<<20), SnapshotPageSize: choose(s.scheduler, 1, 64),
 		SnapshotLookahead: chooseMilliseconds(s.scheduler, 1, 20), SnapshotLease: chooseMilliseconds(s.scheduler, 40, 1000),
 		MinPauseTimeout: chooseMilliseconds(s.scheduler, 1, 25), StatusTimeout: chooseMilliseconds(s.scheduler, 5, 100), PromptProbeTime: 5 * time.Millisecond,
@@ -223,7 +252,7 @@ func (c *feedConsumer) checkBatch(batch feed.Batch) {
 	if batch.IsSnapshot {
 		c.checkSnapshotBatch(batch)
 	}
-	delivery := feedDelivery{c, c.position.Timestamp, batch.Cursor.Timestamp, batch.Transactions}
+	delivery := feedDelivery{c, c.position.Timestamp, batch.Cursor.Timestamp, c.decodeTransactions(batch.Transactions)}
 	c.oracle.checkDelivery(delivery)
 	c.oracle.feedDeliveries = append(c.oracle.feedDeliveries, delivery)
 	c.checkUnit(batch)
@@ -324,7 +353,7 @@ func (o *oracle) checkFeedHistory() {
 // checkDelivery requires exactly the commits of its interval, each whole, in the order of commitTs. checkCommit
 // shows that this order is causal.
 func (o *oracle) checkDelivery(delivery feedDelivery) {
-	var expected []feed.Transaction
+	var expected []feedTransaction
 	for _, t := range o.commits {
 		if t.commitTs <= delivery.afterTs || t.commitTs > delivery.throughTs {
 			continue
@@ -337,11 +366,11 @@ func (o *oracle) checkDelivery(delivery feedDelivery) {
 		}
 		slices.SortFunc(writes, func(x, y *record.KeyWrite) int { return strings.Compare(x.Key, y.Key) })
 		if len(writes) > 0 {
-			expected = append(expected, feed.Transaction{ID: t.id, CommitTs: t.commitTs, Writes: writes})
+			expected = append(expected, feedTransaction{ID: t.id, CommitTs: t.commitTs, Writes: writes})
 		}
 	}
-	slices.SortFunc(expected, func(x, y feed.Transaction) int { return cmp.Compare(x.CommitTs, y.CommitTs) })
-	isEqual := slices.EqualFunc(delivery.transactions, expected, func(x, y feed.Transaction) bool {
+	slices.SortFunc(expected, func(x, y feedTransaction) int { return cmp.Compare(x.CommitTs, y.CommitTs) })
+	isEqual := slices.EqualFunc(delivery.transactions, expected, func(x, y feedTransaction) bool {
 		return x.ID == y.ID && x.CommitTs == y.CommitTs && slices.EqualFunc(x.Writes, y.Writes, areWritesEquivalent)
 	})
 	if !isEqual || delivery.throughTs < delivery.afterTs {
