@@ -1,12 +1,26 @@
-# On 2,000 shards, a consumer cannot follow one busy shard
+# On 2,000 shards, a consumer could not follow one busy shard
 
-State: open.
+State: fixed.
 
-Found by a model testing clusters of 2,000 shards. With a round trip of 60 ms, a consumer received 28 of 46 transactions/s, which wrote 0.9 MB/s on each of five shards. Its lag was 23.8 and 22.8 s after a minute. On 20 shards it stayed at 0.2 s.
+Found by a model testing clusters of 2,000 shards. With a round trip of 60 ms, a consumer received 28 of 46 transactions/s, which wrote 0.9 MB/s on each of five shards. Its lag was 23 s after a minute.
 
-**Suspected cause.** The buffer is divided equally, so from 1,024 shards on a page has 32 KiB, and each shard has one request at a time (`feed/reader.go`).
+**Cause.** The buffer was divided equally, so from 1,024 shards on a page had 32 KiB, and each shard has one request at a time.
 
-No fix has been tried yet. Idea: give the unused buffer to the shards that have more.
+**Fix (F15).** A shard may read ahead by an equal share, plus the bytes that were lately merged from it. So the pages of a busy shard double with each round trip, up to 1 MiB. All requests wait in one queue, by timestamp.
 
-**Test.** `TestReproduction/size/feed-consumer-falls-behind-busy-shard` is expected to fail.
-The figures are of 0.5.0. The script needs an idle machine, and has not run on 0.5.1.
+| Rejected by argument | Reason |
+|---|---|
+| Give the free buffer to any shard that has more | In a backlog every shard has more. Quiet ones would fill the buffer with changes that are hours ahead. |
+| Fetch a transaction above its shard's share only when the next batch needs it | Transactions of 20 KB on all shards would take one round trip each. |
+| Prefetch those into the whole buffer | A later import would leave a busy shard no room. They get a quarter. |
+
+**Result.** The script ran on four busy cores, which made only 22 to 28 commits/s. That is below the old limit at 60 ms, so it also ran at 200 ms. One run each:
+
+| Round trip | Lag after 60 s, before | With the fix |
+|---|---|---|
+| 60 ms | Not measured | 1.1 s |
+| 200 ms | 40.3 s | 1.1 s |
+
+**Cost.** With equal traffic on 2,000 shards, a page has about 12 KiB instead of 32, and 4 KiB in a coordinator, so a backlog takes more requests. That was not measured. One shard still gives at most 1 MiB of small transactions per round trip.
+
+**Tests.** `TestBusyShardGetsLargePagesBesideLaterTransactionsOfAllShards` and `TestLargeTransactionsOfManyShardsAreFetchedConcurrently` count round trips. `TestReproduction/size/feed-consumer-falls-behind-busy-shard` runs the script.

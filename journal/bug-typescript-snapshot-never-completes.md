@@ -1,12 +1,17 @@
-# A slow TypeScript consumer never completes a feed's snapshot
+# A slow TypeScript consumer never completed a feed's snapshot
 
-State: open.
+State: fixed.
 
-Found by a model that built a backend from the manual. A consumer indexed 130 cards of 1,000 bytes per second, of 40,000. It got `out_of_range` after 124 s and 15,997 items, in 3 of 3 runs, and again after the recipe's restart. At 400 per second it completed.
+Found by a model that built a backend from the manual. A consumer indexed 130 cards of 1,000 bytes per second, of 40,000. It got `out_of_range` after 124 s and 15,997 items, in 3 of 3 runs, and again after the recipe's restart.
 
-**Suspected cause.** The client accepts a window of 16 MiB as one chunk (`http2session.ts`), so the coordinator's write makes no progress until the consumer has used all of it. The write times out after 60 s, and the pin expires 30 s later.
+**Cause.** The client accepts a window of 16 MiB as one chunk, so the coordinator's write made no progress until the consumer had used all of it. The write timed out after 60 s, and the pin expired 30 s later.
 
-No fix has been tried yet. Idea: use a small receive window for scans, or renew the pin while the connection answers pings.
+**Fix.** A scan's writes have no timeout, over HTTP/2 and HTTP/1.1. A stream that has made no progress for 60 s ends only if the coordinator has just refused another scan, so stuck consumers still cannot keep its slots.
+Scans hold nothing of the budget of calls, so they also no longer end after 2 s while that is low. The script's snapshot completes in 309 s, with the unchanged client.
 
-**Test.** `TestReproduction/user/typescript-snapshot-never-completes` is expected to fail.
-The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.
+A smaller window in the client was rejected: it only lowers the rate at which the snapshot fails, and not for other clients.
+
+**Cost.** A stuck consumer of the API keeps its snapshot while it stays connected, as one of the library does. [The feed's retention and a purge end that](bug-stuck-snapshot-consumer-keeps-deleted-data.md).
+An HTTP/2 connection without any input, not even a ping, still ends after 10 minutes. A proxy can have timeouts of its own.
+
+**Tests.** `TestOnlyItsOwnPolicyEndsAReplyWithoutTransferTimeout`, `TestStuckScanHoldsNoEncodingAndYieldsItsSlotOnlyToARefusedOne` and `TestReproduction/user/typescript-snapshot-never-completes`.
