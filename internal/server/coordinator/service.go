@@ -127,6 +127,10 @@ func (s *service) executeCommit(ctx context.Context, message *jubileev1.CommitRe
 		isOutOfRange := errors.Is(err, jubilee.ErrIDOutOfRange) && !errors.Is(err, writer.ErrIDExpiredDuringCall)
 		if header.format == formatEvidence || isOutOfRange { // The code out_of_range reports the ID (T2).
 			session.WaiveUnknownCommit(request.ID)
+		} else if err != nil && apiwire.NewRejection(GetErrorCode(err)) == nil {
+			// Without a Rejection the caller has an unknown outcome, also if the library has refused the call (T2).
+			//mutation:T2.unstatedRefusal skip
+			_ = session.AddUnknownCommit(request.ID) // ConvertCommitRequest has validated the ID.
 		}
 		// out_of_range states that this call executed nothing, which is false if the ID expired after
 		// the call had sent its Commit message.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/api/jubileev1"
@@ -149,4 +150,44 @@ func TestReadReplacesOnlyACommittedIDWithItsTimestamp(t *testing.T) {
 	outcome, err := s.cluster.Client.NewSession().GetOutcome(t.Context(), transactionID)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, timestamp, uint64(outcome.Version))
+}
+
+// The calls during the outage fail before their attempts. Without a Rejection, their caller still has unknown outcomes.
+func TestTokenCarriesTheCommitsBehindAnUnsettledOne(t *testing.T) {
+	t.Parallel()
+	for _, commitCount := range []int{1, token.MaxElementCount - 2, token.MaxElementCount - 1} {
+		s := startTestServer(t, apiclient.ClientOptions{UseJSON: true}, Options{})
+		editID, sessionToken := s.failRemoval(true)
+		commitCard := func(id, timeoutMs string) error {
+			request := s.newCommit(id, fmt.Sprintf(`{"sessionToken": %q, "writes": [{"key": "card", "put": {}}]}`, sessionToken))
+			request.Header().Set("Connect-Timeout-Ms", timeoutMs)
+			_, err := s.client.Commit(t.Context(), request)
+			require.Error(t, err, "commitCount %d", commitCount)
+			sessionToken = getSessionTokens(err)[0]
+			return err
+		}
+		statusShard := record.ConvertUUID(uuid.MustParse(editID)).GetShard(s.cluster.Client.GetShardCount())
+		s.cluster.SetShardReachable(statusShard, false)
+		var expectedIDs []string
+		for range commitCount {
+			id := newTransactionID()
+			s.requireError(commitCard(id, "100"), connect.CodeUnavailable)
+			expectedIDs = append(expectedIDs, id)
+		}
+		if commitCount == token.MaxElementCount-1 { // The evidence and editID take two elements.
+			expectedIDs = []string{token.OmittedID.UUID().String()}
+		}
+		s.cluster.SetShardReachable(statusShard, true)
+		s.requireError(commitCard(newTransactionID(), "60000"), connect.CodeFailedPrecondition, expectedIDs...)
+		require.False(t, s.readItem("card").GetExists())
+	}
+}
+
+func TestTokenOfAClosedClientCarriesTheRefusedCommit(t *testing.T) {
+	runOnAllProtocols(t, Options{}, func(s *testServer) {
+		require.NoError(s, s.cluster.Client.Close())
+		_, err := s.callCommit(newTransactionID(), addedMember)
+		s.requireError(err, connect.CodeUnavailable)
+		require.True(s, hasUnknownCommit(getSessionTokens(err)[0]))
+	})
 }

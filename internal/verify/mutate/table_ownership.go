@@ -18,6 +18,7 @@ var timestampMutations = []mutation{
 	{name: "T2.exportExpired", detector: "TestExpiredIDOfATokenFailsOneRequest", testPackage: "."},
 	{name: "T2.mergedExpired", detector: "TestExpiredIDOfATokenFailsOneRequest", testPackage: "."},
 	{name: "T2.firstSnapshot", detector: "TestWatchKeepsAnUnknownCommitOnlyUntilItIsResolved", testPackage: "./internal/server/coordinator"},
+	{name: "T2.unstatedRefusal", detector: "TestTokenCarriesTheCommitsBehindAnUnsettledOne", testPackage: "./internal/server/coordinator"},
 	{name: "T2.watchFailed", detector: "TestWatchKeepsAnUnknownCommitOnlyUntilItIsResolved", testPackage: "./internal/server/coordinator"},
 	{name: "T2.readCommitted", detector: "TestReadReplacesOnlyACommittedIDWithItsTimestamp", testPackage: "./internal/server/coordinator"},
 	{name: "T2.removeMerged", detector: "TestExpiredIDOfATokenFailsOneRequest", testPackage: "."},
