@@ -56,5 +56,7 @@ var reproductions = []reproduction{
 	{"nginx-buffers-json-streams", "outside/nginx-buffers-json-streams", modeOnRequest, "FAULT: expected 4 snapshots"},
 	{"nginx-buffers-json-streams", "outside/grpc-js-keepalive-drops-streams", modeOnRequest, "FAULT: expected that the expiry of a connection"},
 	{"migration-recipe-never-finishes", "user/migration-recipe-never-finishes", modeOnRequest, "exceeds the limit 16777216"},
+	{"", "sessions/token-omits-commit-behind-unsettled-one", modeOnRequest, "carl reads: b'confidential'"},
+	{"typescript-watch-warns-late-after-discard", "sessions/typescript-watch-warns-late-after-discard", modeOnRequest, "FAULT"},
 	{"close-does-not-end-closure", "connectors/close-does-not-end-closure", modeDefault, "expected ErrClosed within 2 s of Close"},
 }

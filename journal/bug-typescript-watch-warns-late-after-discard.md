@@ -1,0 +1,14 @@
+# A TypeScript watch warns late after it discards a snapshot
+
+State: open.
+
+Found by a model testing watches during an overload, on real processes. No data is wrong, and a failed condition is never discarded.
+
+**Symptom.** Reads are slow, and the watch's session advances while a snapshot is in transit. The watch then stays outdated for over the 10 s of rule W7, without `onInterruption`.
+On a link with 3.7 s each way it took 11.1 s, and 3.7 s if the session did not advance. One wait in an overload of 204 shards took 14.0 s; that its cause was the same is inferred.
+
+**Cause.** `ItemWatch` discards the snapshot and opens a new stream, which reports nothing for another 9 to 10 s. The replaced stream has delivered its snapshot, so it reports nothing either.
+
+**Possible fix.** Start a short timer when the snapshot of a waiting loop is discarded, and report an interruption unless one is yielded in time.
+
+**Test.** `TestReproduction/sessions/typescript-watch-warns-late-after-discard` is expected to fail.
