@@ -3,6 +3,7 @@ package jubilee
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"jubilee.example/jubilee/internal/client/runbarrier"
@@ -54,7 +55,7 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 	if span != nil {
 		defer func() { endSpan(span, err, roundCountKey.Int(result.RoundCount)) }()
 	}
-	ctx, cancel := s.applyDefaultTimeout(ctx)
+	ctx, cancel := s.newClosureContext(ctx)
 	defer cancel()
 	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{IsReadOnly: true})
 	if err != nil {
@@ -77,7 +78,7 @@ func (s *Session) RunReadOnly(ctx context.Context, closure func(context.Context,
 		if needsBarrier {
 			runContext, snapshot.barrier = s.barriers.AddBarrier(ctx)
 		}
-		err := snapshot.runClosure(func() error { return closure(runContext, snapshot) })
+		err := snapshot.runClosure(ctx, func() error { return closure(runContext, snapshot) })
 		result.RoundCount += snapshot.roundCount
 		switch readError := state.Err(); {
 		case errors.Is(readError, writer.ErrRestart):
@@ -105,7 +106,7 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 		defer func() { endCommitSpan(span, result, err) }()
 	}
 	id := record.ConvertUUID(options.ID)
-	ctx, cancel := s.applyDefaultTimeout(ctx)
+	ctx, cancel := s.newClosureContext(ctx)
 	defer cancel()
 	call, state, err := s.beginTransaction(ctx, writer.TransactionOptions{ID: id, AfterIDs: convertIDs(options.AfterTransactionIDs)})
 	if err != nil {
@@ -123,7 +124,7 @@ func (s *Session) RunTransaction(ctx context.Context, options TransactionOptions
 		recordClosureRun(span, runCount)
 		transaction := &Transaction{Snapshot{session: s, call: &call, state: state}}
 		var commit *writer.Commit
-		if err := transaction.runClosure(func() error { return closure(ctx, transaction) }); err != nil {
+		if err := transaction.runClosure(ctx, func() error { return closure(ctx, transaction) }); err != nil {
 			commit = state.NewRollback(err)
 		} else {
 			commit = state.NewCommit()
@@ -149,16 +150,22 @@ func (s *Session) beginTransaction(ctx context.Context, options writer.Transacti
 	return call, state, err
 }
 
-// applyDefaultTimeout gives ctx the deadline of the call, so that it also bounds a closure's own work.
-func (s *Session) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+// newClosureContext lets the deadline of the call and Client.Close also end a closure's own work.
+func (s *Session) newClosureContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, release := (*writerhost.Handle)(s.client).AttachClose(ctx)
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return ctx, func() {}
+		return ctx, release
 	}
-	return context.WithTimeout(ctx, s.client.getHost().GetDefaultTimeout())
+	ctx, cancel := context.WithTimeout(ctx, s.client.getHost().GetDefaultTimeout())
+	return ctx, func() {
+		cancel()
+		release()
+	}
 }
 
 // runClosure also waits for a call in progress on a goroutine that outlives closure.
-func (s *Snapshot) runClosure(closure func() error) error {
+// If Client.Close has canceled ctx, a resulting error of closure also matches ErrClosed.
+func (s *Snapshot) runClosure(ctx context.Context, closure func() error) error {
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -166,7 +173,11 @@ func (s *Snapshot) runClosure(closure func() error) error {
 			s.barrier.Remove()
 		}
 	}()
-	return closure()
+	err := closure()
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), ErrClosed) && !errors.Is(err, ErrClosed) {
+		return fmt.Errorf("%w: %w", ErrClosed, err)
+	}
+	return err
 }
 
 // GetItems reads several keys in one round, and returns one item per element of reads. A read-only closure

@@ -23,6 +23,9 @@ type Handle struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
+	// closed ends after ctx, once the operations in progress have failed with ErrClosed.
+	closed     context.Context
+	markClosed context.CancelFunc
 
 	replacementMutex     sync.Mutex
 	areCredentialsPinned bool
@@ -37,7 +40,18 @@ func NewHandle(cluster Cluster, options Options) (*Handle, error) {
 	h := &Handle{}
 	h.current.Store(host)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.closed, h.markClosed = context.WithCancel(context.Background())
 	return h, nil
+}
+
+// AttachClose returns a context that Close also cancels, with the cause ErrClosed. The caller must call release.
+func (h *Handle) AttachClose(ctx context.Context) (attached context.Context, release func()) {
+	attached, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(h.closed, func() { cancel(ErrClosed) })
+	return attached, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 // GetHost returns the Host for a new call.
@@ -85,6 +99,7 @@ func (h *Handle) replaceHost(cluster Cluster) error {
 
 // Close closes every Host.
 func (h *Handle) Close() error {
+	defer h.markClosed()
 	h.cancel()
 	h.workers.Wait()
 	return h.GetHost().Close()

@@ -85,6 +85,9 @@ func (k *checker) checkCall(c *call) {
 	if c.Result == resultStale {
 		k.addViolation("stale-watch", "%s", formatJSON(c))
 	}
+	if c.Result == resultStarved {
+		k.addViolation("read-progress", "%s", c.Message)
+	}
 	if containsStoredValue(c.Message) {
 		k.addViolation("disclosure", "the error of call %d contains a stored value", c.Number)
 	}

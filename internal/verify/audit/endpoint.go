@@ -36,6 +36,8 @@ const (
 	// resultInterrupted is a notice of a watch that continues, and resultStale the verdict on one that stays behind.
 	resultInterrupted result = "interrupted"
 	resultStale       result = "stale"
+	// resultStarved is a read that has failed, or has exceeded its bound, without a fault.
+	resultStarved result = "starved"
 	// resultDiscarded is a backup that succeeded, but whose content was not checked.
 	resultDiscarded result = "discarded"
 	// resultInvalid is a refusal of a valid request, or a reply that contradicts the API.

@@ -30,7 +30,7 @@ type auditRun struct {
 	snapshotCount int
 }
 
-// runPhases runs the traffic under faults, then the idle trials, and reads every key.
+// runPhases runs the traffic under faults, then the idle trials, reads every key, and runs the progress trials.
 func (r *auditRun) runPhases(ctx context.Context) error {
 	if err := r.runTraffic(ctx); err != nil {
 		// A cluster that has not recovered may still serve, and only the final reads show every lost write.
@@ -58,7 +58,11 @@ func (r *auditRun) runPhases(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.injector.cluster.waitForCollection(ctx, r.flags.IDRetention < recoveryTimeout/2)
+	if err := r.injector.cluster.waitForCollection(ctx, r.flags.IDRetention < recoveryTimeout/2); err != nil {
+		return err
+	}
+	r.load.runProgressTrials(ctx)
+	return nil
 }
 
 // checkCoverage refuses a run in which an operation that a flag requests never succeeded, since it could not fail.

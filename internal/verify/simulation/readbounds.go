@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -17,7 +18,11 @@ const (
 	maxReadOnlyRunCount    = 6
 )
 
-const busyWriterCount = 4
+const (
+	busyWriterCount = 4
+	// minBoundedRetention exceeds a synchronized round, as the HistoryRetention of a cluster does. The bounds assume that (R9).
+	minBoundedRetention = 30 * time.Millisecond
+)
 
 // isUnexpected permits only a refusal, since some seeds limit an agent to three requests.
 func isUnexpected(err error) bool {
@@ -64,9 +69,8 @@ func (s *simulation) checkReadProgress() {
 			if slices.ContainsFunc(read.Result.References, func(references writer.References) bool { return references.Keys != nil }) {
 				bound = maxReferenceRoundCount
 			}
-			// The simulated history and timeout of a synchronized round can be shorter than a round trip, unlike those of a cluster.
-			pathCounts := reader.host.writer.GetPathCounts()
-			bound += maxReadRoundCount * int(pathCounts["R4 restart: snapshot too old"]+pathCounts["V5 round not synchronized"])
+			// The simulated timeout of a synchronized round can be shorter than its steps, unlike that of a cluster.
+			bound += maxReadRoundCount * int(reader.host.writer.GetPathCounts()["V5 round not synchronized"])
 			if isUnexpected(read.Err) || read.Result.RoundCount > bound {
 				s.reportViolation("read-progress", "a read ends after %d rounds with error %v, expected success within %d", read.Result.RoundCount, read.Err, bound)
 			}

@@ -203,7 +203,7 @@ func (s *simulation) runPhases() {
 	s.oracle.checkHistory()
 	s.stopFaults()
 	s.checkLiveness()
-	if s.drawChance(0.3) {
+	if s.agentConfig.HistoryRetention >= minBoundedRetention && s.drawChance(0.6) {
 		s.checkReadProgress()
 	}
 	s.oracle.checkHistory()
