@@ -23,7 +23,10 @@ One trap: a split read completes its synchronized round with a second part (V5),
 
 **A bug of the first version.** A closure that followed an index twice missed its session's write of a referenced key in between, because only requested keys were checked against the token (R5).
 I found it while reading 6 reports in 40,000 seeds of the profile `references`. The four that I traced were the oracle's mistake: a closure read a key that an earlier state of its index had referred to, and got it from its snapshot,
-as it may for any prefetched key. The oracle now treats the two cases alike.
+as it may for any prefetched key. The oracle then accepted any later key from the snapshot.
+
+A later model repeated those 40,000 seeds, and traced all six: 1912, 14973, 16846, 18960, 31462 and 39497 of the parent of f6caa757. Each had that cause. An earlier read of the same run had fetched the key, and the omitted commit was acknowledged
+after that read had started. The oracle now exempts only a key that such a read has fetched, and requires every commit from before that read. It accepts those six seeds.
 
 ## Options
 

@@ -31,8 +31,9 @@ type closureRun struct {
 	closure
 	transaction  *writer.Transaction
 	restartCount int
-	// hasFollowedIndex means that the snapshot may have keys that only an earlier state of an index referred to (R8).
-	hasFollowedIndex bool
+	// fetchingCalls has the read of this run that has fetched each key, if that read followed an index. It may not have
+	// returned the key, if only an earlier state of the index referred to it (R8).
+	fetchingCalls map[string]callContext
 	// snapshotFloorTs is that of the first read of the current run, or of the latest read if no message clock is lost.
 	snapshotFloorTs uint64
 	// snapshotTs is that of the latest read.
@@ -51,7 +52,7 @@ var errClosureFailed = errors.New("the closure returned an error")
 func (c *client) runClosure(body closure, done func(*writer.Commit)) {
 	transaction, err := writer.NewTransaction(c.shardCount, c.session, body.options)
 	if c.requireValid(err) {
-		run := &closureRun{client: c, closure: body, transaction: transaction, done: done}
+		run := &closureRun{client: c, closure: body, transaction: transaction, done: done, fetchingCalls: map[string]callContext{}}
 		run.startClosure()
 	}
 }
@@ -107,7 +108,9 @@ func (r *closureRun) runStep(index int) {
 	r.host.runOperation(read, r.timeout, func() {
 		observations := append(r.collectObservations(call, step.keys, read), r.collectReferences(call, indexes, read)...)
 		r.recordStep(step, observations, read.Result.SnapshotTs)
-		r.hasFollowedIndex = r.hasFollowedIndex || len(indexes) > 0
+		if len(indexes) > 0 {
+			r.recordFetchedKeys(call)
+		}
 		switch {
 		case errors.Is(read.Err, writer.ErrRestart):
 			r.countPath("client: closure restarted by a read")
@@ -131,8 +134,11 @@ func (r *closureRun) recordStep(step closureStep, observations []observation, sn
 		read.bufferedOperations = convertWrites(r.writes, read.key)
 		read.ignoresExistence = !step.needsExistence && read.read.Selection == message.KeyRead_NAMES
 		read.isUpdatedPage = !r.options.IsReadOnly && read.read.Selection == message.KeyRead_RANGE
+		if call, isFetched := r.fetchingCalls[read.key]; isFetched {
+			read.callContext = call
+		}
 		for _, earlier := range r.observations {
-			if earlier.key == read.key || r.restartCount > 0 || r.hasFollowedIndex {
+			if earlier.key == read.key || r.restartCount > 0 {
 				// The snapshot answers a repeated read, and the first read after a restart fetches all known keys.
 				read.callContext = earlier.callContext
 				break
@@ -143,6 +149,14 @@ func (r *closureRun) recordStep(step closureStep, observations []observation, sn
 	if len(observations) > 0 {
 		r.snapshotTs = snapshotTs
 		r.recordSnapshot(r.observations, snapshotTs)
+	}
+}
+
+func (r *closureRun) recordFetchedKeys(call callContext) {
+	for _, key := range r.transaction.ListSnapshotKeys() {
+		if _, isFetched := r.fetchingCalls[key]; !isFetched {
+			r.fetchingCalls[key] = call
+		}
 	}
 }
 
@@ -159,6 +173,7 @@ func (r *closureRun) addWrites(step closureStep, states []*message.KeyState) {
 func (r *closureRun) restartClosure() {
 	r.transaction.Restart()
 	r.observations, r.writes = nil, nil
+	clear(r.fetchingCalls)
 	if r.restartCount++; r.restartCount > maxClosureRestarts {
 		r.finishClosure(errClosureFailed)
 	} else {
