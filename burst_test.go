@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/protocol/token"
 	"jubilee.example/jubilee/internal/server/agenthost"
+	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 	"jubilee.example/jubilee/kv/memory"
 )
@@ -56,6 +57,25 @@ func TestBurstIsNotRefused(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { checkBurstCommits(t, openClientOfSlowStore(t, latency)) })
 		})
 	}
+}
+
+// In real time, the burst is also a backlog of work for the processors.
+func TestBurstIsNotRefusedInRealTime(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	const callCount = 5000
+	client := startCluster(t).Client
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var group errgroup.Group
+	for range callCount {
+		group.Go(func() error {
+			_, err := client.NewSession().Commit(ctx, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.AddCounter("hot", "count", 1)}})
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.EqualValues(t, callCount, readItem(t, client.NewSession(), "hot").Counters["count"])
 }
 
 func checkBurstCommits(t *testing.T, client *jubilee.Client) {

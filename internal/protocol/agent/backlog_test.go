@@ -7,6 +7,7 @@ import (
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
 )
 
 // The review of attempts (G1) is due while the task of the second Prepare has not run yet.
@@ -40,6 +41,34 @@ func TestSingleShardWriteKeepsItsTurnAfterALongWaitForCapacity(t *testing.T) {
 		t1.sendMessage(retraction).run(h)
 		require.Equal(t, []transaction{t2}, h.listReceivers("prepared"), "isBeginFinished %t, events %q", isBeginFinished, h.events)
 	}
+}
+
+// The CAS of the status record is still in flight when the Prepare gets its turn.
+func TestSingleShardWriteWithAnEmbeddedBeginKeepsItsTurn(t *testing.T) {
+	h := newHarness(func(config *Config) { config.MaxKeyVersions, config.MinBlockerTimeout = 1, config.HistoryRetention/32 })
+	t1.sendPrepare(setField("a"), func(r *message.PrepareRequest) { r.Attempt = t1.getAttempt(5) }).run(h)
+	var completeBegin func()
+	h.interceptBatch = func(batch kv.Batch, done func([]kv.Result, error)) bool {
+		isBegin := batch.Operations[0].Key == record.GetStatusKey(newLocalAttempt(1).Decode().ID)
+		if isBegin {
+			completeBegin = func() { h.Submit(batch, done) }
+		}
+		return isBegin
+	}
+	t2.sendPrepare(setField("b"), func(r *message.PrepareRequest) {
+		r.Attempt, r.Begin = newLocalAttempt(1), &message.BeginRequest{WrittenShards: []uint32{0}}
+	}).run(h)
+	t3.sendPrepare(setField("c")).run(h)
+	t4.sendPrepare(setField("d")).run(h)
+	h.advanceTime(h.agent.config.HistoryRetention * 3 / 2)
+	h.events = nil
+	retraction := t1.newResolve(0, false)
+	retraction.GetResolve().Attempt = t1.getAttempt(5)
+	t1.sendMessage(retraction).run(h)
+	h.interceptBatch = nil
+	completeBegin()
+	h.runUntilIdle()
+	require.Equal(t, []transaction{t2}, h.listReceivers("prepared"), "events %q", h.events)
 }
 
 func TestSingleShardUpdateKeepsItsTurnAfterALongLockWait(t *testing.T) {

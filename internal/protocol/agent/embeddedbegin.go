@@ -1,6 +1,10 @@
 package agent
 
-import "jubilee.example/jubilee/internal/protocol/message"
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
 
 // This file holds the Begin inside a Prepare (C12). It covers only the usual case. In any other, the writer sends an ordinary Begin.
 
@@ -15,6 +19,8 @@ func (r *prepareRequest) startBegin() {
 	//mutation:C12.expired true 3 of 3
 	if a.waitForIDHorizon(&r.task, attempt.ID) && r.status.isProbablyAbsent(attempt) && !r.isRefusedAsExpired(r.status) {
 		a.countPath(pathBeginEmbedded)
+		// In a backlog, the Prepare can get its turn before the CAS completes (Q6).
+		r.attempt.isSingleShard = slices.Equal(r.body.Begin.WrittenShards, []uint32{uint32(a.config.Shard)})
 		r.writePending(r.status, attempt, r.body.Begin)
 	}
 }
