@@ -28,6 +28,14 @@ func (m *Meter) GetDelay(now time.Duration) time.Duration {
 	return m.estimate
 }
 
+// GetRecentDelay is GetDelay, but returns 0 if the estimate is older than maxAge.
+func (m *Meter) GetRecentDelay(now, maxAge time.Duration) time.Duration {
+	if now-m.periodStartedAt > maxAge {
+		return 0
+	}
+	return m.estimate
+}
+
 // AddSample adds the delay of a request that has ended at now.
 func (m *Meter) AddSample(delay, now time.Duration) {
 	m.delaySum, m.sampleCount = m.delaySum+delay, m.sampleCount+1

@@ -57,8 +57,9 @@ func (c *clientGate) observeReply(source *nodeGate, sample writer.LatencySample,
 	}
 	load := float64(c.meter.GetDelay(now)) / float64(clientTarget)
 	if sample.ClientCount >= throttle.MinClientCount { // The window of each node bounds the queues of fewer.
+		// The median lags by several replies, which take a small client seconds. So only a reply with a queue extends the saturation.
 		generalLoad := c.general.addQueueing(source, sample.Queueing)
-		if load = max(load, generalLoad); generalLoad >= float64(maxGrowingRatio)/unitRatio {
+		if load = max(load, generalLoad); generalLoad >= float64(maxGrowingRatio)/unitRatio && isQueued(sample.Queueing) {
 			c.saturatedUntil.Store(int64(now + saturationDuration))
 		} else if c.isSaturated(now) {
 			load = max(load, recoveryLoad)

@@ -30,9 +30,11 @@ func (l *generalLoad) addLatency(latency time.Duration) {
 	l.latency.addSample(latency, maxMedianLatency)
 }
 
+func isQueued(queueing time.Duration) bool { return queueing > maxMedianQueueing/2 }
+
 // addQueueing returns the load for a window. The queueing alone, which rises sooner, only slows its growth.
 func (l *generalLoad) addQueueing(source *nodeGate, queueing time.Duration) (load float64) {
-	if isHigh := queueing > maxMedianQueueing/2; !isHigh || source != l.queuedNode {
+	if isHigh := isQueued(queueing); !isHigh || source != l.queuedNode {
 		if l.queueing.addSample(queueing, maxMedianQueueing); isHigh {
 			l.queuedNode = source
 		}

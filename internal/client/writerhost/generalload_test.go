@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/throttle"
+	"jubilee.example/jubilee/internal/protocol/writer"
 )
 
 func TestOnlySlowOperationsAndQueuesOnMostNodesShrinkTheWindow(t *testing.T) {
@@ -31,4 +34,16 @@ func TestOnlySlowOperationsAndQueuesOnMostNodesShrinkTheWindow(t *testing.T) {
 		}
 		require.InDelta(t, test.expectedLoad, load, 0.01, name)
 	}
+}
+
+func TestReplyWithoutAQueueDoesNotExtendTheSaturation(t *testing.T) {
+	var gate clientGate
+	var nodes [2]nodeGate
+	for index := range 20 {
+		gate.general.addLatency(2 * maxMedianLatency)
+		gate.observeReply(&nodes[index%2], writer.LatencySample{ClientCount: throttle.MinClientCount, Queueing: time.Second}, 0, 0)
+	}
+	require.True(t, gate.isSaturated(saturationDuration-1))
+	gate.observeReply(&nodes[0], writer.LatencySample{ClientCount: throttle.MinClientCount}, 0, saturationDuration-1)
+	require.False(t, gate.isSaturated(saturationDuration))
 }

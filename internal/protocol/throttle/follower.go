@@ -8,9 +8,9 @@ import (
 
 const (
 	// A report is current for reportLifetime. After that, any other replaces it, since its node may have restarted.
-	reportLifetime = time.Second
+	reportLifetime = forwardDuration
 	// The share of an older report doubles in each doublingInterval, so the calls that it refuses cannot prevent the next report.
-	doublingInterval = 400 * time.Millisecond
+	doublingInterval = 200 * time.Millisecond
 )
 
 // Limit is what a Report demands of a new call.

@@ -97,6 +97,16 @@ func (q *queueingMeter) getQueueing(now time.Duration) time.Duration {
 	return max(q[loadKind].GetDelay(now), q[checkKind].GetDelay(now), q[writeKind].GetDelay(now), q[taskKind].GetDelay(now))
 }
 
+// getRecentQueueing is getQueueing for the throttle, which takes the maximum over all shards and kinds. The more it refuses,
+// the more of those would keep an estimate from before the queue has drained.
+func (q *queueingMeter) getRecentQueueing(now time.Duration) (queueing time.Duration) {
+	const maxAge = 200 * time.Millisecond
+	for kind := range q {
+		queueing = max(queueing, q[kind].GetRecentDelay(now, maxAge))
+	}
+	return queueing
+}
+
 // GetQueueing returns the highest queueing that a shard of h reports.
 func (h *Host) GetQueueing() time.Duration {
 	var highestMs uint32

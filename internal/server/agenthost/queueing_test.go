@@ -84,3 +84,14 @@ func TestQueueInALinkOrServerIsReportedOnceItKeepsGrowing(t *testing.T) {
 	require.Zero(t, changeLatency(time.Millisecond, saturationTimeout+time.Second))
 	require.Zero(t, changeLatency(200*time.Millisecond, time.Second), "a slower server after the overload")
 }
+
+func TestThrottleIgnoresTheEstimateOfAKindWithoutRecentSamples(t *testing.T) {
+	const peakQueueing, drainedAt = 300 * time.Millisecond, time.Second
+	var meter queueingMeter
+	for now := time.Duration(0); now <= drainedAt; now += 50 * time.Millisecond {
+		meter[writeKind].AddSample(peakQueueing, now)
+	}
+	require.Equal(t, peakQueueing, meter.getRecentQueueing(drainedAt+100*time.Millisecond))
+	require.Zero(t, meter.getRecentQueueing(drainedAt+peakQueueing))
+	require.Equal(t, peakQueueing, meter.getQueueing(drainedAt+peakQueueing), "replies still report it")
+}

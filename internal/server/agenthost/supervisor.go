@@ -103,8 +103,8 @@ func (s *supervisor) flushAgent() {
 	if s.agent == nil {
 		return
 	}
-	queueing := s.meter.getQueueing(s.elapsed)
-	s.queueingMs.Store(uint32(queueing.Milliseconds()))
+	s.queueingMs.Store(uint32(s.meter.getQueueing(s.elapsed).Milliseconds()))
+	queueing := s.meter.getRecentQueueing(s.elapsed)
 	s.host.throttles[s.shard%len(s.host.throttles)].addQueueing(s.shard, max(queueing, s.backlog.getDelay(s.agent.GetActiveRequestCount(), s.elapsed)))
 	s.deadline = s.agent.Flush()
 	s.meter.addTaskWait(s.agent.GetTaskWait(s.elapsed), s.elapsed)
