@@ -345,7 +345,7 @@ func TestShardThatWasLostWhileNoAgentRanCanBeAccepted(t *testing.T) {
 			require.ErrorContains(t, err, "reports no loss")
 		}
 	})
-	knownbug.ExpectFailure(t, "missing-shard-cannot-be-accepted", func(t require.TestingT) { require.NoError(t, err) })
+	knownbug.ExpectError(t, "missing-shard-cannot-be-accepted", err, "shard 0 is missing from its server")
 }
 
 func TestNoShardIsRecreatedBesideOneOfAnotherCluster(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 
 // runContendedTransactions overwrites and reads keys on all shards from several goroutines. The writers send no
 // Resolve, so each agent needs the statuses of the others. It logs the slowest call.
-func (c *testCluster) runContendedTransactions(description string, client *jubilee.Client, hasLargeWrite bool) {
+func (c *testCluster) runContendedTransactions(description string, client *jubilee.Client) {
 	const callerCount, callCount = 4, 15
 	var keys []string
 	var request jubilee.CommitRequest
@@ -30,9 +30,7 @@ func (c *testCluster) runContendedTransactions(description string, client *jubil
 		keys = append(keys, fmt.Sprint("contended/", index))
 		request.Writes = append(request.Writes, jubilee.PutValue(keys[index], []byte("value")))
 	}
-	if hasLargeWrite {
-		request.Writes = append(request.Writes, jubilee.PutValue(getMarker(0))) // It exceeds the size that relays batch.
-	}
+	request.Writes = append(request.Writes, jubilee.PutValue(getMarker(0))) // It exceeds the size that relays batch.
 	var callers sync.WaitGroup
 	latencies := make([]time.Duration, callerCount)
 	for caller := range callerCount {
@@ -70,8 +68,7 @@ func TestServiceContinuesThroughPartialPartitionsInAClusterWithCells(t *testing.
 }
 
 func (c *testCluster) runPartialPartitions() {
-	// With cells, a large request leaves a direct connection only when that fails. Injected faults keep it open.
-	t, hasCells := c.t, c.Config.Tuning.RelayMinNodes != 0
+	t := c.t
 	holders := c.admin.GetPlacement().GetReplicas(0)
 	leader, follower, otherNode := holders[0], holders[1], c.admin.GetPlacement().GetReplicas(1)[0]
 	withoutClients := &adminpb.Faults{BlocksSendingToClients: true, BlocksReceivingFromClients: true}
@@ -87,7 +84,7 @@ func (c *testCluster) runPartialPartitions() {
 		for id, fault := range faults {
 			require.NoError(t, c.admin.SetFaults(c.ctx, id, fault))
 		}
-		c.runContendedTransactions(description, client, !hasCells)
+		c.runContendedTransactions(description, client)
 		for id := range faults {
 			require.NoError(t, c.admin.SetFaults(c.ctx, id, nil))
 		}
@@ -98,6 +95,6 @@ func (c *testCluster) runPartialPartitions() {
 		config := *c.Config
 		config.StorageNodes = slices.Clone(config.StorageNodes)
 		config.StorageNodes[leader-1].Address = address
-		c.runContendedTransactions(description, c.openClient(c.writeConfig(&config)), true)
+		c.runContendedTransactions(description, c.openClient(c.writeConfig(&config)))
 	}
 }
