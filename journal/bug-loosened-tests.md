@@ -1,27 +1,35 @@
 # Tests that were loosened for 0.5.0, or cannot fail
 
-State: open.
+State: open for the items of the last section.
 
-Found by a model reviewing the changes to tests between 0.4.0 and 0.5.0. It ran the former versions where the table gives a count.
+Found by a model reviewing the changes to tests between 0.4.0 and 0.5.0. Another model restored them.
 
-| Test | Change | What it no longer shows |
+| Test | How it was loosened | Now |
 |---|---|---|
-| `TestSaturatedNodeOfSmallClientsRefusesOnlyItsExcess` | c35acdd4 moved its window from seconds 4 to 8 to seconds 7 to 10. | With the former window, `hot_key` failed 3 of 3 runs of 0.5.0: twice by a p90 of 215 and 241 ms on other nodes, against 150. [Its flakiness is fixed](bug-throttle-refuses-nearly-all.md), but the window is not restored. |
-| `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes` | d665d4aa shortened it from 5 s to 1 s. | At 5 s it failed 22 of 300 runs. Waiting calls start in random order, so one can lose every draw, and then starts the shedding for others. |
-| `TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers` | b3153d03 made it wait for the fault to end. | [The refusals meanwhile](bug-slow-uploads-refuse-other-calls.md), which have an expected failure again. |
-| `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | Since 923faeb7, one installed round satisfies it. | The replica does not vote until the writes slow down. |
-| `TestRollingUpgrade` | Eased by e53fa73d, 3f5a45d2 and a8092812, after 3,754 of 8,995 and 46 of 4,473 calls had failed. | The host was blamed without a control. An upgrade of 400 machines then failed 19%. |
-| `TestBacklogOfAFailoverMovesNoLeader` | 8998089d permitted two moves. | Nothing: its first form is back. |
-| `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` | 0c5c9546 raised its stalls from 13 to 34% of the time, and doubled its limit. | Periodic stalls between heartbeats stay undetected. |
-| `TestBurstIsNotRefused` | 246ac759 gave it virtual time, after one refusal with the race detector. | A backlog of CPU work. That refusal was never explained. |
-| The oracle of the profile `references` | It accepts any later key once a closure has followed an index. | Two of the six reports that led to this [were never traced](review-of-backups-and-references.md). |
+| `TestSaturatedNodeOfSmallClientsRefusesOnlyItsExcess` | c35acdd4 moved its window from seconds 4 to 8 to seconds 7 to 10. | It has its former window. It then showed [a bug](bug-throttle-follows-stale-estimates.md), which is fixed. |
+| `TestRefusalOfAShortTimeoutDoesNotRefuseLongerOnes` | d665d4aa shortened it from 5 s to 1 s, since it had failed 22 of 300 runs. | 5 s again. With [admission by age](admission-by-age.md), it passed 600 of 600 runs. |
+| `TestSlowUploadsOfManyConnectionsLeaveCapacityForOthers` | b3153d03 made it wait for the fault to end. | [The refusals meanwhile](bug-slow-uploads-refuse-other-calls.md) have a test of their own. |
+| `TestRebuildEndsOnALinkThatIsSlowerThanTheWrites` | Since 923faeb7, one installed round in 15 s satisfies it. | Its bug is [open again](bug-slow-rebuild-never-ends.md), and it has an expected failure. It keeps the 15 s, since 10 s failed 9 of 25 runs, which no mark can express. |
+| `TestBacklogOfAFailoverMovesNoLeader` | 8998089d permitted two moves. | Its first form is back. |
+| `TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter` | 0c5c9546 raised its stalls from 13 to 34% of the time, and doubled its limit. | Its former stalls and limit. Their phase was random, and is now each of three. One is [an open bug](bug-stalls-between-heartbeats-undetected.md), and [another bug](bug-suspended-follower-is-no-successor.md) is fixed. The rest passed 400 of 400 runs. |
+| `TestBurstIsNotRefused` | 246ac759 gave it virtual time, after one refusal with the race detector. | The former test runs too, as `TestBurstIsNotRefusedInRealTime`. [The probable cause](bug-burst-refused-before-its-begin.md) is fixed. |
+| `TestServiceContinuesThroughPartialPartitionsInAClusterWithCells` | It omitted the large write of the original. | It has that write. |
+| The oracle of the profile `references` | It accepted any later key once a closure had followed an index. | [All six reports are traced](referenced-keys.md), and it exempts only fetched keys. |
 
-These checks can pass without checking their subject:
+## Checks that could not fail
 
-- The tests of asynchronous log writes and of copied directories skip if the kernel or `TMPDIR` lacks support. No variable makes CI require them.
-- `TestTypeScriptExportWithARetiredElementIsAccepted` runs no TypeScript, and `TestOldAgentThatHaltedOnAFinalizedLeaseCanBeUpgraded` no old agent. Neither can notice a fix there.
-- Five expected failures accept any error, in `wideread_test.go`, `limits_test.go`, `overwrite_test.go` and `slow_writer_test.go` of the simulation, and in `lease/acceptance_test.go`. That of `lossy_update_test.go` has no lower bound.
+| Check | Now |
+|---|---|
+| The tests of asynchronous log writes and of copied directories could skip. | `.ci/run` sets `REQUIRE_KERNEL_FEATURES`, with which they fail instead. |
+| No slow-disk test took the asynchronous path. | The tests in `storage/asynclog_test.go` withhold the completion of real writes. Those are not acknowledged, the other two nodes continue, and the hang is reported. |
+| Six expected failures accepted any error, and one had no lower bound. | They use `knownbug.ExpectError`, which compares the message, and that one permits a third of the calls to fail. |
+| A command in `docs/security.md` ran no test in one package. | `TestEachTestCommandOfTheManualRunsATest` fails with that command. |
 
-The command in `docs/security.md` named a test that had been renamed, so it ran none in one package. That is corrected. No other fix has been tried yet.
+## What remains
 
-**Test.** None shows this, since it is a property of the tests.
+- `TestRollingUpgrade` has its rates and assertions, but runs each variant without faults alone, and keeps etcd in memory. [A control](bug-upgrade-variants-starve-each-other.md) showed that a starved host fails it with no upgrade.
+  So no test shows [the failures of an upgrade near the capacity](bug-brief-peak-not-held.md).
+- `TestTypeScriptExportWithARetiredElementIsAccepted` runs no TypeScript, so it cannot notice a fix there.
+- The reproductions with slow syncs disable asynchronous writes, since they delay a system call. A delay below the file system needs a device of its own.
+
+**Test.** None shows these, since they are properties of the tests.
