@@ -34,8 +34,9 @@ State: fixed.
 
 **Cost.** A resumed shard serves about 2 s later, plus the remaining lead of any future ID, which is at most 10 minutes. While another shard is down, it opens after the command's timeout of a minute.
 If the command is killed, or is that of 0.5.0 with `--store`, the shard stays closed. `status` then names the remedy. A client whose IDs are over 1 s ahead waits for one write per shard every 5 s. Other calls take one more comparison.
+`bench --workload boards --rate 20000`, 10 s, alternating, gave 2,112, 2,084 and 1,820 transactions/s per core before, and 2,050, 1,850 and 1,772 after. Both series fell as the host got busier, so a small cost is not excluded.
 
 **Limits.** If the command fails for a shard, that shard can answer as before until the command is repeated. A shard record that 0.5.0 has last written has no bound, and counts as open.
 
-**Tests.** `TestResumedShardIsClosedUntilIDsHaveExpired` and `TestFutureIDsExpireWithALossAndAfterARestore` on node processes, and the detectors of the mutations `S14.*`.
+**Tests.** `TestResumedShardIsClosedUntilIDsHaveExpired` and `TestFutureIDsExpireWithALossAndAfterARestore` on node processes, each of which committed an ID twice before the fix, and the detectors of the mutations `S14.*`.
 Tests that resume shards through `admin.Client` and then use them now run the expiry too.
