@@ -1,11 +1,33 @@
 package agent
 
+import "jubilee.example/jubilee/internal/protocol/message"
+
 const (
 	// MaxSmallItemBytes separates the two size classes of a Backlog.
 	MaxSmallItemBytes = 64 << 10
 	// ItemOverheadBytes is the cost of the state and the work of an item, in addition to its size.
 	ItemOverheadBytes = 1 << 10
+	// elementOverheadBytes is the memory of a decoded operation, condition or selected name beyond its encoded size, which
+	// can be a tenth of that. ItemOverheadBytes covers the first freeElementCount.
+	elementOverheadBytes, freeElementCount = 128, 32
 )
+
+// GetDecodedBytes estimates the memory of m, whose SizeVT is encodedBytes.
+func GetDecodedBytes(m *message.Message, encodedBytes int) int {
+	elementCount := 0
+	for _, key := range m.GetPrepare().GetKeys() {
+		elementCount += len(key.GetOperations()) + len(key.GetConditions())
+	}
+	for _, key := range m.GetRead().GetKeys() {
+		elementCount += len(key.GetNames())
+	}
+	return AddElementOverhead(encodedBytes, elementCount)
+}
+
+// AddElementOverhead is GetDecodedBytes for a message that has not been decoded.
+func AddElementOverhead(encodedBytes, elementCount int) int {
+	return encodedBytes + max(elementCount-freeElementCount, 0)*elementOverheadBytes
+}
 
 // Backlog sums the costs of items by size class. One large item may exceed the bound on a
 // backlog, and must not cause the refusal of small ones.

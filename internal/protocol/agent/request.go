@@ -97,7 +97,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		a.sendFailure(key, &message.Failure{Reason: message.Failure_NOT_OWNER}) // To a client, the outage of the shard continues.
 		return
 	}
-	sizeBytes := m.SizeVT()
+	sizeBytes := GetDecodedBytes(m, m.SizeVT())
 	if failure := a.checkCapacity(m); failure != nil {
 		a.countPath(pathOverloaded)
 		a.sendFailure(key, failure)

@@ -39,12 +39,13 @@ func (h *Host) holdEvent(held event) bool {
 	if queue == nil {
 		return false
 	}
+	sizeBytes := agent.GetDecodedBytes(m, m.SizeVT())
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	if queue.isReleased || queue.sizeBytes >= int(h.budget.quotas[0].GetMaxBytes())/h.config.ExpectedAgentCount {
 		return false
 	}
-	queue.events, queue.sizeBytes = append(queue.events, held), queue.sizeBytes+m.SizeVT()+agent.ItemOverheadBytes
+	queue.events, queue.sizeBytes = append(queue.events, held), queue.sizeBytes+sizeBytes+agent.ItemOverheadBytes
 	return true
 }
 

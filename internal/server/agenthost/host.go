@@ -23,6 +23,9 @@ const localAddressBit agent.Address = 1 << 63
 
 // Host runs the agents of one process. Its methods are safe for concurrent use.
 type Host struct {
+	// isDecodingWidePrepare belongs to AdmitPayload.
+	isDecodingWidePrepare atomic.Bool
+
 	config        Config
 	startTime     time.Time
 	supervisors   []atomic.Pointer[supervisor] // By shard; nil unless the shard is started.
@@ -156,7 +159,7 @@ func (h *Host) postEvent(posted event) *message.Message {
 	case h.supervisors[shard].Load() == nil:
 	case request.GetPrepare().GetIsValidation() && sizeBytes > agent.MaxSmallItemBytes: // It finishes admitted work, and usually writes nothing (V4).
 	case isPrepare && (sizeBytes > agent.MaxSmallItemBytes || sizeBytes >= message.MinReservedBytes/2 && queue.hasReservation(request)):
-		if refusal, isOverdue := queue.addRequest(from, request, sizeBytes); !isOverdue {
+		if refusal, isOverdue := queue.addRequest(from, request, agent.GetDecodedBytes(request, sizeBytes)); !isOverdue {
 			return refusal
 		}
 	case isPrepare || request.GetRead() != nil:
@@ -170,7 +173,7 @@ func (h *Host) postEvent(posted event) *message.Message {
 			return nil
 		}
 	}
-	return h.postToAgent(posted, sizeBytes)
+	return h.postToAgent(posted, agent.GetDecodedBytes(request, sizeBytes))
 }
 
 func (h *Host) postToAgent(posted event, sizeBytes int) *message.Message {

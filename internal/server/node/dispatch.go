@@ -17,6 +17,16 @@ func (n *Node) handleFrames(connection *transport.Connection, frames []transport
 	if peerNode != 0 {
 		n.membership.contactTable.recordFrame(connection)
 	}
+	// A large frame is the only one of its read.
+	if frames[0].Channel == transport.ChannelProtocol {
+		release, refusal := n.agents.AdmitPayload(agent.Address(connection.GetID()), frames[0].Payload)
+		if refusal != nil {
+			connection.Send(transport.ChannelProtocol, refusal, 0)
+			frames = frames[1:]
+		} else if release != nil {
+			defer release()
+		}
+	}
 	router.DecodeFrames(connection, frames, func(messages []*message.Message) {
 		if peerNode == 0 {
 			messages = slices.DeleteFunc(messages, message.IsReply) // Only agents answer an agent.
