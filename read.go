@@ -33,6 +33,7 @@ func (s *Session) readStates(ctx context.Context, request ReadRequest, ignoresPa
 	read, err := writer.NewRead(host.GetShardCount(), &s.state, selections, convertConditions(request.Conditions))
 	if err == nil && request.ReserveFor != (TransactionID{}) {
 		err = read.ReserveKeys(record.ConvertUUID(request.ReserveFor))
+		read.ExtendReservation(request.ReserveDuration)
 	}
 	if err == nil {
 		err = followReferences(read, request.Keys)

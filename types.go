@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -135,6 +136,8 @@ type ReadRequest struct {
 	// ReserveFor, if not zero, is the ID of a commit that will follow at once with conditions on Keys. The
 	// read waits for a lock on them, which briefly blocks younger transactions. RunTransaction does this by itself.
 	ReserveFor TransactionID
+	// ReserveDuration is the longest expected time between the read and that commit. It extends the lock, to at most 5 s.
+	ReserveDuration time.Duration
 }
 
 // ReadResult has one item per key, in request order, absent keys included.

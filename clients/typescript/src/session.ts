@@ -5,6 +5,7 @@ import { convertItems, type Item } from "./item.js";
 import { ItemWatch } from "./itemwatch.js";
 import { type Condition, convertKeyRead, type KeyRead, type Write } from "./operations.js";
 import { type CallContext, type CallOptions, type CoordinatorPool, encodeRequest } from "./pool.js";
+import { RunTimer } from "./runtimer.js";
 import { TokenSet } from "./token.js";
 import { isCommitConflict, type Transaction, TransactionRun } from "./transaction.js";
 import type { TransactionIdSource } from "./transactionid.js";
@@ -18,6 +19,12 @@ export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[
   /** The ID of a commit that follows at once with conditions on `keys`. The read waits for a lock on them, which briefly blocks other writes. */
   readonly reserveForTransactionId?: string | undefined;
 }
+
+/** The longest lease of a lock. */
+const maxReserveDurationMs = 5000;
+
+/** `reserveDurationMs` extends the lock by the time that a closure needs until its commit. */
+type ReservingReadRequest = ReadRequest & { readonly reserveDurationMs?: number };
 
 export interface CommitRequest {
   /** A UUIDv7, which commits at most once. Without one, the client generates it. */
@@ -107,10 +114,11 @@ export class Session {
     return (await this.#readItems(request, this.#pool.newContext(options), this.#tokens.getReadTokens())) as { -readonly [Index in keyof Keys]: Item };
   }
 
-  async #readItems(request: ReadRequest, callContext: CallContext, tokens = this.#tokens): Promise<Item[]> {
+  async #readItems(request: ReservingReadRequest, callContext: CallContext, tokens = this.#tokens): Promise<Item[]> {
     const keys = request.keys.map(convertKeyRead);
     const encoded = encodeRequest(api.ReadRequestSchema, {
       conditions: [...(request.conditions ?? [])], keys, reserveForTransactionId: request.reserveForTransactionId ?? "",
+      reserveDurationMs: request.reserveDurationMs ?? 0,
     });
     const { items } = await tokens.runRequest(callContext, (sessionToken, context) =>
       this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
@@ -157,15 +165,21 @@ export class Session {
       await this.#checkPredecessors(call, [], newContext);
       return newContext;
     });
-    for (let hasConflicted = false; ; hasConflicted = true) {
+    for (let hasConflicted = false, longestRunMs = 0; ; hasConflicted = true) {
       let reservedId = "";
+      const timer = new RunTimer();
       const run = new TransactionRun(async (keys, conditions, wholeItemKeys) => {
         const [firstRead = ""] = keys;
         if (hasConflicted) reservedId ||= await this.#idSource.generateId(typeof firstRead === "string" ? firstRead : firstRead.key, context);
-        if (hasConflicted && wholeItemKeys.length > 0) await this.#reserveItems(wholeItemKeys, reservedId, context);
-        return this.#readItems({ keys, conditions, reserveForTransactionId: reservedId }, context);
+        const reserveDurationMs = hasConflicted ? Math.max(Math.floor(Math.min(2 * longestRunMs, context.deadline - performance.now(), maxReserveDurationMs)), 1) : 0;
+        const reservation = { reserveForTransactionId: reservedId, reserveDurationMs };
+        return timer.measureRead(async () => {
+          if (hasConflicted && wholeItemKeys.length > 0) await this.#reserveItems({ keys: wholeItemKeys, ...reservation }, context);
+          return this.#readReservedItems({ keys, conditions, ...reservation }, context);
+        });
       });
       const outcome = await run.runClosure(closure);
+      longestRunMs = Math.max(longestRunMs, timer.getRunMs());
       if (outcome === "conflict") continue;
       if (run.writes.length === 0) return { ...outcome, commit: undefined };
       const request = { conditions: run.getConditions(), writes: run.writes };
@@ -177,9 +191,19 @@ export class Session {
     }
   }
 
+  /** Coordinators before 0.5.1 refuse `reserveDurationMs` as an unknown field, so such a refusal repeats the read without it. */
+  async #readReservedItems(request: ReservingReadRequest, context: CallContext): Promise<Item[]> {
+    try {
+      return await this.#readItems(request, context);
+    } catch (error) {
+      if (!request.reserveDurationMs || !(error instanceof JubileeError && error.code === "invalid_argument")) throw error;
+      return this.#readItems({ ...request, reserveDurationMs: 0 }, context);
+    }
+  }
+
   /** A read locks only what it selects, so writes of other fields would change the version in every run. */
-  async #reserveItems(keys: readonly string[], reserveForTransactionId: string, context: CallContext): Promise<void> {
-    await this.#readItems({ keys, reserveForTransactionId }, context).catch((error: unknown) => {
+  async #reserveItems(request: ReservingReadRequest, context: CallContext): Promise<void> {
+    await this.#readReservedItems(request, context).catch((error: unknown) => {
       // Items above the reply limit stay unlocked. The following read reports an invalid key.
       if (!(error instanceof JubileeError && error.code === "invalid_argument")) throw error;
     });

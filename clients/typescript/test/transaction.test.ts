@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Outcome } from "../src/generated/jubilee/v1/transaction_pb.js";
 import * as jubilee from "../src/index.js";
 import { FaultProxy, startCluster } from "./cluster.js";
@@ -74,6 +75,43 @@ test("a parallel read carries the conditions of the previous one, and only a rep
   await new jubilee.Client({ ...options, urls: [url] }).newSession().runTransaction((transaction) => Promise.all(["a", "b"].map((key) => incrementValue(transaction, key))));
   assert.deepEqual(requests, [[0, ""], [1, ""], [0, commitIds[1]], [1, commitIds[1]]]);
   assert.notEqual(commitIds[0], commitIds[1]);
+});
+
+test("a slow closure keeps its lock until its commit", async () => {
+  let isWriting = true;
+  const writer = (async () => {
+    while (isWriting) await commitWrites(jubilee.addCounter("busy", "count", 1n));
+  })();
+  let runCount = 0;
+  try {
+    await client.newSession().runTransaction(async (transaction) => {
+      await transaction.getItem("busy");
+      // No lease without the run time lasts this long. The limit on the runs allows for a stalled host.
+      assert.ok(++runCount <= 4, "the closure lost its lock in each run");
+      await sleep(1200);
+      transaction.addWrites(jubilee.setField("busy", "name", "value"));
+    }, { timeoutMs: 30_000 });
+  } finally {
+    isWriting = false;
+    await writer;
+  }
+});
+
+test("a repeated run omits its duration for a coordinator that refuses it", async (t) => {
+  const hasDuration: boolean[] = [];
+  let commitCount = 0;
+  const { url } = await startMockCoordinator(t, (call): MockResponse => {
+    if (call.case === "commit") return ++commitCount === 1 ? { case: "error", value: { code: "failed_precondition" } } : { case: "commit", value: {} };
+    assert.ok(call.case === "read");
+    hasDuration.push(call.value.reserveDurationMs > 0);
+    if (call.value.reserveDurationMs > 0) return { case: "error", value: { code: "invalid_argument" } };
+    return { case: "read", value: { items: call.value.keys.map(({ key }) => ({ key, version: "1" })) } };
+  });
+  await new jubilee.Client({ ...options, urls: [url] }).newSession().runTransaction(async (transaction) => {
+    await incrementValue(transaction, "a");
+    await sleep(10);
+  });
+  assert.deepEqual(hasDuration, [false, true, false]);
 });
 
 test("a repeated run reserves the whole item of a partial read, except for getField", async (t) => {

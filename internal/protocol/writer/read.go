@@ -24,6 +24,8 @@ type Read struct {
 	reservations *reservations
 	// reservesKeys means that the caller of a one-shot read has asked for locks.
 	reservesKeys bool
+	// leaseExtension is the time that this caller needs after the read.
+	leaseExtension time.Duration
 	// ownEscalation is that of a one-shot read, and earlierRoundCount counts the rounds of its earlier runs (R9).
 	ownEscalation     escalation
 	earlierRoundCount int

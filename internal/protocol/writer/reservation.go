@@ -48,6 +48,9 @@ func (r *Read) ReserveKeys(id record.ID) error {
 	return validateID("reserving transaction ID", id)
 }
 
+// ExtendReservation adds duration, if it is positive, to the lease of ReserveKeys.
+func (r *Read) ExtendReservation(duration time.Duration) { r.leaseExtension = max(duration, 0) }
+
 // newReserver returns nil if the read takes no locks, or if its round will be parked.
 func (r *Read) newReserver() *message.Reserver {
 	isDown := func(index int) bool { return r.writer.config.SuspectedShards[r.snapshot.lookups[index].shard].Load() }
@@ -70,6 +73,11 @@ func (r *Read) newReserver() *message.Reserver {
 		reserver.IsFirstRead = !slices.ContainsFunc(r.snapshot.lookups, func(s lookup) bool { return s.isExposed })
 	}
 	reserver.Attempt, reserver.HoldMs = attempt.Encode(), min(convertToMs(holdTime), reserver.TimeoutMs)
+	if r.leaseExtension > 0 { // The deadline of a one-shot read does not bound the time until its commit.
+		reserver.HoldMs = max(reserver.HoldMs, convertToMs(r.leaseExtension))
+		// All reads for one ID then have one priority. Otherwise two callers could wait for each other until a long lease ends.
+		reserver.StartTimeUs = min(reserver.StartTimeUs, uint64(max(1000*attempt.ID.GetTimeMs(), 1)))
+	}
 	return reserver
 }
 

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"time"
 	"math"
 
 	"jubilee.example/jubilee"
@@ -88,6 +89,7 @@ func convertReadRequest(message *jubileev1.ReadRequest) (request jubilee.ReadReq
 			return request, fmt.Errorf("reserveForTransactionId: %w", err)
 		}
 	}
+	request.ReserveDuration = time.Duration(message.GetReserveDurationMs()) * time.Millisecond
 	request.Conditions, err = convertList("conditions", message.GetConditions(), convertCondition)
 	return request, err
 }

@@ -32,7 +32,7 @@ var ticketMutations = []mutation{
 	{name: "N4.otherAttempt", detector: "TestOriginTicketIgnoresBeginOfAnotherAttempt", testPackage: agentPackage},
 	{name: "N4.otherCAS", detector: "TestCommitOfAnotherOwnerHasNoTicketBounds", testPackage: agentPackage},
 	{name: "N4.resolveTime", detector: "tickets"},
-	{name: "N5.check", detector: "tickets"},
+	{name: "N5.check", detector: "TestRaceKnownTicketEndsAtTheOwnershipCheck"},
 	{name: "N5.distantReader", detector: "TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets", testPackage: writerPackage},
 	{name: "N5.orderedRounds", detector: "TestSlowRoundsWithoutOrderedCommitsEndAsWithoutTickets", testPackage: writerPackage},
 	{name: "N5.earlierRecords", detector: "TestLongHistoryEqualsReplay", testPackage: itemPackage},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/sequencer"
 	"jubilee.example/jubilee/internal/protocol/writer"
 	"jubilee.example/jubilee/kv"
@@ -180,5 +181,26 @@ func TestOriginTicketFollowsConditions(t *testing.T) {
 		s.requestTickets()
 		cardReads.deliverAll()
 		s.Equal([]int64{2, 2}, getCounters(waitForRead().Result.States))
+	})
+}
+
+// A ReadAt reuses an ownership check of a deposed agent (O7). Its successor has since acknowledged a write, and the deposed agent has since got a ticket.
+func TestRaceKnownTicketEndsAtTheOwnershipCheck(t *testing.T) {
+	runTicketScenario(t, func(s *scenario) {
+		key := s.keys[listShard]
+		snapshotTs := s.startRead(s.addClient(), key)().Result.SnapshotTs
+		s.requestTickets()
+		deposed := s.deposeAgent(listShard)
+		s.requireCommit(s.addClient(), putCounter(key, 2))
+		sender := s.startWriter().process
+		replies := s.holdMessages(func(e envelope) bool { return e.sender == deposed.process && e.message.GetReadReply() != nil })
+		const readCount = 3 // Each makes the deposed agent request a ticket. The oracle checks the bounds of each reply.
+		for requestID := range uint64(readCount) {
+			s.routeNextRequest(deposed, func(e envelope) bool { return e.sender == sender })
+			read := &message.ReadRequest{Keys: selectAll(key), SnapshotTs: snapshotTs, RequestsTickets: true}
+			s.sendMessage(envelope{sender: sender, message: &message.Message{Shard: listShard, RequestId: requestID + 1, Body: &message.Message_Read{Read: read}}})
+			s.runFor(5 * time.Millisecond)
+		}
+		s.Len(replies.envelopes, readCount)
 	})
 }
