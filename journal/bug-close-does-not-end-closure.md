@@ -1,12 +1,13 @@
-# `Close` does not end a running closure
+# `Close` did not end a running closure
 
-State: open.
+State: fixed.
 
-Found by a model testing clients, credentials and connectors. A closure waited on its context while its client was closed. The call ended only at its deadline, after 10 s, and not with `ErrClosed`, in 3 of 3 runs. A closure that reads gets `ErrClosed` at once.
+Found by a model testing clients, credentials and connectors. A closure waited on its context while its client was closed. The call ended only at its deadline, after 10 s, and not with `ErrClosed`, in 3 of 3 runs.
 
-**Suspected cause.** The closure's context derives only from the caller's (`transaction.go`).
+**Cause.** The closure's context derived only from the caller's.
 
-No fix has been tried yet. Idea: cancel it from `Close`.
+**Fix.** `Close` cancels it, after it has ended the operations in progress, so those still report `ErrClosed` themselves. A closure's error that comes from this cancellation also matches `ErrClosed`.
 
-**Test.** `TestReproduction/connectors/close-does-not-end-closure` is expected to fail.
-The figures above are of 0.5.0. The script showed the fault on 0.5.1 too.
+**Cost.** One context and one `context.AfterFunc` per closure. The context now always ends with the call, also if the caller's has a deadline.
+
+**Tests.** `TestCloseEndsAClosureThatWaitsOnItsContext` and `TestReproduction/connectors/close-does-not-end-closure`.
