@@ -12,6 +12,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | Entry | Subject |
 |---|---|
 | [admission-by-age.md](admission-by-age.md) | Flow control that refuses the excess of many clients |
+| [bounded-reads.md](bounded-reads.md) | A bound on the runs of closures and of reads that follow references |
 | [busy-peers.md](busy-peers.md) | Liveness, handshakes, relays and slow nodes under overload |
 | [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
 | [cost-of-a-general-slowdown.md](cost-of-a-general-slowdown.md) | Expired work, copies and timeouts when all requests are slow |

@@ -9,4 +9,5 @@ State: impossible.
   Release 1217076 let the closure read backward.
 - **Review.** Another model accepted this for polls whose timeout is under one run, and for those that the closure waits for. Between one and two runs, the cause is the limit of half of the timeout.
   A larger share would fix most of that range, and time out more polls. It is not tried.
-- **Test.** `TestClosureEndsWhileItsSessionPollsWithAShortTimeout` is expected to fail.
+- **Shorter closures end.** [A run with shared locks](bounded-reads.md) does stop the writes, for closures of up to 4 s. `TestClosureEndsWhileItsSessionPollsWithAShortTimeout` now passes, also with 2.2 s.
+- **Test.** `TestClosureLongerThanALeaseEndsWhileItsSessionPolls` is expected to fail.
