@@ -3,17 +3,14 @@ package agent
 import (
 	"time"
 
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
-const (
-	// maxPastOwners is the number of takeovers after a rollback during which F13 detects it.
-	maxPastOwners = 32
-	// maxClockExchanges bounds the pairs of shards that exchange clocks when all start at once. Up to 128 shards, that is every pair.
-	// The traffic of a larger cluster spreads the clock.
-	maxClockExchanges = 128 * 128
-)
+// maxClockExchanges bounds the pairs of shards that exchange clocks when all start at once. Up to 128 shards, that is every pair.
+// The traffic of a larger cluster spreads the clock.
+const maxClockExchanges = 128 * 128
 
 // clockExchangeDelays has repetitions, because other shards move at the same time, and their routes are then outdated.
 var clockExchangeDelays = [...]time.Duration{0, 4 * time.Millisecond, 16 * time.Millisecond, 64 * time.Millisecond, 256 * time.Millisecond}
@@ -24,7 +21,7 @@ func recordPastOwner(shard *record.Shard) {
 		shard.PastOwners = nil
 		return
 	}
-	droppedCount := max(len(shard.PastOwners)+1-maxPastOwners, 0)
+	droppedCount := max(len(shard.PastOwners)+1-feedlog.MaxPastOwners, 0)
 	shard.PastOwners = append(shard.PastOwners[droppedCount:], &record.PastOwner{Owner: shard.Owner, CeilingTs: shard.CeilingTs})
 }
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
-	"jubilee.example/jubilee/internal/protocol/record"
 )
 
 // probeResult is the FeedState of one shard. reply is nil until the shard has answered.
@@ -143,13 +143,7 @@ func (r *Reader) checkCursor(given *Cursor, hasAllProbes bool) error {
 
 // isRolledBack reports whether the shard of probeReply has a history in which the witness of cursor did not reach its timestamp (F13).
 func isRolledBack(cursor *Cursor, probeReply *message.Message) bool {
-	owners := probeReply.GetFeedReply().GetPastOwners()
-	if uint32(probeReply.Owner) == cursor.Witness.Owner || len(owners) == 0 || owners[0].CeilingTs >= cursor.Timestamp {
-		return false
-	}
-	return !slices.ContainsFunc(owners, func(past *record.PastOwner) bool {
-		return uint32(past.Owner) == cursor.Witness.Owner && past.CeilingTs >= cursor.Timestamp
-	})
+	return feedlog.GetWitnessState(probeReply, cursor.Witness.Owner, cursor.Timestamp) == feedlog.WitnessContradicted
 }
 
 // checkWitness passes page on unless it comes from a new owner, in whose history the witness did not reach throughTs (F13).

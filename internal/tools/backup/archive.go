@@ -96,6 +96,8 @@ type mark struct {
 	HistoryIDs []uint64 `json:"history_ids"`
 	// Positions has that of each shard after the barrier. Release 0.5.0 stored none.
 	Positions []shardPosition `json:"positions,omitempty"`
+	// Witnesses has those of the snapshotReader. Release 0.5.0 stored none.
+	Witnesses []uint32 `json:"witnesses,omitempty"`
 	number    int
 }
 

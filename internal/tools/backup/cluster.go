@@ -156,21 +156,32 @@ func (c *Cluster) explainTimeout(shard int, timeout time.Duration, lastFailure *
 	return err
 }
 
-// callAllShards sends body to every shard, and returns the highest clock, cluster time and restore time of the replies, all their pins,
-// and the first catalog of feeds.
+// callAllShards is collectReplies followed by mergeReplies.
 func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
-	replies := make([]*message.SnapshotReply, c.shardCount)
+	replies, err := c.collectReplies(ctx, timeout, clockTs, body)
+	return mergeReplies(replies), err
+}
+
+// collectReplies sends body to every shard. After an error, some replies are nil.
+func (c *Cluster) collectReplies(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) ([]*message.Message, error) {
+	replies := make([]*message.Message, c.shardCount)
 	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) (err error) {
-		replies[shard], err = c.callShard(ctx, timeout, shard, clockTs, body)
+		replies[shard], err = c.sendRequest(ctx, timeout, shard, &message.Message{Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}})
 		return err
 	})
+	return replies, err
+}
+
+// mergeReplies returns the highest clock, cluster time and restore time of replies, all their pins, and the first catalog of feeds.
+func mergeReplies(replies []*message.Message) *message.SnapshotReply {
 	highest := &message.SnapshotReply{}
-	for _, reply := range replies {
+	for _, envelope := range replies {
+		reply := envelope.GetSnapshotReply()
 		highest.ClockTs, highest.ClusterTimeMs = max(highest.ClockTs, reply.GetClockTs()), max(highest.ClusterTimeMs, reply.GetClusterTimeMs())
 		highest.FeedCatalog = cmp.Or(highest.FeedCatalog, reply.GetFeedCatalog())
 		highest.RestoreTimeMs, highest.Pins = max(highest.RestoreTimeMs, reply.GetRestoreTimeMs()), append(highest.Pins, reply.GetPins()...)
 	}
-	return highest, err
+	return highest
 }
 
 // listShards returns the shards in [start, end).

@@ -9,6 +9,7 @@ import (
 	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -56,6 +57,12 @@ func (c *Cluster) checkContinuity(ctx context.Context, timeout time.Duration, ma
 				if reply.HistoryId != m.HistoryIDs[shard] {
 					return fmt.Errorf("%w: an operator has accepted a loss of writes on shard %d", errGap, shard)
 				}
+				//mutation:B10.witness false 2 of 2
+				if shard < len(m.Witnesses) && m.Witnesses[shard] != uint32(reply.Owner) {
+					if witnessErr := c.checkWitness(ctx, timeout, m, shard); witnessErr != nil {
+						return witnessErr
+					}
+				}
 				err = errors.Join(err, c.verifyPosition(m, shard))
 			}
 			if err == nil {
@@ -68,6 +75,31 @@ func (c *Cluster) checkContinuity(ctx context.Context, timeout time.Duration, ma
 			}
 		}
 	})
+}
+
+// checkWitness returns an error that matches errGap if shard may have issued timestamps up to that of m again.
+// Positions cannot exclude that on an outside store, which keeps no earlier leaders.
+func (c *Cluster) checkWitness(ctx context.Context, timeout time.Duration, m *mark, shard int) error {
+	reply, err := c.sendRequest(ctx, timeout, shard, &message.Message{Body: &message.Message_Feed{Feed: &message.FeedRequest{}}})
+	if err != nil {
+		return err
+	}
+	switch state := feedlog.GetWitnessState(reply, m.Witnesses[shard], m.Timestamp); {
+	case state == feedlog.WitnessContradicted:
+		return fmt.Errorf("%w: shard %d lacks the ceiling of mark %d", errRolledBack, shard, m.number)
+	//mutation:B10.truncatedOwners false
+	case state == feedlog.WitnessTruncated:
+		return fmt.Errorf("%w: shard %d has had over %d owners since mark %d, which could hide a return to an older state",
+			errGap, shard, feedlog.MaxPastOwners, m.number)
+	}
+	return nil
+}
+
+func listOwners(replies []*message.Message) (owners []uint32) {
+	for _, reply := range replies {
+		owners = append(owners, uint32(reply.Owner))
+	}
+	return owners
 }
 
 // verifyPosition accepts a mark of release 0.5.0, which has no positions.

@@ -2,13 +2,21 @@ package backup
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/client/router"
+	"jubilee.example/jubilee/internal/protocol/feedlog"
+	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/kv"
 )
 
 // The logs were read in time, but other shards may have dropped their parts of the lost transactions meanwhile.
@@ -64,6 +72,67 @@ func TestReturnToCopiesWithoutALostCommitIsAGap(t *testing.T) {
 				s.copyBase()
 				s.addInterval()
 				s.requirePoints(expected...)
+			})
+		})
+	}
+}
+
+// copyShardRecords returns a function that restarts the agents on the present shard records, as after a return to a copy.
+func (c *testCluster) copyShardRecords() (restoreCopy func()) {
+	submitOperation := func(shard int, operation kv.Operation) kv.Result {
+		results := make(chan kv.Result, 1)
+		c.store.Submit(shard, kv.Batch{Operations: []kv.Operation{operation}}, func(batchResults []kv.Result, err error) {
+			assert.NoError(c.t, err)
+			results <- batchResults[0]
+		})
+		return <-results
+	}
+	read := kv.Operation{Kind: kv.Get, Key: record.ShardKey}
+	var values [][]byte
+	for shard := range c.shardCount {
+		values = append(values, slices.Clone(submitOperation(shard, read).Value))
+	}
+	return func() {
+		for shard, value := range values {
+			c.agents.StopAgent(shard)
+			submitOperation(shard, kv.Operation{Kind: kv.CompareAndSwap, Key: record.ShardKey, Value: value, ExpectedVersion: submitOperation(shard, read).Version})
+			c.agents.StartAgent(shard)
+		}
+	}
+}
+
+// The router has no positions, so only the witnesses of the marks expose the return, as on an outside store after a further takeover.
+func TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers(t *testing.T) {
+	for _, test := range []struct {
+		isRolledBack  bool
+		takeoverCount int
+	}{{false, 1}, {false, feedlog.MaxPastOwners - 1}, {true, 0}, {true, 2}, {true, 2 * feedlog.MaxPastOwners}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			runWithRig(t, func(_ *testing.T, r *continuousRig) {
+				s := r.startSteps()
+				s.copyBase()
+				restoreCopy := r.copyShardRecords()
+				time.Sleep(10 * time.Second)
+				s.addInterval()
+				expected := []string{"2/2", "3/2", "4/2", "5/2"}
+				if test.isRolledBack {
+					restoreCopy()
+					expected = []string{"2/2", "3/2", "5/5"}
+				}
+				r.commitWrites(jubilee.PutValue("removal", nil))
+				time.Sleep(20 * time.Second)
+				for range test.takeoverCount {
+					r.commitWrites(jubilee.AddCounter("key", "n", 1))
+					r.restartAgents()
+					time.Sleep(time.Second)
+				}
+				s.addInterval()
+				s.addInterval()
+				if test.isRolledBack {
+					s.copyBase()
+				}
+				s.requirePoints(expected...)
+				s.requirePoint(s.readMark(5).AdvanceTime, r.exportLines())
 			})
 		})
 	}

@@ -259,7 +259,7 @@ func (p *publisher) createBarrier(ctx context.Context, m *mark, isBase bool) (er
 	}
 	p.barrierCount, p.barrierTime = p.barrierCount+1, time.Now()
 	m.Snapshot, m.AdvanceTime, m.Positions = reader.snapshot, reader.advanceTime, p.cluster.getPositions()
-	m.FormatVersion = ContinuousFormatVersion
+	m.FormatVersion, m.Witnesses = ContinuousFormatVersion, reader.witnesses
 	idBlocks, err := reader.collectIDs(ctx)
 	if err != nil || !isBase {
 		reader.releaseSnapshot(ctx)

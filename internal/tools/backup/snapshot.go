@@ -62,6 +62,8 @@ type snapshotReader struct {
 	isBase, isMark bool
 	// advanceTime is a time by which every clock had reached the snapshot, so that it has no commit that was submitted later.
 	advanceTime time.Time
+	// witnesses has, for each shard, an owner that has stored a ceiling at or above the snapshot (F13).
+	witnesses []uint32
 	// pageWindow counts each page as maxBatchBytes.
 	pageWindow *byteWindow
 	// estimator is nil outside copyShards.
@@ -111,12 +113,12 @@ func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration)
 		request := r.newLeaseRequest(action, lookahead)
 		request.IsTransient = r.isMark && !r.isBase
 		request.BarrierTimeoutMs = uint32(min(lookahead, maxBarrierTimeout).Milliseconds())
-		highest, err := r.callAllShards(ctx, r.options.Timeout, 0, request)
+		replies, err := r.collectReplies(ctx, r.options.Timeout, 0, request)
 		if err != nil || action == message.SnapshotRequest_END_BARRIER && r.isMark && !r.isBase {
 			return err
 		}
 		if action == message.SnapshotRequest_ADVANCE {
-			r.advanceTime = getClusterTime(highest).Add(time.Millisecond)
+			r.advanceTime, r.witnesses = getClusterTime(mergeReplies(replies)).Add(time.Millisecond), listOwners(replies)
 		}
 	}
 	return nil

@@ -38,6 +38,8 @@ var continuousBackupMutations = []mutation{
 	{name: "B9.otherBackup", detector: "TestBackupEndsWhenItsLocationHoldsAnotherBackup", testPackage: backupPackage},
 	{name: "B10.history", detector: "TestLossBeforeThePublicationOfAPointIsAGap", testPackage: backupPackage},
 	{name: "B10.position", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
+	{name: "B10.witness", detector: "TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers", testPackage: backupPackage},
+	{name: "B10.truncatedOwners", detector: "TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers", testPackage: backupPackage},
 	{name: "B10.previousMark", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
 	{name: "B10.currentMark", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
 	{name: "import.truncatedExport", detector: "TestExportThatEndsBetweenTwoLinesIsRefused", testPackage: backupPackage},
