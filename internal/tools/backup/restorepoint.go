@@ -56,54 +56,6 @@ func openRestorePoint(ctx context.Context, store objectstore.Store, asOf *time.T
 	return d, nil
 }
 
-// selectPoint refuses an asOf whose state the backup does not have (B7).
-func (a *archive) selectPoint(ctx context.Context, points []point, asOf *time.Time) (point, error) {
-	if len(points) == 0 {
-		return point{}, fmt.Errorf("%w: the continuous backup in %s has no restore point yet; its first base is incomplete",
-			ErrInvalidInput, a.store.GetLocation(""))
-	}
-	index := len(points) - 1
-	for asOf != nil && index >= 0 && points[index].time.After(*asOf) {
-		index--
-	}
-	if index < 0 {
-		return point{}, newTooEarlyError(*asOf, points[0].time)
-	}
-	selected := points[index]
-	if asOf == nil || asOf.Equal(selected.time) {
-		return selected, nil
-	}
-	isInGap, err := a.isInGap(ctx, points[index:], *asOf)
-	if err != nil || !isInGap {
-		return selected, markInvalidInput(err)
-	}
-	err = fmt.Errorf("%w: the backup has a gap at %s; choose the restore point before it, %s", ErrInvalidInput, FormatTime(*asOf), FormatTime(selected.time))
-	if index < len(points)-1 {
-		return selected, fmt.Errorf("%w, or the one after it, %s", err, FormatTime(points[index+1].time))
-	}
-	return selected, fmt.Errorf("%w, which is the latest", err)
-}
-
-// isInGap reports whether points[0], the last point before asOf, cannot stand for that time.
-func (a *archive) isInGap(ctx context.Context, points []point, asOf time.Time) (bool, error) {
-	//mutation:B7.oldPoint false
-	if asOf.Sub(points[0].time) > MaxPointAge {
-		return true, nil
-	}
-	nextNumber := points[0].number + 1
-	covered, err := a.readCoverage(ctx, nextNumber)
-	//mutation:B7.nextGap false 2 of 2
-	if err != nil || covered.hasGap() {
-		return true, err
-	}
-	if len(points) == 1 || points[1].number <= nextNumber {
-		return false, nil
-	}
-	skipped, err := a.readMark(ctx, nextNumber, nil)
-	//mutation:B7.skippedPoint replace !skipped.AdvanceTime.After(asOf) => skipped == nil
-	return err == nil && !skipped.AdvanceTime.After(asOf), err
-}
-
 func (s *changeSet) loadIntervals(ctx context.Context, selected point) (base, end *mark, err error) {
 	end, err = s.readMark(ctx, selected.number, func(block *record.ItemBlock, _ int64) error {
 		s.idHorizonMs = max(s.idHorizonMs, block.IdHorizonMs)
