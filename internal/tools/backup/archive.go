@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -142,6 +143,15 @@ func (a *archive) readMark(ctx context.Context, number int, visitIDs blockVisito
 	}
 	if visitIDs != nil {
 		err = chain.readItemBlocks(input, a.store.GetLocation(name), sizeBytes, visitIDs)
+	}
+	return m, err
+}
+
+// readMarkUnlessLost returns nil without an error if the mark is missing or damaged.
+func (a *archive) readMarkUnlessLost(ctx context.Context, number int) (*mark, error) {
+	m, err := a.readMark(ctx, number, nil)
+	if errors.Is(err, ErrInvalidInput) {
+		return nil, nil
 	}
 	return m, err
 }

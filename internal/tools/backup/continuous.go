@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,11 +48,10 @@ type ContinuousOptions struct {
 // Its tasks communicate only through the store, so any process may stop or run twice at any time.
 type ContinuousBackup struct {
 	*archive
-	cluster *Cluster
-	shards  ShardRange
-	options ContinuousOptions
-	// latestPointTimeMs is the Time of the latest point's mark, or the start of this process if there is no point.
-	latestPointTimeMs atomic.Int64
+	cluster  *Cluster
+	shards   ShardRange
+	options  ContinuousOptions
+	pointAge *pointAge
 }
 
 // OpenContinuousBackup starts or continues the backup at location. A process without shard 0 waits until it is started.
@@ -67,8 +65,7 @@ func (c *Cluster) OpenContinuousBackup(
 	if err != nil {
 		return nil, err
 	}
-	b := &ContinuousBackup{cluster: c, shards: shards, options: options}
-	b.latestPointTimeMs.Store(time.Now().UnixMilli())
+	b := &ContinuousBackup{cluster: c, shards: shards, options: options, pointAge: newPointAge()}
 	if err := b.waitForArchive(ctx, store); err != nil {
 		return nil, err
 	}
@@ -84,9 +81,7 @@ func (c *Cluster) OpenContinuousBackup(
 func (b *ContinuousBackup) IsLeader() bool { return b.shards.First == 0 }
 
 // GetPointAge returns the time from which on the latest restore point may lack commits. Only the leader knows it.
-func (b *ContinuousBackup) GetPointAge() time.Duration {
-	return time.Since(time.UnixMilli(b.latestPointTimeMs.Load()))
-}
+func (b *ContinuousBackup) GetPointAge() time.Duration { return b.pointAge.getAge() }
 
 func (b *ContinuousBackup) waitForPoll(ctx context.Context) error {
 	return wait.ForDuration(ctx, min(b.options.PointInterval/10, time.Second))
@@ -190,12 +185,16 @@ func (b *ContinuousBackup) copyIntervals(ctx context.Context) error {
 	latest, err := b.findLatestPoint(ctx)
 	var previous *mark
 	if err == nil && latest.number > 0 {
-		previous, err = b.readMark(ctx, latest.number, nil)
+		previous, err = b.readMarkUnlessLost(ctx, latest.number)
 	}
 	for number, progressTime := latest.number+1, time.Now(); err == nil && time.Since(progressTime) < maxIdleDuration; {
 		var current *mark
 		if current, err = b.readMark(ctx, number, nil); errors.Is(err, fs.ErrNotExist) {
 			err = b.waitForPoll(ctx)
+		} else if errors.Is(err, ErrInvalidInput) {
+			b.options.Logger.Error("a mark is damaged, so the next restore point needs a new base", "interval", number, "error", err)
+			err = createEmptyObject(ctx, b.store, getIntervalDirectory(number)+logName{b.shards, true}.formatName())
+			previous, number = nil, number+1
 		} else if err == nil {
 			err = b.copyInterval(ctx, previous, current)
 			previous, number, progressTime = current, number+1, time.Now()
@@ -205,7 +204,7 @@ func (b *ContinuousBackup) copyIntervals(ctx context.Context) error {
 }
 
 // copyInterval divides a long interval, as follows an outage, into several logs. That bounds their size, and what an
-// interruption loses. previous is nil in the first interval.
+// interruption loses. previous is nil in the first interval, and after a lost mark.
 func (b *ContinuousBackup) copyInterval(ctx context.Context, previous, current *mark) error {
 	covered, err := b.readCoverage(ctx, current.number)
 	if err != nil {
@@ -267,8 +266,8 @@ func (b *ContinuousBackup) copyBases(ctx context.Context) error {
 }
 
 func (b *ContinuousBackup) copyBase(ctx context.Context, number int) error {
-	m, err := b.readMark(ctx, number, nil)
-	if err != nil {
+	m, err := b.readMarkUnlessLost(ctx, number)
+	if m == nil {
 		return err
 	}
 	files := b.getBaseFiles(m)

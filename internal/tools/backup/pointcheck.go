@@ -113,20 +113,44 @@ func (a *archive) isBaseClosed(ctx context.Context, number int) (bool, error) {
 // clearBase also raises the reported age of the latest point above that of a healthy backup.
 func (p *publisher) clearBase() {
 	p.base = nil
-	p.latestPointTimeMs.Store(min(p.latestPointTimeMs.Load(), time.Now().Add(-MaxPointAge).UnixMilli()))
+	p.pointAge.raiseAge(MaxPointAge)
 }
 
-// loadBase sets p.base, unless that base is closed.
-func (p *publisher) loadBase(ctx context.Context, number int) error {
+// loadBase sets p.base to that of latest, unless that base is closed, or either mark is lost.
+func (p *publisher) loadBase(ctx context.Context, latest point) error {
+	number := latest.baseNumber
 	if isClosed, err := p.isBaseClosed(ctx, number); err != nil {
 		return err
 	} else if isClosed {
 		p.clearBase()
 		return nil
 	}
-	base, err := p.readMark(ctx, number, nil)
-	if p.base = base; errors.Is(err, ErrInvalidInput) {
-		return p.discardBase(ctx, number, fmt.Errorf("read the mark of the base: %w", err))
+	end, err := p.readMark(ctx, latest.number, nil)
+	if err == nil {
+		p.base, err = p.readMark(ctx, number, nil)
+	}
+	if errors.Is(err, ErrInvalidInput) {
+		return p.discardBase(ctx, number, fmt.Errorf("read the marks of the latest point and its base: %w", err))
+	} else if err == nil {
+		p.pointAge.setMarkTime(end.Time)
 	}
 	return err
+}
+
+// hasMark reports whether mark number, which is after the latest point, has been created. If it is missing although
+// its logs or a base from number on exist, hasMark stores a damaged one, so that no other timestamp gets that number.
+func (p *publisher) hasMark(ctx context.Context, number, latestBaseNumber int) (bool, error) {
+	covered, err := p.readCoverage(ctx, number) // It precedes the read, since a log is created after its mark.
+	if err != nil {
+		return false, err
+	}
+	switch _, err = p.readMark(ctx, number, nil); {
+	case err == nil || errors.Is(err, ErrInvalidInput) && !errors.Is(err, fs.ErrNotExist):
+		return true, nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return false, err
+	case number > latestBaseNumber && !slices.ContainsFunc(covered, func(name *logName) bool { return name != nil }):
+		return false, nil
+	}
+	return true, createEmptyObject(ctx, p.store, getMarkName(number))
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -142,4 +144,57 @@ func TestStartOutlastsAnOutageOfTheStorage(t *testing.T) {
 		store.errs = []error{objectstore.ErrRequestRefused}
 		require.ErrorIs(t, process.waitForArchive(t.Context(), store), objectstore.ErrRequestRefused)
 	})
+}
+
+func TestMarkThatIsLostWhileTheBackupIsStoppedStartsANewBase(t *testing.T) {
+	for damageName, damageFile := range map[string]func(string) error{"deleted": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 30) }} {
+		for _, markName := range []string{"of the latest point", "without logs", "with logs", "of the next base"} {
+			t.Run(damageName+" "+markName, func(t *testing.T) {
+				runWithRig(t, func(t *testing.T, r *continuousRig) {
+					s := r.startSteps()
+					s.copyBase()
+					s.addInterval()
+					r.commitWrites(jubilee.PutValue("key", nil))
+					if markName == "of the next base" {
+						s.leader.options.BaseInterval = 0
+					}
+					if markName != "of the latest point" {
+						s.addMark()
+					}
+					if markName == "with logs" {
+						require.NoError(t, s.leader.copyInterval(t.Context(), s.readMark(3), s.readMark(4)))
+						require.NoError(t, s.follower.copyInterval(t.Context(), s.readMark(3), s.readMark(4)))
+					}
+					require.NoError(t, damageFile(filepath.Join(s.path, getMarkName(s.publisher.markCount))))
+					r.startProcess(r.getAllShards())
+					r.requirePoint(r.waitForPoint(), r.exportLines())
+				})
+			})
+		}
+	}
+}
+
+func TestPointAgeIgnoresTheOffsetsOfClocks(t *testing.T) {
+	t.Parallel()
+	for _, offsets := range [][2]time.Duration{{time.Hour, time.Hour}, {-time.Hour, -time.Hour}, {0, -time.Hour}} {
+		synctest.Test(t, func(t *testing.T) {
+			var offset atomic.Int64
+			offset.Store(int64(offsets[0]))
+			s := newContinuousRig(startClusterWithClock(t, 3, func() int64 { return time.Now().Add(time.Duration(offset.Load())).UnixMilli() })).startSteps()
+			s.copyBase()
+			offset.Store(int64(offsets[1]))
+			time.Sleep(2 * MaxPointAge)
+			s.addMark()
+			require.InDelta(t, 2*MaxPointAge, s.leader.GetPointAge(), float64(time.Second), offsets)
+			if offsets[0] == offsets[1] {
+				restarted := &publisher{}
+				var err error
+				restarted.ContinuousBackup, err = s.openProcess(t.Context(), ShardRange{})
+				require.NoError(t, err)
+				require.NoError(t, restarted.loadState(t.Context()))
+				require.NoError(t, restarted.addMark(t.Context()))
+				require.InDelta(t, 2*MaxPointAge, restarted.GetPointAge(), float64(time.Second), offsets)
+			}
+		})
+	}
 }

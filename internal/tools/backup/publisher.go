@@ -59,25 +59,23 @@ func (p *publisher) loadState(ctx context.Context) error {
 		return err
 	}
 	if p.examinedCount = latest.number; latest.number > 0 {
-		if err := p.loadBase(ctx, latest.baseNumber); err != nil {
+		if err := p.loadBase(ctx, latest); err != nil {
 			return err
-		}
-	}
-	for p.markCount = max(latest.number-1, 0); ; p.markCount++ {
-		m, err := p.readMark(ctx, p.markCount+1, nil)
-		if errors.Is(err, fs.ErrNotExist) && p.markCount >= latest.number {
-			break
-		}
-		if err != nil {
-			return err
-		}
-		if m.number == latest.number && p.base != nil {
-			p.latestPointTimeMs.Store(m.Time.UnixMilli())
 		}
 	}
 	number, hasOutcome, err := p.findLatestBase(ctx)
-	if err != nil || number <= latest.baseNumber {
+	if err != nil {
 		return err
+	}
+	for p.markCount = latest.number; ; p.markCount++ {
+		if hasMark, err := p.hasMark(ctx, p.markCount+1, number); err != nil {
+			return err
+		} else if !hasMark {
+			break
+		}
+	}
+	if number <= latest.baseNumber {
+		return nil
 	}
 	if hasOutcome {
 		if outcome, err := p.readBaseOutcome(ctx, number); err != nil || !outcome.IsComplete {
@@ -87,7 +85,7 @@ func (p *publisher) loadState(ctx context.Context) error {
 	if isClosed, err := p.isBaseClosed(ctx, number); err != nil || isClosed {
 		return err
 	}
-	p.nextBase, err = p.readMark(ctx, number, nil)
+	p.nextBase, err = p.readMarkUnlessLost(ctx, number)
 	return err
 }
 
@@ -181,7 +179,7 @@ func (p *publisher) publishPoint(ctx context.Context, number int) error {
 	if err := createEmptyObject(ctx, p.store, pointsDirectory+point{number, p.base.number, m.AdvanceTime}.getName()); err != nil {
 		return err
 	}
-	p.latestPointTimeMs.Store(m.Time.UnixMilli())
+	p.pointAge.setMarkTime(m.Time)
 	p.options.Logger.Info("a restore point is complete", "as_of", FormatTime(m.AdvanceTime))
 	return nil
 }
@@ -189,7 +187,9 @@ func (p *publisher) publishPoint(ctx context.Context, number int) error {
 func (p *publisher) addMark(ctx context.Context) error {
 	probes := make([]*message.Message, p.ShardCount)
 	err := visitShards(ctx, listShards(0, p.ShardCount), p.ShardCount, func(ctx context.Context, shard int) (err error) {
-		probes[shard], err = p.cluster.sendRequest(ctx, p.options.Timeout, shard, newProbe())
+		if probes[shard], err = p.cluster.sendRequest(ctx, p.options.Timeout, shard, newProbe()); err == nil {
+			p.pointAge.setClusterTime(getClusterTime(probes[shard].GetSnapshotReply()))
+		}
 		return err
 	})
 	if err != nil {
