@@ -25,7 +25,7 @@ const (
 	// pollInterval is the mean time between two polls of an idle process, and minPollInterval the least.
 	pollInterval    = 30 * time.Second
 	minPollInterval = 250 * time.Millisecond
-	// maxUnansweredPolls is the number of consecutive unanswered polls after which the seeds are asked.
+	// maxUnansweredPolls is the number of consecutive unanswered polls after which the seeds and the removed nodes are asked.
 	maxUnansweredPolls = 3
 	// maxOlderPolls is the number of polls during which a client hears only of older tables before it adopts
 	// one. The cluster has then lost its table, and counts the versions again.
@@ -312,14 +312,31 @@ func (f *Follower) runPoller(ctx context.Context) {
 			polledNode = cmp.Or(f.config.DrawNode(), drawOtherNode(nodes, polledNode))
 			f.config.Transport.Send(polledNode, transport.ChannelPlacement, f.newPoll(), 0)
 		}
-		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls && len(f.config.Cluster.Seeds) > 0 {
+		if len(nodes) == 0 || f.unansweredPollCount.Add(1) > maxUnansweredPolls {
 			f.unansweredPollCount.Store(0)
-			_ = f.fetchFromAddresses(ctx, f.config.Cluster.Seeds, IsNewerThan(f.GetPlacement())) // GetError reports a failure.
+			addresses := slices.Concat(f.config.Cluster.Seeds, f.drawRemovedAddresses())
+			_ = f.fetchFromAddresses(ctx, addresses, IsNewerThan(f.GetPlacement())) // GetError reports a failure.
 		}
 		if wait.ForDuration(ctx, minPollInterval) != nil {
 			return
 		}
 	}
+}
+
+// drawRemovedAddresses returns the addresses of up to fetchWidth nodes of storage_nodes that a client's table lacks, or
+// has at another address. A restore into erased nodes brings those back. The polls cover the others, without a handshake.
+func (f *Follower) drawRemovedAddresses() (addresses []string) {
+	if !f.isClient {
+		return nil
+	}
+	polledAddresses := f.GetPlacement().ListDialAddresses(f.config.Cluster)
+	for _, index := range rand.Perm(len(f.config.Cluster.StorageNodes)) {
+		node := f.config.Cluster.StorageNodes[index]
+		if address := cmp.Or(f.config.Cluster.AddressOverrides[node.ID], node.Address); address != polledAddresses[node.ID] && len(addresses) < fetchWidth {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // drawOtherNode returns previous only if nodes has no other, so that one dead node delays a new table by at most one poll.

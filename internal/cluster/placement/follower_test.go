@@ -17,34 +17,68 @@ import (
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
-func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
-	testtier.SkipUnlessIntegration(t)
-	t.Parallel()
-	cluster := transporttest.NewCluster(t, 3, 3)
-	newFollower := func(identity credentials.Identity, initial *topology.Placement) (follower *Follower) {
-		certificate, err := credentials.Load(cluster.Config, identity)
-		require.NoError(t, err)
-		network := transport.New(transport.Config{Cluster: cluster.Config, Credentials: certificate, Handler: func(connection *transport.Connection, frames []transport.Frame) {
-			for _, frame := range frames {
-				follower.Receive(connection, frame.Payload)
-			}
-		}})
-		t.Cleanup(network.Close)
-		return NewFollower(FollowerConfig{Cluster: cluster.Config, Initial: initial, Transport: network})
-	}
-	initial := topology.NewPlacement(cluster.Config)
-	newFollower(credentials.Identity{Role: credentials.RoleStorage, NodeID: 1}, initial).config.Transport.Serve(cluster.TakeListener(t, 1))
-	table := proto.CloneOf(initial.GetTable())
-	table.Version = 10
-	lost, err := topology.NewPlacementFromTable(table)
+// newConnectedFollower returns a Follower with its own Transport, which passes it all frames.
+func newConnectedFollower(t *testing.T, config *topology.Config, identity credentials.Identity, initial *topology.Placement) (follower *Follower) {
+	certificate, err := credentials.Load(config, identity)
 	require.NoError(t, err)
-	client := newFollower(credentials.Identity{Role: credentials.RoleClient}, lost)
+	network := transport.New(transport.Config{Cluster: config, Credentials: certificate, Handler: func(connection *transport.Connection, frames []transport.Frame) {
+		for _, frame := range frames {
+			follower.Receive(connection, frame.Payload)
+		}
+	}})
+	t.Cleanup(network.Close)
+	return NewFollower(FollowerConfig{Cluster: config, Initial: initial, Transport: network})
+}
+
+func changeTable(t *testing.T, initial *topology.Placement, change func(*topologypb.Table)) *topology.Placement {
+	table := proto.CloneOf(initial.GetTable())
+	change(table)
+	changed, err := topology.NewPlacementFromTable(table)
+	require.NoError(t, err)
+	return changed
+}
+
+// requireAdoption requires that a client with the table known gets served, which node 1 has.
+func requireAdoption(t *testing.T, cluster *transporttest.Cluster, known, served *topology.Placement) {
+	newConnectedFollower(t, cluster.Config, credentials.Identity{Role: credentials.RoleStorage, NodeID: 1}, served).config.Transport.Serve(cluster.TakeListener(t, 1))
+	client := newConnectedFollower(t, cluster.Config, credentials.Identity{Role: credentials.RoleClient}, known)
+	client.config.Transport.SetNodes(known)
 	client.Start()
 	defer client.Close()
 	require.Eventually(t, func() bool {
 		client.RequestRefresh()
-		return client.GetPlacement().GetVersion() == initial.GetVersion()
+		return client.GetPlacement().GetVersion() == served.GetVersion()
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestClientAdoptsOlderTableOfErasedCluster(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster := transporttest.NewCluster(t, 3, 3)
+	initial := topology.NewPlacement(cluster.Config)
+	requireAdoption(t, cluster, changeTable(t, initial, func(table *topologypb.Table) { table.Version = 10 }), initial)
+}
+
+func TestClientFindsARestoredClusterOnNodesThatItsTableLacks(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	cluster := transporttest.NewCluster(t, 6, 3)
+	addedNodes := cluster.Config.StorageNodes[3:]
+	cluster.Config.StorageNodes = cluster.Config.StorageNodes[:3]
+	initial := topology.NewPlacement(cluster.Config)
+	replaced := changeTable(t, initial, func(table *topologypb.Table) {
+		table.Version = 10
+		for index, added := range addedNodes {
+			table.Nodes[index].State = topologypb.Node_REMOVED
+			table.Nodes = append(table.Nodes, &topologypb.Node{Id: added.ID, Address: added.Address})
+		}
+		for _, shard := range table.Shards {
+			for index := range shard.Replicas {
+				shard.Replicas[index] += 3
+			}
+		}
+	})
+	requireAdoption(t, cluster, replaced, changeTable(t, initial, func(table *topologypb.Table) { table.Version = 20 }))
 }
 
 func TestOnlyStorageNodesCanReplaceThePlacementTable(t *testing.T) {
