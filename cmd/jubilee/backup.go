@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strconv"
@@ -47,6 +48,15 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 	for _, name := range c.ignoredVariables {
 		env.Logger.Warn("ignored environment variable; its flag needs --continuous", "name", name)
 	}
+	for {
+		if err := c.connectAndCopy(ctx, env); !errors.Is(err, errConnectionsChanged) {
+			return err
+		}
+		env.Logger.Info("the backup connects again, because its configuration has other nodes or credentials", "path", c.Config)
+	}
+}
+
+func (c *backupCommand) connectAndCopy(ctx context.Context, env *environment) error {
 	cluster, config, err := c.connectAsAdmin()
 	if err != nil {
 		return err

@@ -23,6 +23,8 @@ import (
 
 const continuousGroup = "Continuous backup"
 
+var errConnectionsChanged = errors.New("the configuration has other nodes or credentials")
+
 type continuousFlags struct {
 	Continuous    bool          `help:"Keep running, and add restore points. Repeating the command continues the backup."`
 	Retention     time.Duration `group:"Continuous backup" default:"168h" help:"How far back the restore points reach."`
@@ -63,7 +65,7 @@ func (c *backupCommand) runContinuously(
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
-	ctx, stopWatch, err := c.watchClusterID(ctx, env, config.ClusterID)
+	ctx, stopWatch, err := c.watchConfig(ctx, env, config)
 	if err != nil {
 		return err
 	}
@@ -82,7 +84,9 @@ func (c *backupCommand) runContinuously(
 		monitor.SetProcess(backupMonitor{process})
 		err = process.Run(ctx)
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, backup.ErrInvalidInput) {
+	if cause := context.Cause(ctx); errors.Is(cause, errConnectionsChanged) {
+		return cause
+	} else if errors.Is(cause, backup.ErrInvalidInput) {
 		err = cause
 	} else if cause != nil {
 		return nil
@@ -90,18 +94,20 @@ func (c *backupCommand) runContinuously(
 	return classifyTransferError(err)
 }
 
-// watchClusterID returns a context that ends when --config names another cluster. The applications then follow that
-// file, so a backup of clusterID would no longer have their commits.
-func (c *backupCommand) watchClusterID(ctx context.Context, env *environment, clusterID string) (_ context.Context, stop func(), _ error) {
+// watchConfig returns a context that ends when the applications would reconnect, because --config differs from applied.
+// A backup on the connections of applied might then no longer have their commits.
+func (c *backupCommand) watchConfig(ctx context.Context, env *environment, applied *topology.Config) (_ context.Context, stop func(), _ error) {
 	configs, err := credentials.LoadConfig(c.Config)
 	if err != nil {
 		return nil, nil, withExitCode(exitUsage, err)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	go configs.Watch(ctx, env.Logger, func() {
-		if currentID := configs.GetCurrent().ClusterID; currentID != clusterID {
+		if current := configs.GetCurrent(); current.ClusterID != applied.ClusterID {
 			cancel(fmt.Errorf("%w: %s now names the cluster %s instead of %s; the existing restore points stay valid, "+
-				"and a backup of the new cluster needs a new directory", backup.ErrInvalidInput, c.Config, currentID, clusterID))
+				"and a backup of the new cluster needs a new directory", backup.ErrInvalidInput, c.Config, current.ClusterID, applied.ClusterID))
+		} else if !current.HasSameConnections(applied) {
+			cancel(errConnectionsChanged)
 		}
 	})
 	return ctx, func() { cancel(nil) }, nil

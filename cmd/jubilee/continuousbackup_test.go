@@ -3,12 +3,14 @@ package main
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/uuid"
@@ -95,6 +97,30 @@ func TestContinuousBackupEndsWhenItsConfigurationNamesAnotherCluster(t *testing.
 	require.Equal(t, exitUsage, command.ProcessState.ExitCode(), log.String())
 	require.Contains(t, log.String(), "now names the cluster "+otherID)
 	runBinary(t, exitSuccess, "", "verify-backup", path)
+}
+
+func TestContinuousBackupWatchesEverySettingOfItsConnections(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runInProcess(t, exitSuccess, "init", "--output-dir", directory, "--storage-hosts=127.0.0.1:1,127.0.0.1:2,127.0.0.1:3")
+	command := &backupCommand{}
+	command.Config = filepath.Join(directory, "cluster.yaml")
+	applied, err := command.loadConfig()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop, err := command.watchConfig(t.Context(), &environment{Logger: slog.New(slog.DiscardHandler)}, applied)
+		require.NoError(t, err)
+		defer stop()
+		content := readTextFile(t, command.Config)
+		for _, change := range []struct {
+			content       string
+			expectedCause error
+		}{{content + "# A comment.\n", nil}, {strings.ReplaceAll(content, "127.0.0.1:2", "127.0.0.1:4"), errConnectionsChanged}} {
+			require.NoError(t, os.WriteFile(command.Config, []byte(change.content), 0o600))
+			time.Sleep(time.Minute)
+			require.Equal(t, change.expectedCause, context.Cause(ctx))
+		}
+	})
 }
 
 func TestFlagsOfRestorePointsAreChecked(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -71,8 +70,7 @@ func followConfig(ctx context.Context, configs *credentials.Source[topology.Conf
 	applied, loggedError := configs.GetCurrent(), ""
 	configs.Watch(ctx, logger, func() {
 		next := configs.GetCurrent()
-		if next.ClusterID == applied.ClusterID && next.ShardCount == applied.ShardCount && next.CredentialsDirectory == applied.CredentialsDirectory &&
-			slices.Equal(next.Seeds, applied.Seeds) && slices.Equal(next.StorageNodes, applied.StorageNodes) {
+		if next.HasSameConnections(applied) {
 			return
 		}
 		cluster, err := describeCluster(next, routers, logger)

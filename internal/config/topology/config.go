@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -206,4 +207,10 @@ func isValidAddress(address string) bool {
 	port, parseErr := strconv.ParseUint(portText, 10, 16)
 	hasInvalidCharacter := strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' })
 	return splitErr == nil && parseErr == nil && port != 0 && !hasInvalidCharacter
+}
+
+// HasSameConnections reports whether a client that was opened with c also serves for other.
+func (c *Config) HasSameConnections(other *Config) bool {
+	return c.ClusterID == other.ClusterID && c.ShardCount == other.ShardCount && c.CredentialsDirectory == other.CredentialsDirectory &&
+		slices.Equal(c.Seeds, other.Seeds) && slices.Equal(c.StorageNodes, other.StorageNodes)
 }
