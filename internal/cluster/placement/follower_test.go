@@ -63,8 +63,8 @@ func TestClientFindsARestoredClusterOnNodesThatItsTableLacks(t *testing.T) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
 	cluster := transporttest.NewCluster(t, 6, 3)
-	addedNodes := cluster.Config.StorageNodes[3:]
-	cluster.Config.StorageNodes = cluster.Config.StorageNodes[:3]
+	addedNodes := cluster.StorageNodes[3:]
+	cluster.StorageNodes = cluster.StorageNodes[:3]
 	initial := topology.NewPlacement(cluster.Config)
 	replaced := changeTable(t, initial, func(table *topologypb.Table) {
 		table.Version = 10

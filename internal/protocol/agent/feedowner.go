@@ -3,7 +3,6 @@ package agent
 import (
 	"time"
 
-	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
@@ -21,7 +20,7 @@ func recordPastOwner(shard *record.Shard) {
 		shard.PastOwners = nil
 		return
 	}
-	droppedCount := max(len(shard.PastOwners)+1-feedlog.MaxPastOwners, 0)
+	droppedCount := max(len(shard.PastOwners)+1-message.MaxPastOwners, 0)
 	shard.PastOwners = append(shard.PastOwners[droppedCount:], &record.PastOwner{Owner: shard.Owner, CeilingTs: shard.CeilingTs})
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
@@ -143,7 +142,7 @@ func (r *Reader) checkCursor(given *Cursor, hasAllProbes bool) error {
 
 // isRolledBack reports whether the shard of probeReply has a history in which the witness of cursor did not reach its timestamp (F13).
 func isRolledBack(cursor *Cursor, probeReply *message.Message) bool {
-	return feedlog.GetWitnessState(probeReply, cursor.Witness.Owner, cursor.Timestamp) == feedlog.WitnessContradicted
+	return message.GetWitnessState(probeReply, cursor.Witness.Owner, cursor.Timestamp) == message.WitnessContradicted
 }
 
 // checkWitness passes page on unless it comes from a new owner, in whose history the witness did not reach throughTs (F13).

@@ -217,7 +217,7 @@ func TestResumptionOnErasedClusterPinsNothing(t *testing.T) {
 	require.NoError(t, err)
 	var snapshot Snapshot
 	require.NoError(t, readJSONFile(filepath.Join(path, incompleteManifestName), &snapshot))
-	_, err = erased.callShard(t.Context(), testTimeout, 1, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RENEW, SnapshotTs: snapshot.Timestamp})
+	_, err = erased.callShard(t.Context(), testTimeout, 1, &message.SnapshotRequest{Action: message.SnapshotRequest_RENEW, SnapshotTs: snapshot.Timestamp})
 	require.ErrorIs(t, err, ErrSnapshotLost)
 	_, err = erased.WriteBackup(t.Context(), path, erased.getAllShards(), newResumeOptions())
 	require.ErrorIs(t, err, ErrSnapshotLost)
@@ -236,7 +236,7 @@ func TestLostSnapshotIsReplaced(t *testing.T) {
 	}()
 	var first Snapshot
 	require.Eventually(t, func() bool { return readJSONFile(filepath.Join(path, incompleteManifestName), &first) == nil }, testTimeout, time.Millisecond)
-	_, err := source.callShard(t.Context(), testTimeout, 1, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: first.Timestamp})
+	_, err := source.callShard(t.Context(), testTimeout, 1, &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: first.Timestamp})
 	require.NoError(t, errors.Join(err, <-result))
 	second, err := OpenDirectory(t.Context(), path, nil)
 	require.NoError(t, err)

@@ -72,10 +72,9 @@ func (c *Cluster) ReceiveReplies(replies []*message.Message) {
 // HandleConnectionLoss implements router.Receiver. The retransmission timeout is fast enough.
 func (c *Cluster) HandleConnectionLoss([]int) {}
 
-// callShard retransmits body until the agent of shard gives a result, for at most timeout. The
-// agent's clock moves up to clockTs.
-func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard int, clockTs uint64, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
-	reply, err := c.sendRequest(ctx, timeout, shard, &message.Message{Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}})
+// callShard retransmits body until the agent of shard gives a result, for at most timeout.
+func (c *Cluster) callShard(ctx context.Context, timeout time.Duration, shard int, body *message.SnapshotRequest) (*message.SnapshotReply, error) {
+	reply, err := c.sendRequest(ctx, timeout, shard, &message.Message{Body: &message.Message_Snapshot{Snapshot: body}})
 	return reply.GetSnapshotReply(), err
 }
 
@@ -162,7 +161,7 @@ func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, cloc
 	return mergeReplies(replies), err
 }
 
-// collectReplies sends body to every shard. After an error, some replies are nil.
+// collectReplies sends body to every shard, whose clock moves up to clockTs. After an error, some replies are nil.
 func (c *Cluster) collectReplies(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) ([]*message.Message, error) {
 	replies := make([]*message.Message, c.shardCount)
 	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) (err error) {

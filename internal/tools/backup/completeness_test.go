@@ -87,7 +87,7 @@ func TestExportWithoutFirstCheckpointReleasesSnapshot(t *testing.T) {
 	require.NoError(t, os.Mkdir(path+checkpointSuffix+objectstore.PartialSuffix, 0o700))
 	_, err := c.ExportToFile(t.Context(), path, newOptions())
 	require.ErrorContains(t, err, checkpointSuffix)
-	reply, err := c.callShard(t.Context(), testTimeout, 0, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
+	reply, err := c.callShard(t.Context(), testTimeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
 	require.NoError(t, err)
 	require.Empty(t, reply.Pins)
 }

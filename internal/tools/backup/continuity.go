@@ -9,7 +9,6 @@ import (
 	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
-	"jubilee.example/jubilee/internal/protocol/feedlog"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -84,13 +83,14 @@ func (c *Cluster) checkWitness(ctx context.Context, timeout time.Duration, m *ma
 	if err != nil {
 		return err
 	}
-	switch state := feedlog.GetWitnessState(reply, m.Witnesses[shard], m.Timestamp); {
-	case state == feedlog.WitnessContradicted:
+	state := message.GetWitnessState(reply, m.Witnesses[shard], m.Timestamp)
+	if state == message.WitnessContradicted {
 		return fmt.Errorf("%w: shard %d lacks the ceiling of mark %d", errRolledBack, shard, m.number)
+	}
 	//mutation:B10.truncatedOwners false
-	case state == feedlog.WitnessTruncated:
+	if state == message.WitnessTruncated {
 		return fmt.Errorf("%w: shard %d has had over %d owners since mark %d, which could hide a return to an older state",
-			errGap, shard, feedlog.MaxPastOwners, m.number)
+			errGap, shard, message.MaxPastOwners, m.number)
 	}
 	return nil
 }

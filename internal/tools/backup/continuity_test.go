@@ -14,7 +14,7 @@ import (
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/base/continuity"
 	"jubilee.example/jubilee/internal/client/router"
-	"jubilee.example/jubilee/internal/protocol/feedlog"
+	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/kv"
 )
@@ -106,7 +106,7 @@ func TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers(t *testing.T) {
 	for _, test := range []struct {
 		isRolledBack  bool
 		takeoverCount int
-	}{{false, 1}, {false, feedlog.MaxPastOwners - 1}, {true, 0}, {true, 2}, {true, 2 * feedlog.MaxPastOwners}} {
+	}{{false, 1}, {false, message.MaxPastOwners - 1}, {true, 0}, {true, 2}, {true, 2 * message.MaxPastOwners}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			runWithRig(t, func(_ *testing.T, r *continuousRig) {
 				s := r.startSteps()

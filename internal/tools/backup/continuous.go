@@ -139,7 +139,7 @@ func (b *ContinuousBackup) createManifest(ctx context.Context, store objectstore
 		if err := b.options.CreateFeed(ctx); err != nil && !errors.Is(err, feed.ErrExists) {
 			return err
 		}
-		reply, err := b.cluster.callShard(ctx, b.options.Timeout, feed.CatalogShard, 0, &message.SnapshotRequest{})
+		reply, err := b.cluster.callShard(ctx, b.options.Timeout, feed.CatalogShard, &message.SnapshotRequest{})
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ func (c *Cluster) restoreIDs(ctx context.Context, decidedIDs []*record.DecidedId
 		byShard[shard] = append(byShard[shard], decided)
 	}
 	return visitShards(ctx, slices.Collect(maps.Keys(byShard)), options.Concurrency, func(ctx context.Context, shard int) error {
-		_, err := c.callShard(ctx, options.Timeout, shard, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_IDS, DecidedIds: byShard[shard]})
+		_, err := c.callShard(ctx, options.Timeout, shard, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_IDS, DecidedIds: byShard[shard]})
 		return err
 	})
 }

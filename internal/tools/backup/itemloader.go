@@ -133,7 +133,7 @@ func (l *itemLoader) sendBatch(ctx context.Context, shard int, items []*record.I
 	defer release()
 	startTime := time.Now()
 	request := &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_ITEMS, IdHorizonMs: l.restoreTimeMs, Items: items}
-	if _, err := l.cluster.callShard(ctx, l.options.Timeout, shard, 0, request); errors.Is(err, errRequestRefused) {
+	if _, err := l.cluster.callShard(ctx, l.options.Timeout, shard, request); errors.Is(err, errRequestRefused) {
 		return fmt.Errorf("%w; another process may have finished this restore", err)
 	} else if err != nil {
 		return err

@@ -27,7 +27,7 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 	}
 	// The times are read first, so that a late duplicate of a request expires no further ID.
 	visitRemainingShards(func(shard int) (err error) {
-		states[shard], err = c.callShard(ctx, timeout, shard, 0, &message.SnapshotRequest{Action: action})
+		states[shard], err = c.callShard(ctx, timeout, shard, &message.SnapshotRequest{Action: action})
 		return err
 	})
 	var horizonMs, clusterTimeMs int64
@@ -39,12 +39,12 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 		logger.Warn("waiting until the cluster time has passed the transaction IDs that were ahead of it", "delay", delay)
 	}
 	visitRemainingShards(func(shard int) error {
-		_, err := c.callShard(ctx, delay+timeout, shard, 0, &message.SnapshotRequest{Action: action, IdHorizonMs: horizonMs, SnapshotTs: states[shard].ClockTs})
+		_, err := c.callShard(ctx, delay+timeout, shard, &message.SnapshotRequest{Action: action, IdHorizonMs: horizonMs, SnapshotTs: states[shard].ClockTs})
 		return err
 	})
 	visitRemainingShards(func(shard int) (err error) {
 		if lossID := states[shard].LossId; lossID != 0 {
-			_, err = c.callShard(ctx, timeout, shard, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_OPEN_AFTER_LOSS, LossId: lossID})
+			_, err = c.callShard(ctx, timeout, shard, &message.SnapshotRequest{Action: message.SnapshotRequest_OPEN_AFTER_LOSS, LossId: lossID})
 		}
 		return err
 	})

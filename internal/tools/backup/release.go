@@ -16,10 +16,10 @@ import (
 func (c *Cluster) ReleaseSnapshot(ctx context.Context, snapshotTs hlc.Timestamp, timeout time.Duration) (int, error) {
 	var releasedCount atomic.Int64
 	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) error {
-		reply, err := c.callShard(ctx, timeout, shard, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
+		reply, err := c.callShard(ctx, timeout, shard, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
 		if slices.ContainsFunc(reply.GetPins(), func(pin *record.SnapshotPin) bool { return pin.SnapshotTs == snapshotTs }) {
 			releasedCount.Add(1)
-			_, err = c.callShard(ctx, timeout, shard, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: snapshotTs})
+			_, err = c.callShard(ctx, timeout, shard, &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: snapshotTs})
 		}
 		return err
 	})

@@ -67,7 +67,7 @@ func (s *shardScan) readPage(ctx context.Context, startAfter string) (*message.S
 			return nil, err
 		}
 		pageSize, startTime := min(s.maxPageSize, s.meter.getBatchSize()), time.Now()
-		page, err := s.callShard(ctx, s.options.Timeout, s.shard, 0, &message.SnapshotRequest{
+		page, err := s.callShard(ctx, s.options.Timeout, s.shard, &message.SnapshotRequest{
 			Action: s.action, SnapshotTs: s.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(pageSize),
 		})
 		latency := time.Since(startTime)

@@ -154,7 +154,7 @@ func (s Snapshot) validateFields() error {
 
 func (r *snapshotReader) releaseShard(ctx context.Context, shard int) {
 	release := &message.SnapshotRequest{Action: message.SnapshotRequest_RELEASE, SnapshotTs: r.snapshot.Timestamp}
-	_, _ = r.callShard(context.WithoutCancel(ctx), releaseTimeout, shard, 0, release) // After a failure the lease expires.
+	_, _ = r.callShard(context.WithoutCancel(ctx), releaseTimeout, shard, release) // After a failure the lease expires.
 }
 
 func (r *snapshotReader) releaseSnapshot(ctx context.Context) {
@@ -199,7 +199,7 @@ func (r *snapshotReader) copyShards(ctx context.Context, shards []int, copyShard
 
 func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(error)) {
 	for ctx.Err() == nil {
-		_, err := r.callShard(ctx, r.options.Timeout, shard, 0, r.newLeaseRequest(message.SnapshotRequest_RENEW, 0))
+		_, err := r.callShard(ctx, r.options.Timeout, shard, r.newLeaseRequest(message.SnapshotRequest_RENEW, 0))
 		if errors.Is(err, ErrSnapshotLost) && ctx.Err() == nil && (r.isCopied == nil || !r.isCopied(shard)) {
 			onLoss(err)
 		}

@@ -1,10 +1,9 @@
-package feedlog
+package message
 
 import (
 	"slices"
 
 	"jubilee.example/jubilee/internal/protocol/hlc"
-	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 )
 
@@ -26,7 +25,7 @@ const (
 )
 
 // GetWitnessState looks up owner, the low half of an agent's ID, in the reply to a FeedRequest without a feed (F13).
-func GetWitnessState(probeReply *message.Message, owner uint32, timestamp hlc.Timestamp) WitnessState {
+func GetWitnessState(probeReply *Message, owner uint32, timestamp hlc.Timestamp) WitnessState {
 	owners := probeReply.GetFeedReply().GetPastOwners()
 	isWitness := func(past *record.PastOwner) bool { return uint32(past.Owner) == owner && past.CeilingTs >= timestamp }
 	switch {
