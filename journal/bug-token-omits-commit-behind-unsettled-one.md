@@ -9,8 +9,12 @@ without a `Rejection`, which also means an unknown outcome. But its token names 
 at once if the edit had committed, and otherwise after the caller has repeated the edit, which is all that the error names. That breaks P3. Without the edit, the post fails and names the removal.
 
 **Cause.** `Commit.finishRefused` treats `ErrUnsettledCommit` as a refusal, and does not add the ID to the session. A Go caller sees that class, as do the command line and TypeScript.
-The coordinator's `errorCodes` has no entry for it, so the API reports an unknown outcome. `ErrClosed` from `beginCall` takes the same path, which was only read.
+The coordinator's `errorCodes` has no entry for it, so the API reports an unknown outcome. `ErrClosed` from `beginCall` takes the same path.
 
-**Fix.** Since 38908db0, `executeCommit` adds the ID to the token whenever its error has no `Rejection`. So a long outage can fill the token's 7 IDs.
+**Fix.** `executeCommit` adds the ID to the token whenever its error has no `Rejection`. One predicate now decides both, so the rule also holds for `ErrClosed` and for any later unclassified error.
+A new non-final `Rejection` was rejected: existing callers and `Execute` streams would still see `unavailable`, and take it for an unknown outcome.
 
-**Test.** `TestReproduction/sessions/token-omits-commit-behind-unsettled-one` repeats the case on real processes.
+**Cost.** Each commit during an outage adds an ID. Above 7, [the constant ID](../docs/internals/protocol/tokens.md) replaces the rest and fails one commit, after which the caller must check all its unknown ones.
+
+**Tests.** `TestTokenCarriesTheCommitsBehindAnUnsettledOne` with the mutation `T2.unstatedRefusal`, and `TestTokenOfAClosedClientCarriesTheRefusedCommit`.
+`TestReproduction/sessions/token-omits-commit-behind-unsettled-one` repeats the case on real processes.

@@ -1,12 +1,12 @@
 package knownbug
 
 var reproductions = []reproduction{
-	{"point-lacks-commits-after-rollback", "upgrades/point-lacks-commits-after-rollback", modeOnRequest, "FAULT: expected the removal in the point"},
-	{"clock-step-back-hides-restore-points", "upgrades/clock-step-back-hides-restore-points", modeOnRequest, "FAULT: expected the earlier value at the restore point"},
-	{"backup-ignores-new-addresses", "upgrades/backup-ignores-new-addresses", modeOnRequest, "FAULT: expected the backup of the replaced cluster to exit"},
-	{"client-ignores-erased-cluster", "upgrades/client-ignores-erased-cluster", modeOnRequest, "FAULT: expected the running coordinator to read"},
-	{"lost-mark-ends-continuous-backup", "upgrades/lost-mark-ends-continuous-backup", modeOnRequest, "FAULT: expected a new base"},
-	{"backup-host-clock-hides-old-point", "upgrades/backup-host-clock-hides-old-point", modeOnRequest, "FAULT: expected a point age of about"},
+	{"", "upgrades/point-lacks-commits-after-rollback", modeOnRequest, "FAULT: expected the removal in the point"},
+	{"", "upgrades/clock-step-back-hides-restore-points", modeOnRequest, "FAULT: expected the earlier value at the restore point"},
+	{"", "upgrades/backup-ignores-new-addresses", modeOnRequest, "FAULT: expected the backup of the replaced cluster to exit"},
+	{"", "upgrades/client-ignores-erased-cluster", modeOnRequest, "FAULT: expected the running coordinator to read"},
+	{"", "upgrades/lost-mark-ends-continuous-backup", modeOnRequest, "FAULT: expected a new base"},
+	{"", "upgrades/backup-host-clock-hides-old-point", modeOnRequest, "FAULT: expected a point age of about"},
 	{"thousand-clients-collapse", "overload/many-clients-collapse", modeExclusive, "FAULT: the worst 3 s did"},
 	{"concurrent-uploads-exceed-memory", "limits/concurrent-uploads-exceed-memory", modeExclusive, "MiB of anonymous memory in a node, got"},
 	{"log-tails-exceed-memory", "storage/log-tails-exceed-memory", modeOnRequest, "FAIL: expected at most 512 MiB resident"},
