@@ -6,14 +6,16 @@ Found by models testing the transaction protocol and the clients. A closure of 4
 
 **Cause.** Go adds twice the closure's run time to the lease of its locks. The API could not pass a duration, so the lease lasted 16 commit latencies in every run.
 
-**Fix.** `ReadRequest` has `reserve_duration_ms`, and the client sends twice its longest run. A coordinator of 0.5.0 refuses the unknown field, so the client then repeats the read without it.
+**Fix.** `ReadRequest` has `reserve_duration_ms`, and the client sends twice its longest run. It does so only if the coordinator has announced the field, in a header of its stream.
 Both scripts then committed 3 of 3 closures.
 
 **What failed.** The first version measured whole runs, as Go does. But each read of a TypeScript run had its own priority, so two runs could wait for each other until a lease ended, and that wait doubled the next lease.
 The test of concurrent transfers took 41 s. Now the reads with a duration have the priority of their ID's time, and the run time omits waits for locks. That test takes 1.5 s.
 
+The first version also sent the field to every coordinator, and repeated the read after a refusal. That passed with a mock. A real coordinator of 0.5.0 ends the whole stream for an unknown field, so every repeated run timed out.
+
 **Safety.** Locks affect only progress: the commit still has its conditions.
 
-**Cost.** One field of the API, and `ReadRequest.ReserveDuration` in Go. A slow closure delays its keys' other writers, as in Go. With a coordinator of 0.5.0, each read of a repeated run takes one more call.
+**Cost.** One field of the API, and `ReadRequest.ReserveDuration` in Go. A slow closure delays its keys' other writers, as in Go. A coordinator of 0.5.0 keeps the short lease. While coordinators of both releases serve, a client can lose a stream to one of 0.5.0 that it has not yet recognized, and then repeats its calls.
 
-**Tests.** "a slow closure keeps its lock until its commit" and "a repeated run omits its duration for a coordinator that refuses it" in the TypeScript client, `TestReproduction/history/slow-typescript-closure-starves` and `TestReproduction/connectors/typescript-slow-closure-starves`.
+**Tests.** "a slow closure keeps its lock until its commit" and "a repeated run omits its duration for a coordinator that does not announce that field" in the TypeScript client, `TestReproduction/history/slow-typescript-closure-starves` and `TestReproduction/connectors/typescript-slow-closure-starves`.

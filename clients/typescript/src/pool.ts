@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, type DescMessage, type MessageInitShape, type UnknownField, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { needsOwnStream } from "./connection.js";
 import type { Coordinator } from "./coordinator.js";
@@ -42,6 +42,8 @@ export interface CallContext {
   readonly onAttempt?: () => void;
   /** Called for each attempt that was sent, and ended without a coordinator's verdict. */
   readonly onPossibleEffect?: () => void;
+  /** Is added to a read, if its coordinator accepts that field. */
+  readonly reserveDurationMs?: number;
 }
 
 type Response = Exclude<api.CallResult["response"], { case: "error" | undefined }>;
@@ -60,6 +62,13 @@ export function encodeRequest<Schema extends DescMessage>(schema: Schema, reques
     throw new JubileeError("invalid_argument", `${schema.name} of ${encoded.length} bytes exceeds the limit of 16 MiB of keys, names and values`);
   }
   return encoded;
+}
+
+/** Returns the field of a `Call` that is the union of the encoded messages in `parts`. */
+function encodeCallField(method: Method, parts: readonly Uint8Array[]): UnknownField {
+  const byteCount = parts.reduce((sum, part) => sum + part.length, 0);
+  const data = Buffer.concat([new BinaryWriter().uint32(byteCount).finish(), ...parts]);
+  return { no: api.CallSchema.field[method].number, wireType: WireType.LengthDelimited, data };
 }
 
 export function convertCallError(error: api.CallError): JubileeError {
@@ -86,6 +95,8 @@ export class CoordinatorPool {
   #inFlightCount = 0;
   /** The calls in progress that have waited for an unavailable shard. They get half of `maxInFlight`. */
   readonly #parkedCalls = new Set<symbol>();
+  /** Whether the latest stream of a coordinator has announced `reserveDurationMs`. Release 0.5.0 ends a stream that has that field. */
+  readonly #acceptsReserveDuration = new Map<Coordinator, boolean>();
   readonly #uploads = new UploadQueue();
   #isClosed = false;
 
@@ -115,9 +126,9 @@ export class CoordinatorPool {
   }
 
   async #repeatRequest(call: symbol, method: Method, parts: readonly Uint8Array[], context: CallContext): Promise<Response["value"]> {
-    const byteCount = parts.reduce((sum, part) => sum + part.length, 0);
-    const data = Buffer.concat([new BinaryWriter().uint32(byteCount).finish(), ...parts]);
-    const request = { no: api.CallSchema.field[method].number, wireType: WireType.LengthDelimited, data };
+    const request = encodeCallField(method, parts);
+    const { reserveDurationMs } = context;
+    const reservingRequest = method === "read" && reserveDurationMs ? encodeCallField(method, [...parts, encodeRequest(api.ReadRequestSchema, { reserveDurationMs })]) : request;
     const isFilling = this.#parkedCalls.size > this.maxInFlight / 4 && this.#inFlightCount > (this.maxInFlight * 5) / 8;
     let attemptTimeoutMs = isFilling ? shortAttemptTimeoutMs : firstAttemptTimeoutMs;
     const lastAttemptMs = (context.deadline - performance.now()) * lastAttemptShare;
@@ -125,7 +136,7 @@ export class CoordinatorPool {
     const unavailableCoordinators = new Set<Coordinator>();
     for (let attemptCount = 1; ; attemptCount++) {
       // A timer can fire 1 ms early.
-      const endUpload = needsOwnStream(request) ? await this.#uploads.waitForTurn(byteCount, Math.min(context.deadline - performance.now() + 1, maxTimeoutMs), context.signal) : undefined;
+      const endUpload = needsOwnStream(request) ? await this.#uploads.waitForTurn(request.data.length, Math.min(context.deadline - performance.now() + 1, maxTimeoutMs), context.signal) : undefined;
       const startTime = performance.now();
       const remainingMs = Math.floor(context.deadline - startTime);
       const finalError = this.#getCancellation(method, context) ?? (remainingMs < 1 && (lastError ?? new JubileeError("deadline_exceeded", `${method}: the timeout has passed`)));
@@ -137,7 +148,7 @@ export class CoordinatorPool {
       const attempt: Attempt = { timeoutMs: Math.min(attemptTimeoutMs, remainingMs), signal: context.signal, isSent: false, onWritten: endUpload };
       context.onAttempt?.();
       try {
-        const { response } = await coordinator.sendCall(request, attempt);
+        const { response } = await coordinator.sendCall(reservingRequest !== request && this.#maySendReserveDuration(coordinator) ? reservingRequest : request, attempt);
         if (response.case === undefined) throw new JubileeError("unavailable", `${method}: the result is empty`);
         if ("sessionToken" in response.value) context.onToken?.(response.value.sessionToken);
         if (response.case === "error") throw convertCallError(response.value);
@@ -156,11 +167,18 @@ export class CoordinatorPool {
         if (error.unavailableShard !== undefined || lastError?.unavailableShard === undefined) lastError = error;
       } finally {
         endUpload?.();
+        if (attempt.responseHeaders !== undefined) this.#acceptsReserveDuration.set(coordinator, attempt.responseHeaders.has("Jubilee-Reserve-Duration"));
       }
       if (performance.now() - startTime > attemptTimeoutMs / 2) attemptTimeoutMs = getNextAttemptTimeout(attemptTimeoutMs, context.deadline - performance.now() - lastAttemptMs);
       const backoffMs = Math.min(Math.random() * Math.min(5 * 2 ** attemptCount, maxBackoffMs), context.deadline - performance.now());
       await sleep(Math.max(backoffMs, 0), undefined, { signal: context.signal }).catch(() => undefined); // The loop reports the abort.
     }
+  }
+
+  /** A coordinator that has not answered yet is assumed to accept the field if all others do. */
+  #maySendReserveDuration(coordinator: Coordinator): boolean {
+    const known = this.#acceptsReserveDuration;
+    return known.get(coordinator) ?? (known.size > 0 && [...known.values()].every(Boolean));
   }
 
   #getCancellation(method: Method, { signal }: CallContext): JubileeError | undefined {

@@ -23,9 +23,6 @@ export interface ReadRequest<Keys extends readonly KeyRead[] = readonly KeyRead[
 /** The longest lease of a lock. */
 const maxReserveDurationMs = 5000;
 
-/** `reserveDurationMs` extends the lock by the time that a closure needs until its commit. */
-type ReservingReadRequest = ReadRequest & { readonly reserveDurationMs?: number };
-
 export interface CommitRequest {
   /** A UUIDv7, which commits at most once. Without one, the client generates it. */
   readonly transactionId?: string | undefined;
@@ -114,11 +111,10 @@ export class Session {
     return (await this.#readItems(request, this.#pool.newContext(options), this.#tokens.getReadTokens())) as { -readonly [Index in keyof Keys]: Item };
   }
 
-  async #readItems(request: ReservingReadRequest, callContext: CallContext, tokens = this.#tokens): Promise<Item[]> {
+  async #readItems(request: ReadRequest, callContext: CallContext, tokens = this.#tokens): Promise<Item[]> {
     const keys = request.keys.map(convertKeyRead);
     const encoded = encodeRequest(api.ReadRequestSchema, {
       conditions: [...(request.conditions ?? [])], keys, reserveForTransactionId: request.reserveForTransactionId ?? "",
-      reserveDurationMs: request.reserveDurationMs ?? 0,
     });
     const { items } = await tokens.runRequest(callContext, (sessionToken, context) =>
       this.#pool.sendRequest("read", [encodeRequest(api.ReadRequestSchema, { sessionToken }), encoded], context));
@@ -172,10 +168,10 @@ export class Session {
         const [firstRead = ""] = keys;
         if (hasConflicted) reservedId ||= await this.#idSource.generateId(typeof firstRead === "string" ? firstRead : firstRead.key, context);
         const reserveDurationMs = hasConflicted ? Math.max(Math.floor(Math.min(2 * longestRunMs, context.deadline - performance.now(), maxReserveDurationMs)), 1) : 0;
-        const reservation = { reserveForTransactionId: reservedId, reserveDurationMs };
+        const readContext = { ...context, reserveDurationMs };
         return timer.measureRead(async () => {
-          if (hasConflicted && wholeItemKeys.length > 0) await this.#reserveItems({ keys: wholeItemKeys, ...reservation }, context);
-          return this.#readReservedItems({ keys, conditions, ...reservation }, context);
+          if (hasConflicted && wholeItemKeys.length > 0) await this.#reserveItems({ keys: wholeItemKeys, reserveForTransactionId: reservedId }, readContext);
+          return this.#readItems({ keys, conditions, reserveForTransactionId: reservedId }, readContext);
         });
       });
       const outcome = await run.runClosure(closure);
@@ -191,19 +187,9 @@ export class Session {
     }
   }
 
-  /** Coordinators before 0.5.1 refuse `reserveDurationMs` as an unknown field, so such a refusal repeats the read without it. */
-  async #readReservedItems(request: ReservingReadRequest, context: CallContext): Promise<Item[]> {
-    try {
-      return await this.#readItems(request, context);
-    } catch (error) {
-      if (!request.reserveDurationMs || !(error instanceof JubileeError && error.code === "invalid_argument")) throw error;
-      return this.#readItems({ ...request, reserveDurationMs: 0 }, context);
-    }
-  }
-
   /** A read locks only what it selects, so writes of other fields would change the version in every run. */
-  async #reserveItems(request: ReservingReadRequest, context: CallContext): Promise<void> {
-    await this.#readReservedItems(request, context).catch((error: unknown) => {
+  async #reserveItems(request: ReadRequest, context: CallContext): Promise<void> {
+    await this.#readItems(request, context).catch((error: unknown) => {
       // Items above the reply limit stay unlocked. The following read reports an invalid key.
       if (!(error instanceof JubileeError && error.code === "invalid_argument")) throw error;
     });

@@ -18,6 +18,8 @@ export interface Attempt {
   isSent: boolean;
   /** Called once HTTP/2 has written the whole request. */
   readonly onWritten: (() => void) | undefined;
+  /** Set at the end of the attempt, if its stream has received headers. */
+  responseHeaders?: Headers | undefined;
 }
 
 interface PendingCall {
@@ -39,10 +41,12 @@ export class CallStream {
   readonly #idleTimer = setTimeout(() => this.#pendingCalls.size === 0 && this.#close(undefined), idleTimeoutMs);
   readonly #startTime = performance.now();
   #nextCallId = 0n;
+  #responseHeaders: Headers | undefined;
   #wakeSender: (() => void) | undefined;
 
   constructor(service: Client<typeof api.TransactionService>, headers: Headers) {
-    void this.#receiveResults(service.execute(this.#generateMessages(), { headers, signal: this.#abortController.signal }));
+    const onHeader = (received: Headers): void => void (this.#responseHeaders = received);
+    void this.#receiveResults(service.execute(this.#generateMessages(), { headers, onHeader, signal: this.#abortController.signal }));
   }
 
   get isClosed(): boolean {
@@ -68,6 +72,7 @@ export class CallStream {
     try {
       return await result;
     } finally {
+      attempt.responseHeaders = this.#responseHeaders;
       clearTimeout(timer);
       signal?.removeEventListener("abort", cancelCall);
       this.#unsentCalls.delete(call.callId);

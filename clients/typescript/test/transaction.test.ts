@@ -97,21 +97,20 @@ test("a slow closure keeps its lock until its commit", async () => {
   }
 });
 
-test("a repeated run omits its duration for a coordinator that refuses it", async (t) => {
+test("a repeated run omits its duration for a coordinator that does not announce that field", async (t) => {
   const hasDuration: boolean[] = [];
   let commitCount = 0;
   const { url } = await startMockCoordinator(t, (call): MockResponse => {
     if (call.case === "commit") return ++commitCount === 1 ? { case: "error", value: { code: "failed_precondition" } } : { case: "commit", value: {} };
     assert.ok(call.case === "read");
     hasDuration.push(call.value.reserveDurationMs > 0);
-    if (call.value.reserveDurationMs > 0) return { case: "error", value: { code: "invalid_argument" } };
     return { case: "read", value: { items: call.value.keys.map(({ key }) => ({ key, version: "1" })) } };
   });
   await new jubilee.Client({ ...options, urls: [url] }).newSession().runTransaction(async (transaction) => {
     await incrementValue(transaction, "a");
     await sleep(10);
   });
-  assert.deepEqual(hasDuration, [false, true, false]);
+  assert.deepEqual(hasDuration, [false, false]);
 });
 
 test("a repeated run reserves the whole item of a partial read, except for getField", async (t) => {

@@ -34,6 +34,8 @@ type serverStream struct {
 func (s *service) executeStream(ctx context.Context, stream *connect.BidiStream[encodedRequest, jubileev1.ExecuteResponse]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// Release 0.5.0 ends the whole stream for reserve_duration_ms, so a client must know before it sends that field.
+	stream.ResponseHeader().Set("Jubilee-Reserve-Duration", "1")
 	current := &serverStream{
 		service: s, stream: stream, admission: getAdmittedBody(ctx).handler, body: getAdmittedBody(ctx),
 		results: make(chan apiwire.StreamElement[jubileev1.CallResult], apiwire.StreamQueueLength),
