@@ -3,8 +3,8 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
-	"time"
 	"math"
+	"time"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
