@@ -75,6 +75,11 @@ func TestStepOfTheClusterTimeSelectsNoWrongPoint(t *testing.T) {
 			map[int]int{205: 1},
 			map[int]string{105: "has stepped back"},
 		},
+		"behind for several points": {
+			[]int{0, 20, 50, 30, 35, 40, 60},
+			map[int]int{25: 1, 65: 6},
+			map[int]string{37: "has stepped back"},
+		},
 		"a day ahead": {
 			[]int{0, 20 + day, 40, 60, 80, 100},
 			map[int]int{5: 0, 20 + day: 1, 65: 3, 105: 5},
