@@ -55,6 +55,8 @@ var shares = [classCount]share{
 const (
 	// sharedDivisor gives the part of the budget from which the classes borrow beyond their minimums.
 	sharedDivisor = 8
+	// connectionDivisor gives the part of the budget that the connections of clients may take.
+	connectionDivisor = 2
 	// minQuotaBytes keeps a process with little memory busy.
 	minQuotaBytes = 8 << 20
 )
@@ -65,11 +67,13 @@ type Pool struct {
 	sharedBytes   int64
 	borrowedBytes atomic.Int64
 	quotas        [classCount]Quota
+	connections   Quota
 }
 
 // NewPool returns the Pool of a process with a memory budget of budgetBytes.
 func NewPool(budgetBytes int64) *Pool {
 	p := &Pool{budgetBytes: budgetBytes, sharedBytes: budgetBytes / sharedDivisor}
+	p.connections.pool, p.connections.maxBytes = p, budgetBytes/connectionDivisor
 	for class, s := range shares {
 		q := &p.quotas[class]
 		q.pool, q.maxBytes = p, min(budgetBytes/s.maxDivisor, s.ceilingBytes)
@@ -89,6 +93,10 @@ func (p *Pool) FixLimit(class Class, limitBytes int64) *Pool {
 
 // GetQuota returns the Quota of class.
 func (p *Pool) GetQuota(class Class) *Quota { return &p.quotas[class] }
+
+// GetConnectionQuota returns the Quota of the state of connections. It borrows all its bytes, so the classes fall toward their
+// minimums as it grows. Only its maximum limits it, because a connection lasts.
+func (p *Pool) GetConnectionQuota() *Quota { return &p.connections }
 
 // GetBudgetBytes returns the argument of NewPool.
 func (p *Pool) GetBudgetBytes() int64 { return p.budgetBytes }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -33,6 +34,8 @@ const (
 	acceptRetryDelay      = 50 * time.Millisecond
 	refusalLogInterval    = time.Second
 	recentConnectionCount = 2048
+	// connectionStateBytes is the memory of the TLS state, the goroutines and the small buffers of a connection.
+	connectionStateBytes = 64 << 10
 )
 
 // Handler consumes the frames of one read from connection. Calls are concurrent and must not block.
@@ -67,7 +70,7 @@ type Config struct {
 	MaxQueueBytes int
 	// MemoryPool bounds all send queues together, and the large messages that wait to be encoded. At the bound, a frame is
 	// dropped unless it is for ChannelRaft or its queue stays within 64 KiB. The default has 256 and 512 MiB for them.
-	// It also bounds the frames that are arriving from clients, which wait in their sockets.
+	// It also bounds the frames that are arriving from clients, which wait in their sockets, and with a budget the number of clients.
 	MemoryPool *memory.Pool
 	// DeadPeerTimeout is how long a peer may fail to accept a connection, accept bytes, or send
 	// anything after a message to it. The default is 3 s.
@@ -283,6 +286,15 @@ func (t *Transport) serveSession(session *tlsSession) {
 	if session.isProbe {
 		session.socket.Close()
 		return
+	}
+	if session.peer.Role == credentials.RoleClient {
+		quota := t.config.MemoryPool.GetConnectionQuota()
+		defer quota.AddBytes(-connectionStateBytes)
+		if usedBytes, maxBytes := quota.AddBytes(connectionStateBytes), quota.GetMaxBytes(); maxBytes > 0 && usedBytes > maxBytes {
+			t.logRefusal(fmt.Errorf("peer %s: the memory budget of this node permits %d connections of clients", session.peer, maxBytes/connectionStateBytes))
+			session.socket.Close()
+			return
+		}
 	}
 	connection := t.newConnection(session.peer, t.config.Handler)
 	// A storage node that this process does not know may connect: one of the two needs a newer table.

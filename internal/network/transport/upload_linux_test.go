@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/memory"
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/network/transport/transporttest"
 )
 
@@ -193,4 +194,23 @@ func TestReadBufferPoolsHoldOneCapacityEach(t *testing.T) {
 		}
 		capacities[pool] = capacity
 	}
+}
+
+func TestConnectionsOfClientsStayWithinTheBudget(t *testing.T) {
+	cluster, pool := transporttest.NewCluster(t, 3, 3), memory.NewPool(2*connectionStateBytes)
+	node := startNode(t, cluster, 1, func(config *Config) { config.MemoryPool = pool })
+	first, refused := startClient(t, cluster), startClient(t, cluster)
+	first.Send(1, ChannelProtocol, Bytes("first"), 0)
+	node.expectPayload(t, "first")
+	refused.Send(1, ChannelProtocol, Bytes("refused"), 0)
+	require.EqualValues(t, 1, transporttest.Receive(t, refused.unreachableNodes))
+	refused.Close()
+	for _, exempt := range []*endpoint{startNode(t, cluster, 2), startEndpoint(t, cluster, credentials.RoleAdmin, 0)} {
+		exempt.Send(1, ChannelProtocol, Bytes("exempt"), 0)
+		node.expectPayload(t, "exempt")
+	}
+	first.Close()
+	transporttest.WaitUntil(t, "the memory is returned", func() bool { return pool.GetConnectionQuota().GetUsedBytes() == 0 })
+	startClient(t, cluster).Send(1, ChannelProtocol, Bytes("later"), 0)
+	node.expectPayload(t, "later")
 }
