@@ -35,6 +35,6 @@ With a minimum of 8 MiB for the waiting Prepares, one client's two commits were 
 
 ## Not reached
 
-- The pool is no bound on the heap. Log tails, entries that are being applied, merges and the copies of a value have limits of their own.
+- The pool is no bound on the heap. Merges and the copies of a value have limits of their own. [Receive buffers](bug-concurrent-uploads-exceed-memory.md) and [log tails](bug-log-tails-exceed-memory.md) joined it later.
 - Eight concurrent reads of 60 MB are still nearly all refused by such nodes.
 - The load budget keeps its reserve, and the client its limiter of large commits.
