@@ -146,7 +146,7 @@ type ReadRequest struct {
 	// a lock on them, which briefly blocks younger transactions. Use it to retry after a conflict.
 	ReserveForTransactionId string `protobuf:"bytes,4,opt,name=reserve_for_transaction_id,json=reserveForTransactionId,proto3" json:"reserve_for_transaction_id,omitempty"`
 	// Optional: the longest expected time between the reply and that commit. It extends the lock, to at most 5 s.
-	ReserveDurationMs uint32 `protobuf:"varint,5,opt,name=reserve_duration_ms,json=reserveDurationMs,proto3" json:"reserve_duration_ms,omitempty"`
+	ReserveDurationMs int32 `protobuf:"varint,5,opt,name=reserve_duration_ms,json=reserveDurationMs,proto3" json:"reserve_duration_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -209,7 +209,7 @@ func (x *ReadRequest) GetReserveForTransactionId() string {
 	return ""
 }
 
-func (x *ReadRequest) GetReserveDurationMs() uint32 {
+func (x *ReadRequest) GetReserveDurationMs() int32 {
 	if x != nil {
 		return x.ReserveDurationMs
 	}
@@ -3035,7 +3035,7 @@ const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"conditions\x12+\n" +
 	"\x04keys\x18\x03 \x03(\v2\x17.jubilee.v1.KeySelectorR\x04keys\x12;\n" +
 	"\x1areserve_for_transaction_id\x18\x04 \x01(\tR\x17reserveForTransactionId\x12.\n" +
-	"\x13reserve_duration_ms\x18\x05 \x01(\rR\x11reserveDurationMs\"\xd4\x01\n" +
+	"\x13reserve_duration_ms\x18\x05 \x01(\x05R\x11reserveDurationMs\"\xd4\x01\n" +
 	"\vKeySelector\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x127\n" +
