@@ -146,7 +146,7 @@ type ReadRequest struct {
 	// a lock on them, which briefly blocks younger transactions. Use it to retry after a conflict.
 	ReserveForTransactionId string `protobuf:"bytes,4,opt,name=reserve_for_transaction_id,json=reserveForTransactionId,proto3" json:"reserve_for_transaction_id,omitempty"`
 	// Optional: the longest expected time between the reply and that commit. It extends the lock, to at most 5 s.
-	ReserveDurationMs int32 `protobuf:"varint,5,opt,name=reserve_duration_ms,json=reserveDurationMs,proto3" json:"reserve_duration_ms,omitempty"`
+	ReserveDurationMs *int32 `protobuf:"varint,5,opt,name=reserve_duration_ms,json=reserveDurationMs,proto3,oneof" json:"reserve_duration_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -210,8 +210,8 @@ func (x *ReadRequest) GetReserveForTransactionId() string {
 }
 
 func (x *ReadRequest) GetReserveDurationMs() int32 {
-	if x != nil {
-		return x.ReserveDurationMs
+	if x != nil && x.ReserveDurationMs != nil {
+		return *x.ReserveDurationMs
 	}
 	return 0
 }
@@ -3027,15 +3027,16 @@ var File_jubilee_v1_transaction_proto protoreflect.FileDescriptor
 const file_jubilee_v1_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x1cjubilee/v1/transaction.proto\x12\n" +
-	"jubilee.v1\"\x83\x02\n" +
+	"jubilee.v1\"\xa0\x02\n" +
 	"\vReadRequest\x12#\n" +
 	"\rsession_token\x18\x01 \x01(\tR\fsessionToken\x125\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\v2\x15.jubilee.v1.ConditionR\n" +
 	"conditions\x12+\n" +
 	"\x04keys\x18\x03 \x03(\v2\x17.jubilee.v1.KeySelectorR\x04keys\x12;\n" +
-	"\x1areserve_for_transaction_id\x18\x04 \x01(\tR\x17reserveForTransactionId\x12.\n" +
-	"\x13reserve_duration_ms\x18\x05 \x01(\x05R\x11reserveDurationMs\"\xd4\x01\n" +
+	"\x1areserve_for_transaction_id\x18\x04 \x01(\tR\x17reserveForTransactionId\x123\n" +
+	"\x13reserve_duration_ms\x18\x05 \x01(\x05H\x00R\x11reserveDurationMs\x88\x01\x01B\x16\n" +
+	"\x14_reserve_duration_ms\"\xd4\x01\n" +
 	"\vKeySelector\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x127\n" +
@@ -3414,6 +3415,7 @@ func file_jubilee_v1_transaction_proto_init() {
 	if File_jubilee_v1_transaction_proto != nil {
 		return
 	}
+	file_jubilee_v1_transaction_proto_msgTypes[0].OneofWrappers = []any{}
 	file_jubilee_v1_transaction_proto_msgTypes[13].OneofWrappers = []any{
 		(*Condition_VersionEquals)(nil),
 		(*Condition_Exists)(nil),

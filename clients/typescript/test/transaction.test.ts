@@ -103,7 +103,7 @@ test("a repeated run omits its duration for a coordinator that does not announce
   const { url } = await startMockCoordinator(t, (call): MockResponse => {
     if (call.case === "commit") return ++commitCount === 1 ? { case: "error", value: { code: "failed_precondition" } } : { case: "commit", value: {} };
     assert.ok(call.case === "read");
-    hasDuration.push(call.value.reserveDurationMs > 0);
+    hasDuration.push(call.value.reserveDurationMs !== undefined);
     return { case: "read", value: { items: call.value.keys.map(({ key }) => ({ key, version: "1" })) } };
   });
   await new jubilee.Client({ ...options, urls: [url] }).newSession().runTransaction(async (transaction) => {
