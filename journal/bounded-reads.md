@@ -39,6 +39,8 @@ The wide closure under loss needed four more steps, each found in the latency mo
 Writers of the locked keys wait for one run of the reader: up to 0.6 s in the model with a reader 30 ms away, and up to 3 s under 5% loss. A reader that dies meanwhile delays them for its lease, at most 5 s.
 The locked run also waits for undecided writes of its keys, and can abort a stalled one (Q7). Calls that end within three runs, or nine rounds, are unchanged.
 
+`jubilee bench --workload boards --storage-nodes 6 --keys 100000 --duration 5s --rate 30000` ran three times alternately, on an idle VM with 32 cores. Before R9 it used 13.9, 13.2 and 11.5 cores, and with it 12.1, 12.9 and 12.0.
+
 ## What has no bound
 
 A closure that runs for over 4 s takes no locks, since no lease would cover it. A commit that began before the call passes its locks, and can cost one more run.

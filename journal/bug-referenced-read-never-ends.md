@@ -10,7 +10,7 @@ The error named whichever shard had a request in flight at the deadline.
 
 **Fix.** After nine rounds the read starts a new run without its earlier references, and then [escalates as a closure does](bounded-reads.md) (R9). It locks only its indexes. A closure that follows references restarts at that point.
 A deadline names a shard only if its request has timed out or failed, or has taken half of the call's time.
-The script then had no failure in 124 reads, with a median of 12 rounds and at most 16.
+The script then had no failure in three runs (258 reads), with at most 20 rounds.
 
 **Cost.** [That of R9](bounded-reads.md#cost).
 

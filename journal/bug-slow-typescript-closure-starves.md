@@ -14,6 +14,8 @@ The test of concurrent transfers took 41 s. Now the reads with a duration have t
 
 The first version also sent the field to every coordinator, and repeated the read after a refusal. That passed with a mock. A real coordinator of 0.5.0 ends the whole stream for an unknown field, so every repeated run timed out.
 
+The field is optional, because the JSON encoder otherwise adds it to every read.
+
 **Safety.** Locks affect only progress: the commit still has its conditions.
 
 **Cost.** One field of the API, and `ReadRequest.ReserveDuration` in Go. A slow closure delays its keys' other writers, as in Go. A coordinator of 0.5.0 keeps the short lease. While coordinators of both releases serve, a client can lose a stream to one of 0.5.0 that it has not yet recognized, and then repeats its calls.
