@@ -21,6 +21,8 @@ const (
 	maxBriefCongestion = 3 * time.Second
 	// For sheddingDuration after a refusal, a call waits at an overloaded gate only if it is expected to start within sheddingWait.
 	sheddingDuration, sheddingWait = 2 * time.Second, 100 * time.Millisecond
+	// Shedding ends sooner after quietGapCount mean gaps without a refusal, if the cost in flight has fallen by drainedCostDivisor.
+	quietGapCount, drainedCostDivisor = 16, 4
 	// timeoutClassCount is the number of shedding states. See getTimeoutClass.
 	timeoutClassCount = 17
 )
@@ -46,6 +48,11 @@ type shedder struct {
 	severity     *severity
 	// sheddingUntil has a time.Duration for each result of getTimeoutClass.
 	sheddingUntil [timeoutClassCount]atomic.Int64
+	// refusedAt is 0, or the time.Duration of the latest refusal. meanRefusalGap is a moving average, and refusalCost the
+	// cost in the client's window then.
+	refusedAt, meanRefusalGap, refusalCost atomic.Int64
+	// clientWindow is that of the whole client.
+	clientWindow *window
 }
 
 // getTimeoutClass is equal only for timeouts within a factor of 2, and for all from 33 s.
@@ -71,6 +78,28 @@ func (s *shedder) isShedding(timeout, now time.Duration) bool {
 // extendShedding records the refusal of a call with timeout.
 func (s *shedder) extendShedding(timeout, now time.Duration) {
 	s.sheddingUntil[getTimeoutClass(timeout)].Store(int64(now + sheddingDuration))
+	gap, meanGap := int64(sheddingDuration), int64(sheddingDuration)
+	if previous := s.refusedAt.Swap(int64(now)); previous != 0 {
+		gap, meanGap = min(max(int64(now)-previous, 0), gap), s.meanRefusalGap.Load()
+	}
+	s.meanRefusalGap.Store(meanGap + (gap-meanGap)/quietGapCount)
+	s.refusalCost.Store(s.clientWindow.usedCost.Load())
+}
+
+// endSheddingIfDrained ends shedding early once frequent refusals have stopped and the client's requests have ended.
+// Otherwise the refusals of each of periodic bursts would extend it to the next.
+func (s *shedder) endSheddingIfDrained(now time.Duration) {
+	refusedAt := s.refusedAt.Load()
+	if refusedAt == 0 || int64(now)-refusedAt < max(int64(sheddingWait), quietGapCount*s.meanRefusalGap.Load()) {
+		return
+	}
+	isDrained := s.waitingCount.Load() == 0 && drainedCostDivisor*s.clientWindow.usedCost.Load() <= s.refusalCost.Load()
+	if (isDrained || now-time.Duration(refusedAt) > sheddingDuration) && s.refusedAt.CompareAndSwap(refusedAt, 0) && isDrained {
+		for class := range s.sheddingUntil {
+			s.sheddingUntil[class].Store(0)
+		}
+		s.severity.reset()
+	}
 }
 
 // tryShed reports whether a call with timeout is refused instead of waiting at target for expectedWait. The wait of the oldest call
@@ -119,6 +148,7 @@ func (h *Host) reserveCapacity(ctx context.Context, state *admissionState, reser
 	if len(shards) == 0 { // It ends work that others wait for.
 		return reserved, nil
 	}
+	h.shedder.endSheddingIfDrained(readyAt)
 	now, err := h.passThrottles(ctx, state, shards, deadline)
 	if err == nil {
 		reserved, err = h.passGates(ctx, state.isAdmitted, reserved, shards, readyAt, deadline-readyAt, now)
@@ -134,7 +164,9 @@ func (h *Host) passGates(ctx context.Context, isAdmitted bool, reserved []*node,
 		found, _ := h.findNode(shard)
 		reserved = append(reserved, found)
 	}
-	if longestWait >= 0 && h.gate.isFilledByAnother(reserved) {
+	if longestWait < 0 && !isAdmitted {
+		h.gate.endProbes()
+	} else if longestWait >= 0 && (h.gate.isFilledByAnother(reserved) || h.gate.tryProbe(reserved, now)) {
 		longestWait = -1
 	}
 	for index, found := range reserved {

@@ -281,3 +281,19 @@ func TestSeverityFollowsTheShareOfRefusedCalls(t *testing.T) {
 		require.InDelta(t, test.expectedFactor, s.getFactor(), 0.1, test.refusedPercent)
 	}
 }
+
+func TestSheddingEndsBetweenPeriodicBursts(t *testing.T) {
+	runModel(t, 2000, 2*time.Millisecond, func(t *testing.T, c *modelCluster) {
+		c.offerLoad(20_000, time.Second)
+		for c.host.gate.usedCost.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		refusedCount := c.refusedCount.Load()
+		require.Positive(t, refusedCount)
+		for range 10 { // Each burst takes 0.4 s.
+			time.Sleep(700 * time.Millisecond)
+			c.offerLoad(20_000, 40*time.Millisecond)
+		}
+		assert.Equal(t, refusedCount, c.refusedCount.Load())
+	})
+}

@@ -30,6 +30,7 @@ const (
 // this process or on the way: those delay all replies. It ignores service times, which vary with the store operations of a request.
 type clientGate struct {
 	gate
+	windowProbe
 	delays   []time.Duration
 	meter    delay.Meter
 	severity severity
@@ -66,6 +67,7 @@ func (c *clientGate) observeReply(source *nodeGate, sample writer.LatencySample,
 		}
 	}
 	c.limitBurst(sample.ClientCount)
+	c.observeProbeReply(sample.Latency, load, now)
 	c.countReply(sample.RequestBytes, load, now)
 }
 

@@ -125,7 +125,7 @@ func New(cluster Cluster, options Options) (*Host, error) {
 	h.gate.hasLargeCluster = cluster.ShardCount >= minLargeClusterShards
 	h.resumeGate.limit.Store(minLimit)
 	h.shedder.waitingBound = int64(max(minQueueBound, options.MaxInFlight/32*3))
-	h.shedder.severity = &h.gate.severity
+	h.shedder.severity, h.shedder.clientWindow = &h.gate.severity, &h.gate.window
 	config.FindPeer = func(shard int) (*writer.Peer, time.Duration) {
 		found, expectedReplyInterval := h.findNode(shard)
 		return &found.peer, expectedReplyInterval + found.getTimeoutExtension(h.getElapsed())

@@ -65,6 +65,7 @@ func TestOperationThatEndsWorkPassesAFullClientWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := newModel(t, 3, 1).clients[0].host
 		host.gate.usedCost.Add(100 * initialLimit)
+		host.gate.probeCount.Store(maxProbeCount)
 		now := host.getElapsed()
 		_, err := host.reserveCapacity(t.Context(), &admissionState{}, nil, nil, now, now+time.Second)
 		require.NoError(t, err)

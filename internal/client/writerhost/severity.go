@@ -43,6 +43,12 @@ func (s *severity) countCall(isRefused bool, now time.Duration) {
 	s.refusedShare.Store(math.Float64bits(share))
 }
 
+func (s *severity) reset() {
+	s.refusedShare.Store(0)
+	s.callCount.Store(0)
+	s.refusalCount.Store(0)
+}
+
 func (s *severity) getRefusedShare() float64 { return math.Float64frombits(s.refusedShare.Load()) }
 
 // getFactor returns the divisor of the targets for the queueing of nodes, and for the waits of calls.
