@@ -38,6 +38,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [takeover-wait.md](takeover-wait.md) | Takeovers moved all clocks, and now wait for them in a large cluster |
 | [tests-replaced-for-overload.md](tests-replaced-for-overload.md) | What replaces each removed test of 0.5.0 |
 | [tickets-under-latency.md](tickets-under-latency.md) | Tickets and synchronized rounds under queueing and stalls |
+| [time-at-full-size-after-flow-control.md](time-at-full-size-after-flow-control.md) | 400 machines after the work on overload, for 5 minutes and with faults, with [the generated tables](time-at-full-size-728d397b.md) |
 | [time-at-full-size.md](time-at-full-size.md) | Where the time goes on 400 machines, with [the generated tables](time-at-full-size-8c5bf000.md) |
 | [time-accounting.md](time-accounting.md) | The tool that shows where the time goes: its design, and the planted causes that it names |
 

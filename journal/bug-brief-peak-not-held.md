@@ -7,8 +7,9 @@ At 99,000/s, a zone's loss and return failed 0.8%, a cut-off shard 1% of the cal
 
 [A later run](time-at-full-size.md), before the work on overload, failed 43% on VMs on which the null system lost 3.4%.
 
-**Suspected cause.** The VMs were short of CPU, and [an overload by many clients sustains itself](bug-thousand-clients-collapse.md). Half of the nodes then ask not to relay, and connections accumulate.
+**Partly fixed.** An overload by many clients sustained itself. With [the new admission](admission-by-age.md), [tickets](tickets-under-latency.md) and [rules for busy peers](busy-peers.md),
+[400 nodes failed 3.1% for 5 minutes](time-at-full-size-after-flow-control.md), on VMs on which the null system lost 1.4%. At 150,000/s, a zone's loss failed 5.6%, and a cut-off shard 0.13% of the other calls. No upgrade ran there.
 
-[Slow nodes, relays and idle connections](busy-peers.md) have new rules, which have not run on 400 nodes. That entry also has an upgrade that fails on one machine.
+**What remains.** A few slow machines throttle at any time, and their shards mostly stay there. Calls on four access lists time out waiting for locks.
 
 **Test.** None shows it.

@@ -20,6 +20,23 @@ The cluster completes up to 30,000/s until that delay reaches the timeout. From 
 | The same, with the generator on its own thread | 1, 1, 3% | 41, 37, 28% | 1,525, 299, 261; 4,162, 4,070, 3,662 |
 | f5d371e5, with all changes but the throttle's gains | 1, 7, 12% | 44, 17, 18% | 3,881, 202, 168; 3,791, 2,904, 3,771 |
 
-That throttle was deleted, because it refused loads below the capacity. Untried: a generator with several goroutines, and refusing calls that have less time left than the recent ones took.
+That throttle was deleted, because it refused loads below the capacity.
+
+**Further attempts.** On 32 cores, with a profile or another setting in most runs.
+
+| Build | Worst 3 s, of 17,000/s | Failed without a refusal |
+|---|---|---|
+| Workers also start the arrivals that are due; not kept | 1, 1, 1, 3, 5% | 36 to 64% |
+| That, without a `sync.Pool` in each client and without waits for the benchmark's meter; both kept | 0, 0, 4, 39, 54% | 7 to 46% |
+| Those two, and one goroutine that schedules for every 16 clients (7583b772, reverted) | 29, 49, 53%; three more runs missed too many progress reports | 17, 33, 68% |
+
+- **The clients' process is starved at the first rate already.** The kernel gives it 7 to 9 of the 32 cores, since it shares them by thread, and 17,000/s need about as many. The median commit often exceeded 0.3 s before the overload.
+  With several scheduling goroutines, single ones waited 5 to 40 s to run. At 12,000/s, the first build held 100% of the rate and recovered, but 1.4% timed out.
+- Each `sync.Pool` takes one global mutex after every collection. The clients' 2,000 pools were 56% of all waits for a mutex, and the meter 40%.
+- The process reaches its limit of 20,000 file descriptors in every overload, because clients dial further relays. That is also why the nodes' CPU time is missing.
+- Relay timeouts of eight times the length changed nothing that three runs could show.
+- [On 400 machines](time-at-full-size-after-flow-control.md), where 12 clients share five cores, twice the target load does not collapse.
+
+Untried: refusing calls that have less time left than the recent ones took. That would keep the goodput, but not drain the generator's backlog within 5 s.
 
 **Test.** `TestReproduction/overload/many-clients-collapse` is expected to fail. It needs an idle machine.
