@@ -66,7 +66,7 @@ The jobs took 141 and 573 s. **The second check covered both: 134,676,537 transa
 
 The preload took 14.4, 14.6 and 14.7 s for 50%, 90% and all load machines, and the checks 9 and 105 s. The null system's CPU time was not measured.
 
-**Why the last were last.** In the 5 minutes, the five worst nodes had a quarter of the time of slow and failed calls. Each led a hot key, and waited for other shards or locks. In five of six phases with conflicts, the example error names the lock of one of four access lists, which the contractor cases share.
+**Why the last were last.** In the 5 minutes, the five worst nodes had a quarter of the time of slow and failed calls. Each led a hot key, and waited for other shards or locks. In six of seven phases with conflicts, the example error names the lock of one of four access lists, which the contractor cases share.
 The median second failed 2.1%, and the worst 3 s completed 201,000/s. Mostly 2 to 8 nodes throttled at a time, with about the median's shards and requests, so their machines were probably slower. Their admitted share swung between 5 and 100% within seconds.
 
 ## Further phases
