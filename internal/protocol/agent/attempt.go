@@ -37,6 +37,8 @@ type attemptState struct {
 	// reviewNumber is the serial number of the entry in reviewQueue.
 	reviewNumber int
 	isEnded      bool
+	// isBegun reports that the writer has confirmed an answer of the status shard (C16).
+	isBegun bool
 	// hasOtherAbortCause means that no missed order (N7) has ended the attempt.
 	hasOtherAbortCause bool
 	// isSingleShard reports that the attempt is known to write only this shard, which is also its status shard.

@@ -20,7 +20,10 @@ func (t *lockTable) passPriority(l *lock, holder *attemptState) {
 
 func (a *Agent) handleInheritance(inheritance *message.Inheritance) {
 	attempt := a.findAttempt(inheritance.GetAttempt().Decode())
-	if attempt == nil || attempt.hasPriorityOver(priority{startTimeUs: inheritance.GetStartTimeUs()}) {
+	if attempt != nil && inheritance.GetIsBegun() {
+		a.recordBegin(attempt)
+	}
+	if attempt == nil || inheritance.GetStartTimeUs() == 0 || attempt.hasPriorityOver(priority{startTimeUs: inheritance.GetStartTimeUs()}) {
 		return
 	}
 	a.countPath(pathPriorityInherited)

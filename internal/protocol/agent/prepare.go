@@ -151,22 +151,6 @@ func (r *prepareRequest) pinKeys() bool {
 	return true
 }
 
-// waitForSuspectedShard reports whether the request may add its versions. One whose status shard is cut off would delay all writers of a busy
-// key. So if that shard has missed its latest query, the request waits for an answer, or for the retraction by its writer.
-func (r *prepareRequest) waitForSuspectedShard() bool {
-	a := r.agent
-	isBusy := func(pin keyPin) bool { return a.hasManyVersions(pin.key) }
-	//mutation:C2.suspectedShard true
-	if !slices.ContainsFunc(r.pins, isBusy) || !a.isSuspected(r.attempt.statusShard) || a.now >= r.arrivedAt+a.config.RequestTimeout*3/4 {
-		return true
-	}
-	a.requestRefresh(r.attempt, a.clock.Read())
-	r.setBlocker(r.pins[0].key, r.attempt)
-	r.hasWaited = true
-	a.wakeTaskAt(&r.task, a.now+a.config.RetryInterval/4)
-	return false
-}
-
 // overlapsTimedOutQuery reports whether a write overlaps a version whose status shard is not answering.
 func (r *prepareRequest) overlapsTimedOutQuery() bool {
 	for index := 0; index < len(r.keys) && r.agent.lateQueryCount > 0; index++ {

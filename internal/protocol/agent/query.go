@@ -45,8 +45,8 @@ type queryQueue struct {
 	attempts   []*attemptState // For the next query.
 	inFlight   []*query        // Oldest first.
 	isSendable bool
-	// isSuspected reports that a query was retransmitted, and that the shard has sent nothing since.
-	isSuspected bool
+	// timeoutCount counts the timeouts of queries since the latest message of the shard.
+	timeoutCount int
 	// lastRoundTrip is the time from the first transmission of the last answered query to its reply.
 	lastRoundTrip time.Duration
 }
@@ -137,7 +137,7 @@ func (a *Agent) sendQueries() {
 		queue.attempts, queue.isSendable = slices.DeleteFunc(queue.attempts, (*attemptState).hasEnded), false
 		if len(queue.attempts) > 0 && a.canSendQuery(queue) {
 			a.sendQuery(queue)
-		} else if len(queue.inFlight) == 0 && a.isFast(queue.lastRoundTrip) && !queue.isSuspected {
+		} else if len(queue.inFlight) == 0 && a.isFast(queue.lastRoundTrip) && queue.timeoutCount == 0 {
 			delete(a.queryQueues, queue.shard)
 		}
 	}
@@ -203,6 +203,9 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 		if q == nil {
 			return
 		}
+		if !q.isAcknowledged { // It counts even if retractions have ended all attempts of q.
+			q.queue.timeoutCount++
+		}
 		q.queue.attempts = slices.DeleteFunc(q.queue.attempts, (*attemptState).hasEnded)
 		waiting := slices.DeleteFunc(slices.Concat(q.attempts, q.queue.attempts), (*attemptState).hasEnded)
 		if len(waiting) == 0 {
@@ -210,7 +213,6 @@ func (a *Agent) scheduleRetransmission(id uint64, timeout time.Duration) {
 			return
 		}
 		a.countPath(pathQueryRetransmitted)
-		q.queue.isSuspected = !q.isAcknowledged
 		a.environment.SendRequest(q.message, !q.isAcknowledged)
 		if q.retryCount, q.isAcknowledged = q.retryCount+1, false; q.retryCount == 1 {
 			a.lateQueryCount++
@@ -272,9 +274,11 @@ func (a *Agent) isStatusUnreachable(attempt *attemptState) bool {
 	return a.getTimeWithoutReply(attempt) >= timeout
 }
 
-func (a *Agent) isSuspected(statusShard int) bool {
-	queue := a.queryQueues[statusShard]
-	return queue != nil && queue.isSuspected
+func (a *Agent) getTimeoutCount(statusShard int) int {
+	if queue := a.queryQueues[statusShard]; queue != nil {
+		return queue.timeoutCount
+	}
+	return 0
 }
 
 // getTimeWithoutReply returns how long attempt, which has a late query, has waited without any reply from its status shard.
@@ -292,7 +296,7 @@ func (a *Agent) handleStatusReply(id uint64, reply *message.StatusReply) {
 	if q == nil || a.err != nil || len(reply.GetOutcomes()) != len(q.attempts) {
 		return
 	}
-	q.queue.lastRoundTrip, q.queue.isSuspected = a.now-q.sentAt, false
+	q.queue.lastRoundTrip, q.queue.timeoutCount = a.now-q.sentAt, 0
 	a.observeRoundTrip(q.queue.lastRoundTrip)
 	a.endQuery(q)
 	for index, attempt := range q.attempts {
@@ -331,7 +335,7 @@ func (a *Agent) handleQueryFailure(id uint64, failure *message.Failure) {
 	switch {
 	case q == nil || a.err != nil:
 	case failure.GetReason() != message.Failure_NOT_OWNER:
-		q.isAcknowledged, q.wasAcknowledged, q.queue.isSuspected = true, true, false
+		q.isAcknowledged, q.wasAcknowledged, q.queue.timeoutCount = true, true, 0
 	case failure.OwnerNode != 0 && q.redirectCount < maxQueryRedirects:
 		q.redirectCount++
 		a.environment.SendRequest(q.message, false)

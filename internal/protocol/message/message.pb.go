@@ -2268,6 +2268,8 @@ type PrepareRequest struct {
 	CanReserve bool `protobuf:"varint,40,opt,name=can_reserve,json=canReserve,proto3" json:"can_reserve,omitempty"`
 	// The largest bulk_latency_ms that the nodes of the attempt have reported. It affects only timeouts.
 	BulkLatencyMs uint32 `protobuf:"varint,41,opt,name=bulk_latency_ms,json=bulkLatencyMs,proto3" json:"bulk_latency_ms,omitempty"`
+	// The writer sends an Inheritance with is_begun if this request reports a wait for the status shard (C16). It affects only progress.
+	ConfirmsBegin bool `protobuf:"varint,7,opt,name=confirms_begin,json=confirmsBegin,proto3" json:"confirms_begin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2405,6 +2407,13 @@ func (x *PrepareRequest) GetBulkLatencyMs() uint32 {
 		return x.BulkLatencyMs
 	}
 	return 0
+}
+
+func (x *PrepareRequest) GetConfirmsBegin() bool {
+	if x != nil {
+		return x.ConfirmsBegin
+	}
+	return false
 }
 
 // Delegation lets the status agent commit an attempt without a CommitRequest, once every shard has sent a Vote (C11).
@@ -3350,9 +3359,12 @@ func (x *Resolve) GetReleasesCapacity() bool {
 // Inheritance lets the waiting Prepare of an attempt pass the locks of the calls that started at or after start_time_us,
 // because such a call waits for the attempt on another shard (Q8). It has no reply, and affects only progress.
 type Inheritance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	StartTimeUs   uint64                 `protobuf:"fixed64,2,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *record.AttemptRef     `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// 0 if there is no such call.
+	StartTimeUs uint64 `protobuf:"fixed64,2,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	// The status shard has answered the attempt's Begin, so the Prepare need not wait for that shard (C16).
+	IsBegun       bool `protobuf:"varint,3,opt,name=is_begun,json=isBegun,proto3" json:"is_begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3399,6 +3411,13 @@ func (x *Inheritance) GetStartTimeUs() uint64 {
 		return x.StartTimeUs
 	}
 	return 0
+}
+
+func (x *Inheritance) GetIsBegun() bool {
+	if x != nil {
+		return x.IsBegun
+	}
+	return false
 }
 
 // WatchRequest opens, changes or renews the subscription of one client at one shard (W1). A client has one in flight.
@@ -5016,7 +5035,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"conditions\x12<\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x1c.jubilee.record.v1.OperationR\n" +
-	"operations\"\x96\x05\n" +
+	"operations\"\xbd\x05\n" +
 	"\x0ePrepareRequest\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x122\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1e.jubilee.message.v1.KeyPrepareR\x04keys\x12\x19\n" +
@@ -5038,7 +5057,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x14expected_duration_ms\x18\x1a \x01(\rR\x12expectedDurationMs\x12\x1f\n" +
 	"\vcan_reserve\x18( \x01(\bR\n" +
 	"canReserve\x12&\n" +
-	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\"Q\n" +
+	"\x0fbulk_latency_ms\x18) \x01(\rR\rbulkLatencyMs\x12%\n" +
+	"\x0econfirms_begin\x18\a \x01(\bR\rconfirmsBegin\"Q\n" +
 	"\n" +
 	"Delegation\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
@@ -5119,10 +5139,11 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\n" +
 	"is_watched\x18\x1e \x01(\bR\tisWatched\x12#\n" +
 	"\ris_retraction\x18\t \x01(\bR\fisRetraction\x12+\n" +
-	"\x11releases_capacity\x18( \x01(\bR\x10releasesCapacity\"j\n" +
+	"\x11releases_capacity\x18( \x01(\bR\x10releasesCapacity\"\x85\x01\n" +
 	"\vInheritance\x127\n" +
 	"\aattempt\x18\x01 \x01(\v2\x1d.jubilee.record.v1.AttemptRefR\aattempt\x12\"\n" +
-	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\"\x83\x02\n" +
+	"\rstart_time_us\x18\x02 \x01(\x06R\vstartTimeUs\x12\x19\n" +
+	"\bis_begun\x18\x03 \x01(\bR\aisBegun\"\x83\x02\n" +
 	"\fWatchRequest\x12#\n" +
 	"\rsubscriber_id\x18\x01 \x01(\x06R\fsubscriberId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +

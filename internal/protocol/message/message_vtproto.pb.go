@@ -2013,6 +2013,16 @@ func (m *PrepareRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x51
 	}
+	if m.ConfirmsBegin {
+		i--
+		if m.ConfirmsBegin {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Begin != nil {
 		size, err := m.Begin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3074,6 +3084,16 @@ func (m *Inheritance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBegun {
+		i--
+		if m.IsBegun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.StartTimeUs != 0 {
 		i -= 8
@@ -5413,6 +5433,9 @@ func (m *PrepareRequest) SizeVT() (n int) {
 		l = m.Begin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfirmsBegin {
+		n += 2
+	}
 	if m.StartTimeUs != 0 {
 		n += 9
 	}
@@ -5820,6 +5843,9 @@ func (m *Inheritance) SizeVT() (n int) {
 	}
 	if m.StartTimeUs != 0 {
 		n += 9
+	}
+	if m.IsBegun {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10226,6 +10252,26 @@ func (m *PrepareRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsBegin", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsBegin = bool(v != 0)
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeUs", wireType)
@@ -12532,6 +12578,26 @@ func (m *Inheritance) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StartTimeUs = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBegun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBegun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,5 +39,23 @@ func (c *Commit) completeBegin(prepare *message.PrepareRequest, reply *message.P
 	if prepare.Begin != nil && !reply.IsBegun {
 		c.writer.countPath("C12 Begin sent after its Prepare")
 		c.sendBegin()
+	} else if prepare.Begin != nil {
+		c.recordBegin()
+	}
+}
+
+func (c *Commit) recordBegin() {
+	c.isBegun = true
+	for _, r := range c.requests {
+		//mutation:C16.lateBegin skip
+		c.confirmBegin(r)
+	}
+}
+
+// confirmBegin tells the agent of a Prepare that waits for the status shard that this has answered (C16).
+// If that message is lost, the report about the next copy of r repeats it.
+func (c *Commit) confirmBegin(r *request) {
+	if c.isBegun && r.isLive && r.waitsForStatusShard {
+		c.sendInheritance(r, true)
 	}
 }

@@ -12,6 +12,10 @@ func (c *Commit) handleLockReport(r *request, report *message.Failure) {
 	if c.phase != phasePreparing || !c.isPrepared {
 		return
 	}
+	statusShard := c.getStatusShard()
+	r.waitsForStatusShard = report.Key != "" && !report.IsLockWait && int(report.BlockingShard) == statusShard && r.getShard() != statusShard
+	//mutation:C16.earlyBegin skip
+	c.confirmBegin(r)
 	if report.BlocksOlder && r.waitsForOlder && !report.WaitsForOlder {
 		c.repeatWaitingPrepares(r)
 	}
@@ -53,8 +57,12 @@ func (c *Commit) inheritPriority(reported *request, startTimeUs uint64) {
 	}
 	for _, r := range c.requests {
 		if c.inheritedStartTimeUs != 0 && (isNew || r == reported) && r.isLive && r.waitsForOlder {
-			inheritance := &message.Inheritance{Attempt: c.attempt, StartTimeUs: c.inheritedStartTimeUs}
-			c.sendMessage(&message.Message{Shard: r.message.Shard, Clock: c.writer.clock, Body: &message.Message_Inheritance{Inheritance: inheritance}}, false)
+			c.sendInheritance(r, false)
 		}
 	}
+}
+
+func (c *Commit) sendInheritance(prepare *request, isBegun bool) {
+	inheritance := &message.Inheritance{Attempt: c.attempt, StartTimeUs: c.inheritedStartTimeUs, IsBegun: isBegun}
+	c.sendMessage(&message.Message{Shard: prepare.message.Shard, Clock: c.writer.clock, Body: &message.Message_Inheritance{Inheritance: inheritance}}, false)
 }

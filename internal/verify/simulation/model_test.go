@@ -37,6 +37,8 @@ type latencyModel struct {
 	storeRetryDelay time.Duration
 	// countRequest sees every request that is sent.
 	countRequest func(sender *modelProcess, request *message.Message)
+	// isDropped, unless it is nil, selects further messages that are lost.
+	isDropped func(from, to agent.Address, m *message.Message) bool
 }
 
 // modelProcess is the environment of one agent with its shard of the store, or of one writer.
@@ -62,24 +64,33 @@ func newLatencyModel(shardCount, writerCount int, adjustments ...func(*agent.Con
 
 func newSeededLatencyModel(seed uint64, shardCount, writerCount int, adjustments ...func(*agent.Config)) *latencyModel {
 	m := &latencyModel{scheduler: newScheduler(seed, nil), speedup: 1, countRequest: func(*modelProcess, *message.Message) {}}
-	for index := range shardCount + writerCount {
-		p := &modelProcess{latencyModel: m, address: agent.Address(index), flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
-		if index < shardCount {
-			config := agent.NewConfig(index, shardCount, m.random.Uint64()|1, time.Hour)
-			for _, adjust := range adjustments {
-				adjust(&config)
-			}
-			p.agent, p.records = agent.New(config, p), map[string]kv.Result{}
-			m.agents = append(m.agents, p)
-		} else {
-			config := writer.NewConfig(shardCount, m.random.Uint64(), writer.NewIDClock(startTimeMs, 0))
-			p.writer = writer.New(config, p)
-			m.writers = append(m.writers, p)
+	for shard := range shardCount {
+		p, config := m.createProcess(), agent.NewConfig(shard, shardCount, m.random.Uint64()|1, time.Hour)
+		for _, adjust := range adjustments {
+			adjust(&config)
 		}
+		p.agent, p.records = agent.New(config, p), map[string]kv.Result{}
+		m.agents = append(m.agents, p)
 		p.flushMachine()
+	}
+	for range writerCount {
+		m.addWriter()
 	}
 	m.runUntil(200 * time.Millisecond)
 	return m
+}
+
+func (m *latencyModel) createProcess() *modelProcess {
+	address := agent.Address(len(m.agents) + len(m.writers))
+	return &modelProcess{latencyModel: m, address: address, flushAt: never, lastArrivals: map[agent.Address]time.Duration{}}
+}
+
+func (m *latencyModel) addWriter() *modelProcess {
+	p := m.createProcess()
+	p.writer = writer.New(writer.NewConfig(len(m.agents), m.random.Uint64(), writer.NewIDClock(startTimeMs, 0)), p)
+	m.writers = append(m.writers, p)
+	p.flushMachine()
+	return p
 }
 
 func (m *latencyModel) runUntil(end time.Duration) {
@@ -128,7 +139,7 @@ func (p *modelProcess) flushMachine() {
 
 // deliverMessage keeps the order of the messages from one sender, as a connection does.
 func (p *modelProcess) deliverMessage(from agent.Address, m *message.Message) {
-	if p.dropProbability > 0 && p.random.Float64() < p.dropProbability {
+	if p.dropProbability > 0 && p.random.Float64() < p.dropProbability || p.isDropped != nil && p.isDropped(from, p.address, m) {
 		return
 	}
 	p.lastArrivals[from] = max(p.lastArrivals[from], p.now+p.extraLatency+p.drawModelLatency(modelMessageLatency))
