@@ -91,7 +91,8 @@ func TestWriterConfirmsStatusShardThatOnlyTheAgentCannotReach(t *testing.T) {
 		dropsResolves = false
 		commitRequest() // It overwrites the blocked version (G9).
 		l.resetResults()
-		for range 20 {
+		for index := range 20 { // The agent's report precedes the answer to Begin, or follows it.
+			l.agents[writtenShard].extraLatency = time.Duration(index%2) * 3 * time.Millisecond
 			commitRequest()
 		}
 		require.Len(t, l.commitLatencies, 20)
