@@ -29,7 +29,7 @@ var reproductions = []reproduction{
 	{"lock-waiters-hold-large-commit-budget", "limits/lock-waiters-hold-large-commit-budget", modeExclusive, "FAULT: expected every closure to commit"},
 	{"", "limits/slow-call-fills-small-client-window", modeExclusive, "FAULT: reads that avoid the slow nodes"},
 	{"slow-syncs-refuse-load", "stress/slow-disks-refuse-load", modeExclusive, "20 to 45 s after the slowdown:"},
-	{"cut-shard-stalls-list-writes", "limits/cut-shard-stalls-list-writes", modeExclusive, "FAULT: healthy writes during the cut"},
+	{"", "limits/cut-shard-stalls-list-writes", modeExclusive, "FAULT: healthy writes during the cut"},
 	{"slow-watch-client-blocks-coordinator", "changes/slow-watch-client-blocks-coordinator", modeOnRequest, "FAULT: expected no refusal"},
 	{"typescript-watches-restart-together", "changes/typescript-watches-restart-together", modeOnRequest, "FAULT: expected idle watches to continue"},
 	{"", "connectors/restarted-node-drops-service-requests", modeOnRequest, "expected the service token to read"},
