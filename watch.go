@@ -91,6 +91,10 @@ func (w *Watch) PollSnapshot(ctx context.Context) (*ReadResult, error) {
 	if w.isClosed {
 		return nil, fmt.Errorf("%w: the watch is closed", ErrInvalidArgument)
 	}
+	isRequired := writerhost.IsSnapshotRequired(ctx)
+	if isRequired && w.registrations != nil {
+		w.registrations.InvalidateResult()
+	}
 	for {
 		result, err := w.readWithRetries(ctx)
 		if err != nil {
@@ -100,7 +104,7 @@ func (w *Watch) PollSnapshot(ctx context.Context) (*ReadResult, error) {
 		if result == nil {
 			return nil, nil
 		}
-		if digest := w.computeDigest(result.States); !w.hasDigest || digest != w.digest {
+		if digest := w.computeDigest(result.States); isRequired || !w.hasDigest || digest != w.digest {
 			w.digest, w.hasDigest, w.hasHadSnapshot = digest, true, true
 			return &ReadResult{Items: convertResult(w.request.Keys, *result), RoundCount: result.RoundCount}, nil
 		}

@@ -64,6 +64,17 @@ func (w *Watch) updateRegistrations(update func(*writer.Writer, *watch.Registrat
 	}
 }
 
+type snapshotRequirementKey struct{}
+
+// RequireSnapshot makes a poll of a watch with the result read again, and return its snapshot even if that is unchanged.
+// It is for a caller that has dropped the previous snapshot.
+func RequireSnapshot(ctx context.Context) context.Context {
+	return context.WithValue(ctx, snapshotRequirementKey{}, true)
+}
+
+// IsSnapshotRequired reports whether ctx derives from RequireSnapshot.
+func IsSnapshotRequired(ctx context.Context) bool { return ctx.Value(snapshotRequirementKey{}) != nil }
+
 // GetWatchDeadline returns the time at which a watch that starts to read now reports an interruption.
 // hasCurrentSnapshot means that its caller still regards the latest snapshot as current.
 func (h *Host) GetWatchDeadline(hasCurrentSnapshot bool) time.Time {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ type budget struct {
 	largeCalls *bulk.Limiter
 	// messageCost is the part of used that belongs to messages of streams.
 	messageCost atomic.Int64
+	// snapshotCost is the part of used that belongs to snapshots of watches, and busyQueueCount counts the snapshotQueues with a share.
+	snapshotCost, busyQueueCount atomic.Int64
 	// waitingUploadCount counts the messages that wait for their uploadLimiters, and streamCount the calls of Execute.
 	waitingUploadCount, streamCount atomic.Int64
 	uploadStallTimeout              time.Duration
@@ -53,6 +56,11 @@ func (b *budget) recordOutage() time.Duration {
 // isLow reports whether more than half of the budget is used, or a large call would wait.
 func (b *budget) isLow() bool {
 	return isExhausted(b.largeCalls) || b.used.Load() > b.capacity/2
+}
+
+// newConnectionContext implements httpserver.Server.NewHTTP2Context.
+func (b *budget) newConnectionContext(ctx context.Context) context.Context {
+	return b.attachSnapshotQueue(b.attachUploadLimiters(ctx))
 }
 
 func (b *budget) getStallPolicy() httpserver.StallPolicy {

@@ -45,7 +45,7 @@ type Options struct {
 	DefaultTimeout time.Duration
 	// ShutdownTimeout bounds the wait for calls in progress at shutdown. Default: 10 s.
 	ShutdownTimeout time.Duration
-	// MaxConnectionAge is when a caller is asked to connect again, at the latest. Default: 2 minutes.
+	// MaxConnectionAge is when a caller is asked to connect again, unless getExpiryPolicy prevents that. Default: 2 minutes.
 	MaxConnectionAge time.Duration
 	// MaxCalls bounds the calls in progress; further ones get resource_exhausted. Default: 8,192.
 	MaxCalls int
@@ -105,10 +105,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &httpserver.Server{
 		SelectHandler: s.newHandlerSelector(ctx), IsAuthenticated: s.admission.isAuthenticated, Workers: s.service.workers, Logger: s.options.Logger,
 		HandlerTimeout:  max(maxCallTimeout, s.options.DefaultTimeout) + s.options.DefaultTimeout,
-		NewHTTP2Context: s.admission.budget.attachUploadLimiters,
+		NewHTTP2Context: s.admission.budget.newConnectionContext,
 		StallPolicy:     s.admission.budget.getStallPolicy(),
 		TransferTimeout: transferTimeout, IdleTimeout: idleTimeout, ShutdownTimeout: s.options.ShutdownTimeout, MaxDiscardedBytes: maxDiscardedBytes,
-		GetMaxConnectionAge: s.getMaxConnectionAge,
+		GetMaxConnectionAge: s.getMaxConnectionAge, GetExpiryPolicy: s.getExpiryPolicy, IsExpiryUrgent: s.service.isolation.isIsolated,
 	}
 	var watchers sync.WaitGroup
 	defer watchers.Wait()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -33,6 +34,8 @@ type service struct {
 	watchCapacity *semaphore.Weighted
 	watchLifetime context.Context
 	feedScans     *feedScanLimiter
+	// watchRefusalTime is that of the latest refusal by watchCapacity, or nil.
+	watchRefusalTime atomic.Pointer[time.Time]
 }
 
 // tokenHeader holds the values of apiwire.SessionTokenHeader in a request and in its reply.

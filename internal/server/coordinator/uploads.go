@@ -20,7 +20,6 @@ type uploadLimiters struct{ medium, large *bulk.Limiter }
 
 type uploadLimitersKey struct{}
 
-// attachUploadLimiters implements httpserver.Server.NewHTTP2Context.
 func (b *budget) attachUploadLimiters(ctx context.Context) context.Context {
 	return context.WithValue(ctx, uploadLimitersKey{}, uploadLimiters{medium: bulk.NewLimiter(b.capacity / 8), large: bulk.NewLimiter(b.capacity / 4)})
 }

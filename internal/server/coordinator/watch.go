@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
@@ -27,6 +27,7 @@ var errShuttingDown = errors.New("coordinator is shutting down")
 // reads or sends.
 type watchStream struct {
 	service       *service
+	writer        http.ResponseWriter
 	encoder       watchEncoder
 	heartbeats    heartbeatSender
 	reservation   reservation
@@ -34,6 +35,10 @@ type watchStream struct {
 	session       *jubilee.Session
 	watch         *jubilee.Watch
 	weight        int64
+	snapshots     *snapshotQueue
+	// droppedBytes is the cost of a snapshot for which the connection had no room, or 0. Its poll started at pollTime.
+	droppedBytes int64
+	pollTime     time.Time
 	// hasSentSnapshot means that the caller has received the unknown commits of session.
 	hasSentSnapshot bool
 	// call ends when the caller leaves, and at its deadline.
@@ -49,7 +54,7 @@ type watchStream struct {
 }
 
 func (s *service) serveWatch(writer http.ResponseWriter, request *http.Request) {
-	w := &watchStream{service: s, encoder: newWatchEncoder(writer, request)}
+	w := &watchStream{service: s, writer: writer, encoder: newWatchEncoder(writer, request)}
 	encoded, deadline, err := w.encoder.receiveRequest(request)
 	if err == nil {
 		err = w.openWatch(request, encoded)
@@ -95,6 +100,7 @@ func (w *watchStream) openWatch(call *http.Request, encoded *encodedRequest) err
 	w.weight = 1 + body.reservedBytes/requestBytesPerWatch
 	if !s.watchCapacity.TryAcquire(w.weight) {
 		s.metrics.watchLimit.Inc()
+		s.watchRefusalTime.Store(new(time.Now()))
 		return newAPIError(connect.CodeResourceExhausted,
 			fmt.Errorf("coordinator is at its limit of %d watches", body.handler.options.MaxWatches))
 	}
@@ -102,6 +108,7 @@ func (w *watchStream) openWatch(call *http.Request, encoded *encodedRequest) err
 	body.releaseCapacity()
 	body.callContext = nil // It would retain the header and the state of Connect.
 	w.reservation.handler, w.authorization = body.handler, call.Header.Get("Authorization")
+	w.snapshots = body.handler.budget.getSnapshotQueue(call.Context())
 	w.watch = w.session.OpenWatch(request, w.wakeUp)
 	return nil
 }
@@ -128,19 +135,21 @@ func (w *watchStream) sendDueResults() error {
 	defer cancel()
 	defer context.AfterFunc(w.service.watchLifetime, cancel)()
 	for {
-		result, err := w.watch.PollSnapshot(ctx)
+		result, share, err := w.pollSnapshot(ctx)
 		switch {
 		case w.service.watchLifetime.Err() != nil:
+			share.release()
 			return errShuttingDown
 		//mutation:A4.idleWatch false
 		case w.credentialLifetime.Err() != nil:
+			share.release()
 			return fmt.Errorf("%w: the credential is revoked", jubilee.ErrPermissionDenied)
 		case errors.Is(err, jubilee.ErrInvalidToken): // A token of the next cluster would replace the caller's, and hide its lost history.
 			return err
 		case errors.Is(err, jubilee.ErrWatchInterrupted):
 			err = w.sendResponse(&jubileev1.WatchResponse{Interruption: newErrorResult(convertError(err), "").GetError()})
 		case result != nil:
-			err = w.sendSnapshot(ctx, result)
+			err = w.sendSnapshot(ctx, result, share)
 		case err == nil:
 			return nil
 		}
@@ -148,26 +157,6 @@ func (w *watchStream) sendDueResults() error {
 			return err
 		}
 	}
-}
-
-// sendSnapshot fails with the code unavailable. If the cause lasts, the caller's next Watch gets its own code.
-func (w *watchStream) sendSnapshot(ctx context.Context, result *jubilee.ReadResult) error {
-	if err := w.refreshUnknownCommits(ctx); err != nil {
-		return err
-	}
-	w.hasSentSnapshot = true
-	if err := w.reservation.handler.authenticateCaller(http.Header{"Authorization": {w.authorization}}); err != nil {
-		return err
-	}
-	snapshot := &jubileev1.ReadResponse{
-		SessionToken: string(w.session.GetToken()), Items: convertItems(result.Items), RoundCount: int32(result.RoundCount),
-	}
-	if err := w.reservation.setReservedBytes(int64(proto.Size(snapshot))); err != nil {
-		return err
-	}
-	defer w.reservation.releaseCapacity()
-	w.service.metrics.watchSnapshots.Inc()
-	return w.sendResponse(&jubileev1.WatchResponse{Snapshot: snapshot})
 }
 
 func (w *watchStream) sendResponse(response *jubileev1.WatchResponse) error {

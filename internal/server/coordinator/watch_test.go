@@ -87,6 +87,7 @@ func TestWatchServesPlainJSONAsLines(t *testing.T) {
 			require.NoError(s, err)
 			s.Cleanup(func() { response.Body.Close() })
 			require.Equal(s, expectedStatus, response.StatusCode)
+			require.Equal(s, "no", response.Header.Get("X-Accel-Buffering"))
 			return bufio.NewReader(response.Body)
 		}
 		requireLine := func(lines *bufio.Reader, fragment string) {

@@ -32,8 +32,9 @@ type watchEncoder interface {
 // errAnswered means that Connect has refused a request and has written the reply.
 var errAnswered = errors.New("the request is answered")
 
-// newWatchEncoder serves plain JSON as lines, since a stream of Connect needs envelopes.
+// newWatchEncoder serves plain JSON as lines, since a stream of Connect needs envelopes. It disables the buffering of nginx.
 func newWatchEncoder(writer http.ResponseWriter, request *http.Request) watchEncoder {
+	writer.Header().Set("X-Accel-Buffering", "no")
 	contentType := request.Header.Get("Content-Type")
 	mediaType, _, _ := mime.ParseMediaType(contentType)
 	if mediaType == "application/json" && request.Method == http.MethodPost {

@@ -35,3 +35,32 @@ func TestExpiredConnectionIsAnnouncedAndRefusesNoRequest(t *testing.T) {
 	c.requireFrames("5 status 200")
 	require.True(t, sendHTTP1Request())
 }
+
+func TestExpiryPolicyPreventsGoAwayUnlessItIsUrgent(t *testing.T) {
+	var isUrgent atomic.Bool
+	var policy atomic.Uint32
+	s := startServer(t, func(s *Server) {
+		s.GetMaxConnectionAge, s.IsExpiryUrgent = func() time.Duration { return 0 }, isUrgent.Load
+		s.GetExpiryPolicy = func(_, _ string) ExpiryPolicy { return ExpiryPolicy(policy.Load()) }
+	})
+	c := s.dialHTTP2()
+	policy.Store(uint32(ExpiryDefer))
+	c.openStream(1, "/echo", false) // Its handler waits for the body.
+	c.openStream(3, "/echo", true)
+	c.requireFrames("3 status 200")
+	policy.Store(uint32(ExpiryAnnounce))
+	c.openStream(5, "/echo", true)
+	c.requireFrames("5 status 200")
+	isUrgent.Store(true)
+	c.openStream(7, "/echo", true)
+	c.requireFrames("goaway 2147483647 NO_ERROR", "7 status 200")
+
+	isUrgent.Store(false)
+	c = s.dialHTTP2()
+	policy.Store(uint32(ExpiryIgnore))
+	c.openStream(1, "/echo", true)
+	c.requireFrames("1 status 200")
+	policy.Store(uint32(ExpiryAnnounce))
+	c.openStream(3, "/echo", true)
+	c.requireFrames("goaway 2147483647 NO_ERROR", "3 status 200")
+}

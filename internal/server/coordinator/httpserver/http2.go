@@ -57,6 +57,8 @@ type http2Connection struct {
 	isClosing bool
 	// isExpiryAnnounced is set by announceExpiry.
 	isExpiryAnnounced bool
+	// deferringStreamCount counts the streams with ExpiryDefer.
+	deferringStreamCount int
 }
 
 // serveHTTP2 closes socket. input starts with the preface.
@@ -120,7 +122,6 @@ func (c *http2Connection) readFrames() error {
 			c.outputTaken.Wait()
 		}
 		if err == nil {
-			c.announceExpiry(frame.Header().Type)
 			err = c.handleFrame(frame)
 		}
 		if streamError, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
@@ -186,6 +187,7 @@ func (c *http2Connection) receiveData(stream *http2Stream, frame *http2.DataFram
 	length := int(frame.Length)
 	c.releaseInput(0, &c.receiveWindow, length)
 	if stream != nil {
+		c.announceExpiry(stream.expiryPolicy)
 		return stream.receiveData(frame.Data(), length-len(frame.Data()), frame.StreamEnded())
 	}
 	// The reply is complete. Most requests end with this frame, and then need no reset.

@@ -17,10 +17,11 @@ import (
 
 // http2Stream is the body of one request, and sends its reply.
 type http2Stream struct {
-	connection  *http2Connection
-	id          uint32
-	cancel      context.CancelFunc
-	isAnonymous bool
+	connection   *http2Connection
+	id           uint32
+	cancel       context.CancelFunc
+	isAnonymous  bool
+	expiryPolicy ExpiryPolicy
 	// changed follows every change that can end a wait of Read or sendBody.
 	changed sync.Cond
 	// err is set when the stream was reset, or its handler has returned.
@@ -50,6 +51,8 @@ func (c *http2Connection) openStream(id uint32) error {
 	}
 	fields := c.header.fields
 	path, _, _ := strings.Cut(fields.findValue(":path"), "?")
+	expiryPolicy := c.server.getExpiryPolicy(path, fields)
+	c.announceExpiry(expiryPolicy)
 	handler := c.server.SelectHandler(path, fields.findValue("content-type"))
 	if reply, isFixed := handler.(*FixedReply); isFixed && fields.findValue(":method") != http.MethodHead && c.tryEncodeFixedReply(id, reply) {
 		if isAnonymous {
@@ -62,6 +65,9 @@ func (c *http2Connection) openStream(id uint32) error {
 	s := &http2Stream{
 		connection: c, id: id, cancel: cancel, isAnonymous: isAnonymous, sendWindow: c.initialSendWindow, receiveWindow: receiveWindow{sizeBytes: minStreamWindowBytes},
 		missingBytes: request.ContentLength, hasLength: request.ContentLength >= 0, readDeadline: time.Now().Add(c.server.TransferTimeout),
+	}
+	if s.expiryPolicy = expiryPolicy; expiryPolicy == ExpiryDefer {
+		c.deferringStreamCount++
 	}
 	s.changed.L, c.streams[id], request.Body = &c.mutex, s, s
 	boundRequest := request.WithContext(ctx)
@@ -132,6 +138,9 @@ func (s *http2Stream) closeStream(isReplyComplete bool) {
 		c.resetStream(s.id, http2.ErrCodeNo)
 	}
 	s.abortStream(http.ErrBodyReadAfterClose)
+	if s.expiryPolicy == ExpiryDefer {
+		c.deferringStreamCount--
+	}
 	if delete(c.streams, s.id); s.isAnonymous {
 		c.releaseAnonymousStream()
 	}

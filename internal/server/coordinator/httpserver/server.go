@@ -33,7 +33,7 @@ const (
 	lingerTimeout = 500 * time.Millisecond
 )
 
-// Server must not be changed after Serve is called. Only TLSConfig, NewHTTP2Context and GetMaxConnectionAge are optional.
+// Server must not be changed after Serve is called. Only TLSConfig, NewHTTP2Context and the functions of the connection age are optional.
 type Server struct {
 	// SelectHandler runs on the goroutine that reads the connection, so it must not block. The Server calls the
 	// result exactly once, unless it is a *FixedReply. path has no query, and is not unescaped.
@@ -49,6 +49,9 @@ type Server struct {
 	TransferTimeout, IdleTimeout time.Duration
 	// GetMaxConnectionAge returns the age at which a caller is asked to connect again. Each connection uses 50 to 100% of it.
 	GetMaxConnectionAge func() time.Duration
+	// GetExpiryPolicy classifies a request. While IsExpiryUrgent is true, each counts as ExpiryAnnounce. Neither may block.
+	GetExpiryPolicy func(path, userAgent string) ExpiryPolicy
+	IsExpiryUrgent  func() bool
 	// StallPolicy applies to replies.
 	StallPolicy StallPolicy
 	// HandlerTimeout is the longest time that an HTTP/1.1 handler takes apart from its transfers.

@@ -117,3 +117,31 @@ func (s *http2Stream) isStalledSince(previous sendProgress) bool {
 	current := s.getSendProgress()
 	return current == previous || current.pendingBytes == previous.pendingBytes && s.sendWindow <= 0
 }
+
+// WatchStreamWindow calls onExhausted at most once, if a check finds that a write of writer waits for the window of its own
+// HTTP/2 stream, and so not for the connection. It checks every interval until stop is called.
+func WatchStreamWindow(writer http.ResponseWriter, interval time.Duration, onExhausted func()) (stop func()) {
+	w, isHTTP2 := writer.(*replyWriter)
+	if !isHTTP2 {
+		return func() {}
+	}
+	var isStopped atomic.Bool
+	timer := time.AfterFunc(interval, func() {
+		for ; !isStopped.Load(); time.Sleep(interval) {
+			if w.stream.isWindowExhausted() {
+				onExhausted()
+				return
+			}
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		timer.Stop()
+	}
+}
+
+func (s *http2Stream) isWindowExhausted() bool {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return len(s.pendingData) > 0 && s.sendWindow <= 0
+}
