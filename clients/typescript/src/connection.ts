@@ -1,5 +1,5 @@
 import type { UnknownField } from "@bufbuild/protobuf";
-import { type Client, createClient } from "@connectrpc/connect";
+import { type Client, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { SingleSessionManager } from "./http2session.js";
@@ -43,12 +43,10 @@ export class Connection {
 
   async sendCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
     const isShared = !needsOwnStream(request);
-    const stream = isShared && this.#stream?.acceptsCalls === true ? this.#stream : new CallStream(this.#service, this.#headers);
-    if (isShared) this.#stream = stream;
     this.#silenceStartTime ??= performance.now();
     this.#callCount++;
     try {
-      const result = await stream.sendCall(request, attempt);
+      const result = await (isShared ? this.#sendSharedCall(request, attempt) : this.#openStream().sendCall(request, attempt));
       this.#silenceStartTime = this.#callCount > 1 ? performance.now() : undefined;
       return result;
     } catch (error) {
@@ -60,6 +58,25 @@ export class Connection {
     }
   }
 
+  #openStream(): CallStream {
+    return new CallStream(this.#service, this.#headers);
+  }
+
+  /**
+   * A coordinator rejects a whole stream for one field that it does not know, after the results of all calls that it has started.
+   * The other calls had no effect. Each is repeated on a stream of its own, so that a rejection is always about `request`.
+   */
+  async #sendSharedCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
+    if (this.#stream?.acceptsCalls !== true) this.#stream = this.#openStream();
+    const deadline = performance.now() + attempt.timeoutMs;
+    try {
+      return await this.#stream.sendCall(request, attempt);
+    } catch (error) {
+      if (getRejectionCode(error) !== "invalid_argument" || attempt.signal?.aborted) throw error;
+      return this.#openStream().sendCall(request, attempt, Math.max(Math.floor(deadline - performance.now()), 1));
+    }
+  }
+
   /** A connection attempt keeps the process alive, even if no call waits for it. */
   get #isAbandoned(): boolean {
     return this.isIdle && this.#sessionManager.isConnecting;
@@ -68,6 +85,11 @@ export class Connection {
   close(): void {
     this.#sessionManager.close();
   }
+}
+
+/** A proxy or connect-node can produce any code after a call has executed. Only a coordinator adds this detail to `error`. */
+export function getRejectionCode(error: unknown): string | undefined {
+  return ConnectError.from(error).findDetails(api.RejectionSchema)[0]?.code;
 }
 
 /** A large request gets its own stream, so that it neither delays small ones nor ends their stream. */

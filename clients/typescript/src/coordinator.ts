@@ -1,9 +1,9 @@
 import type { UnknownField } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
-import { Connection, needsOwnStream } from "./connection.js";
+import { Connection, getRejectionCode } from "./connection.js";
 import type { Credentials, CredentialSource } from "./credentials.js";
 import { type ErrorCode, JubileeError } from "./errors.js";
-import * as api from "./generated/jubilee/v1/transaction_pb.js";
+import type * as api from "./generated/jubilee/v1/transaction_pb.js";
 import type { Attempt } from "./stream.js";
 import { tokenFormatHeader } from "./token.js";
 
@@ -36,11 +36,10 @@ export class Coordinator {
       return await connection.sendCall(request, attempt);
     } catch (cause) {
       const error = ConnectError.from(cause);
-      // A proxy or connect-node can produce any `error.code` after the call has executed. Only a coordinator adds this detail.
-      const rejectionCode = error.findDetails(api.RejectionSchema)[0]?.code;
+      const rejectionCode = getRejectionCode(error);
       let code: ErrorCode = "unavailable";
       if (attempt.signal?.aborted) code = "canceled";
-      else if (rejectionCode === "unauthenticated" || (rejectionCode === "invalid_argument" && needsOwnStream(request))) code = rejectionCode;
+      else if (rejectionCode === "unauthenticated" || rejectionCode === "invalid_argument") code = rejectionCode;
       else this.startAvoidance();
       throw new JubileeError(code, `coordinator ${this.#url}: ${error.rawMessage}`, { cause });
     } finally {

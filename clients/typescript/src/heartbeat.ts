@@ -36,6 +36,8 @@ export class EnvelopeScanner {
 export class HeartbeatSessionManager extends SingleSessionManager {
   readonly #silentCheckCounts = new Map<http2.ClientHttp2Stream, number>();
   readonly #checkTimer = setInterval(() => this.#checkStreams(), checkIntervalMs).unref();
+  /** Set by each part of a response, on any stream. The owner resets it. */
+  hasReceivedData = false;
 
   override async request(method: string, path: string, headers: http2.OutgoingHttpHeaders): Promise<http2.ClientHttp2Stream> {
     const stream = await super.request(method, path, { ...headers, [heartbeatHeader]: "1" });
@@ -53,6 +55,7 @@ export class HeartbeatSessionManager extends SingleSessionManager {
   #interceptHeartbeats(stream: http2.ClientHttp2Stream): void {
     const [push, envelopes] = [stream.push.bind(stream), new EnvelopeScanner()];
     stream.push = (chunk: Buffer | null): boolean => {
+      this.hasReceivedData = true;
       if (this.#silentCheckCounts.has(stream)) this.#silentCheckCounts.set(stream, 0);
       return (chunk !== null && envelopes.scanChunk(chunk)) || push(chunk);
     };

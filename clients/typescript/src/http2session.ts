@@ -20,6 +20,8 @@ export class SingleSessionManager {
   readonly #socket: net.Socket;
   readonly #session: http2.ClientHttp2Session;
   readonly #connected: Promise<void>;
+  /** Resolves with the peer's first limit of concurrent streams, or with undefined if the session ends before. */
+  readonly streamLimit: Promise<number | undefined>;
   /** Returns the headers that depend on when a request is sent, which is only after the session has connected. */
   getSendTimeHeaders: (() => http2.OutgoingHttpHeaders) | undefined;
 
@@ -38,6 +40,9 @@ export class SingleSessionManager {
       this.#session.on("connect", resolve).on("error", reject).on("close", () => reject(new Error("the connection is closed")));
     }).then(() => this.#session.setLocalWindowSize(receiveWindowBytes));
     this.#connected.catch(ignoreError);
+    this.streamLimit = new Promise((resolve) => {
+      this.#session.once("remoteSettings", ({ maxConcurrentStreams }) => resolve(maxConcurrentStreams ?? Infinity)).once("close", () => resolve(undefined));
+    });
   }
 
   get isConnecting(): boolean {

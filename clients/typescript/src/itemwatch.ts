@@ -18,7 +18,12 @@ type ReplacementCause = "discarded" | "retired";
 interface Stream {
   readonly controller: AbortController;
   readonly onReplacement: (cause: ReplacementCause) => void;
+  /** Set once its connection is retired. It withdraws the replacement from the pool's `reconnections`. */
+  cancelRetirement?: () => void;
 }
+
+/** The time from the discard of a snapshot for which the loop waits to the interruption. That snapshot may already be 9 s late. */
+const discardTimeoutMs = 1000;
 
 /** connect-node has no code for this reset of HTTP/2. */
 const isStreamRefusal = (error: JubileeError): boolean => error.cause !== undefined && error.message.includes("REFUSED_STREAM");
@@ -41,6 +46,9 @@ export class ItemWatch {
   #hasDiscardedSnapshot = false;
   #failure: { readonly error: unknown } | undefined;
   #snapshotCount = 0;
+  #discardTimer: NodeJS.Timeout | undefined;
+  /** Belongs to the next stream, if that has waited in the pool's `reconnections`. */
+  #releasePermit: (() => void) | undefined;
 
   constructor(
     private readonly pool: WatchPool, private readonly request: api.ReadRequest, private readonly options: WatchOptions,
@@ -60,13 +68,19 @@ export class ItemWatch {
         const snapshot = await next;
         if (snapshot === undefined) throw this.#failure?.error;
         if (snapshot.isRequested || this.tokens.getReadTokens().isCoveredBy(snapshot.response.sessionToken)) yield snapshot.response.items;
-        else this.#hasDiscardedSnapshot = true;
+        else this.#discardSnapshot();
       }
     } finally {
       cancelWatch();
       signal?.removeEventListener("abort", cancelWatch);
       removeCloseListener();
     }
+  }
+
+  #discardSnapshot(): void {
+    this.#hasDiscardedSnapshot = true;
+    const reportDelay = (): void => this.#reportInterruption(new JubileeError("unavailable", `watch: no snapshot as new as the session for ${discardTimeoutMs} ms`));
+    if (!this.#controller.signal.aborted) this.#discardTimer = setTimeout(reportDelay, discardTimeoutMs);
   }
 
   /** Returns undefined once the watch has failed. */
@@ -106,16 +120,38 @@ export class ItemWatch {
     this.#closeReplacedStreams();
   }
 
+  /** Also stops the timer of a discard, which has the same purpose. */
   #closeReplacedStreams(): void {
+    clearTimeout(this.#discardTimer);
     for (const { controller } of this.#replacedStreams) controller.abort();
     this.#replacedStreams.clear();
   }
 
   #replaceStream(cause: ReplacementCause): void {
     if (this.#currentStream === undefined) return;
+    this.#currentStream.cancelRetirement?.();
     this.#replacedStreams.add(this.#currentStream);
     this.#currentStream.onReplacement(cause);
     this.#currentStream = undefined;
+  }
+
+  /** The stream continues until its replacement may start. */
+  #retireStream(stream: Stream): void {
+    if (stream !== this.#currentStream) return;
+    stream.cancelRetirement ??= this.pool.reconnections.addWaiter((releasePermit) => {
+      this.#releasePermit = releasePermit;
+      this.#replaceStream("retired");
+    });
+  }
+
+  /** Returns early if `signal` is aborted. */
+  async #waitForReconnection(signal: AbortSignal): Promise<void> {
+    if (signal.aborted) return;
+    await new Promise<void>((resolve) => {
+      const endWait = (): void => (removeWaiter(), signal.removeEventListener("abort", endWait), resolve());
+      const removeWaiter = this.pool.reconnections.addWaiter((releasePermit) => ((this.#releasePermit = releasePermit), endWait()));
+      signal.addEventListener("abort", endWait);
+    });
   }
 
   /** Repeats the call of `Watch` until an error that a repetition would not change. */
@@ -140,6 +176,7 @@ export class ItemWatch {
       else if (!retries.isTransientError(end)) throw end;
       this.#reportInterruption(end);
       await retries.waitForBackoff(signal);
+      await this.#waitForReconnection(signal);
     }
     throw new JubileeError("canceled", `watch: the ${this.pool.isClosed ? "client is closed" : "signal is aborted"}`, { cause: signal.reason });
   }
@@ -147,8 +184,9 @@ export class ItemWatch {
   /** Opens a stream, and returns once that has been replaced or has failed. */
   async #runCurrentStream(urlIndex: number, tokens: TokenSet): Promise<ReplacementCause | JubileeError> {
     return new Promise((resolve) => {
-      const stream = (this.#currentStream = { controller: new AbortController(), onReplacement: resolve });
+      const stream: Stream = (this.#currentStream = { controller: new AbortController(), onReplacement: resolve });
       this.#receiveStream(stream, urlIndex, tokens).catch((error: unknown) => {
+        stream.cancelRetirement?.();
         if (!(error instanceof JubileeError)) this.#failWatch(error);
         else if (this.#replacedStreams.has(stream)) this.#reportInterruption(error);
         else if (stream === this.#currentStream) {
@@ -161,16 +199,19 @@ export class ItemWatch {
 
   async #receiveStream(stream: Stream, urlIndex: number, tokens: TokenSet): Promise<never> {
     const { signal } = stream.controller;
+    const releasePermit = this.#releasePermit;
+    this.#releasePermit = undefined;
     let isRequested = this.#wakeLoop !== undefined;
     return tokens.runRequest(this.newContext(signal), (sessionToken, { onToken }) => this.pool.receiveStream(urlIndex, { ...this.request, sessionToken }, {
       signal,
+      onResponse: () => releasePermit?.(),
       onToken: (token) => stream === this.#currentStream && onToken?.(token),
       onSnapshot: (response) => {
         if (stream === this.#currentStream) this.#handleSnapshot({ response, isRequested });
         isRequested = false;
       },
       onInterruption: (error) => this.#reportInterruption(error),
-      onRetirement: () => stream === this.#currentStream && this.#replaceStream("retired"),
+      onRetirement: () => this.#retireStream(stream),
     }));
   }
 }

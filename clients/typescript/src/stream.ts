@@ -58,8 +58,8 @@ export class CallStream {
   }
 
   /** Sends `request`, an encoded field of `Call`. It rejects after `timeoutMs`, or when `signal` aborts. */
-  async sendCall(request: UnknownField, attempt: Attempt): Promise<api.CallResult> {
-    const { timeoutMs, signal } = attempt;
+  async sendCall(request: UnknownField, attempt: Attempt, timeoutMs = attempt.timeoutMs): Promise<api.CallResult> {
+    const { signal } = attempt;
     const call = create(api.CallSchema, { callId: this.#nextCallId++, timeoutMs });
     call.$unknown = [request];
     const result = new Promise<api.CallResult>((resolve, reject) => this.#pendingCalls.set(call.callId, { attempt, resolve, reject }));

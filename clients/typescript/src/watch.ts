@@ -1,10 +1,12 @@
 import { type Client, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
+import { getRejectionCode } from "./connection.js";
 import type { Credentials, CredentialSource } from "./credentials.js";
 import { JubileeError } from "./errors.js";
 import * as api from "./generated/jubilee/v1/transaction_pb.js";
 import { HeartbeatSessionManager } from "./heartbeat.js";
 import { convertCallError } from "./pool.js";
+import { ReconnectionQueue } from "./reconnections.js";
 
 const pingIntervalMs = 2000;
 /** A connection is closed after this many intervals without an answer. A pause of this process counts as one. */
@@ -19,6 +21,7 @@ export interface WatchOptions {
 
 interface StreamListener {
   readonly signal: AbortSignal;
+  readonly onResponse: () => void;
   readonly onToken: (token: string) => void;
   readonly onSnapshot: (snapshot: api.ReadResponse) => void;
   readonly onInterruption: (error: JubileeError) => void;
@@ -43,8 +46,12 @@ export class WatchConnection {
     return !this.#isClosed && !this.session.isClosed;
   }
 
+  get watchCount(): number {
+    return this.#watches.size;
+  }
+
   /**
-   * `onRetirement` is called at each check after GOAWAY. Node.js then sends no PING, so the connection soon counts as silent.
+   * `onRetirement` is called at each check after GOAWAY. Node.js then sends no PING, so only responses show that the connection is alive.
    * The result removes the watch, and may be called repeatedly. The connection outlasts its last watch by one turn of the
    * event loop, in which that watch may open its next stream.
    */
@@ -63,19 +70,55 @@ export class WatchConnection {
   }
 
   #checkLiveness(): void {
+    if (this.session.isDraining && this.session.hasReceivedData) this.#silentIntervalCount = 0;
+    this.session.hasReceivedData = false;
     if (++this.#silentIntervalCount > maxSilentIntervals) this.session.close();
     else if (this.session.isDraining) for (const { onRetirement } of this.#watches) onRetirement();
     else this.session.sendPing(() => (this.#silentIntervalCount = 0));
   }
 }
 
+/** The connections to one URL. A stream beyond the peer's limit would wait in Node.js, so it gets another connection. */
+class WatchEndpoint {
+  readonly #connections = new Set<WatchConnection>();
+  /** The limit of the latest connection that has reported one. */
+  #streamLimit: number | undefined;
+
+  constructor(readonly url: string) {}
+
+  /** Adds a watch to a connection with room. Until the peer's limit is known, only the first watch proceeds. */
+  async addWatch(credentials: Credentials, { signal, onRetirement }: StreamListener): Promise<[WatchConnection, removeWatch: () => void]> {
+    let connection = this.#chooseConnection(credentials);
+    if (this.#streamLimit === undefined && connection.watchCount > 0) {
+      const abortion = new Promise<undefined>((resolve) => (signal.aborted ? resolve(undefined) : signal.addEventListener("abort", () => resolve(undefined))));
+      // Without a limit the connection has ended or the signal is aborted, so the call fails.
+      if ((await Promise.race([connection.session.streamLimit, abortion])) !== undefined) connection = this.#chooseConnection(credentials);
+    }
+    return [connection, connection.addWatch(onRetirement)];
+  }
+
+  #chooseConnection(credentials: Credentials): WatchConnection {
+    for (const connection of this.#connections) {
+      if (!connection.isUsable || connection.credentials !== credentials) this.#connections.delete(connection);
+      else if (connection.watchCount < (this.#streamLimit ?? Infinity)) return connection;
+    }
+    const connection = new WatchConnection(this.url, credentials);
+    void connection.session.streamLimit.then((limit) => (this.#streamLimit = limit || this.#streamLimit));
+    this.#connections.add(connection);
+    return connection;
+  }
+}
+
 /** Holds the connections that the watches of a client share. */
 export class WatchPool {
-  readonly #connections = new Map<string, WatchConnection>();
+  readonly reconnections = new ReconnectionQueue();
+  readonly #endpoints: readonly WatchEndpoint[];
   readonly #closeListeners = new Set<() => void>();
   #isClosed = false;
 
-  constructor(private readonly urls: readonly string[], readonly credentialSource: CredentialSource) {}
+  constructor(urls: readonly string[], readonly credentialSource: CredentialSource) {
+    this.#endpoints = urls.map((url) => new WatchEndpoint(url));
+  }
 
   get isClosed(): boolean {
     return this.#isClosed;
@@ -94,23 +137,21 @@ export class WatchPool {
   }
 
   drawUrlIndex(): number {
-    return Math.floor(Math.random() * this.urls.length);
+    return Math.floor(Math.random() * this.#endpoints.length);
   }
 
   /** Makes one call of `Watch`. It throws the error that has ended the stream. `urlIndex` wraps around. */
   async receiveStream(urlIndex: number, request: api.ReadRequest, listener: StreamListener): Promise<never> {
-    const url = this.urls[urlIndex % this.urls.length]!;
+    const endpoint = this.#endpoints[urlIndex % this.#endpoints.length]!;
     const credentials = this.credentialSource.getCredentials();
-    const previous = this.#connections.get(url);
-    const connection = previous?.isUsable && previous.credentials === credentials ? previous : new WatchConnection(url, credentials);
-    this.#connections.set(url, connection);
-    const removeWatch = connection.addWatch(listener.onRetirement);
+    const [connection, removeWatch] = await endpoint.addWatch(credentials, listener);
     let failure: api.CallError | undefined;
     let cause: unknown = "the stream ended without an error";
     try {
       const headers = { Authorization: `Bearer ${credentials.apiToken}` };
       for await (const { snapshot, interruption, error } of connection.service.watch(request, { headers, signal: listener.signal })) {
         if (listener.signal.aborted) break;
+        listener.onResponse();
         const token = (snapshot ?? error)?.sessionToken;
         if (token) listener.onToken(token);
         if (snapshot) listener.onSnapshot(snapshot);
@@ -122,13 +163,13 @@ export class WatchPool {
     } finally {
       removeWatch();
     }
-    throw failure ? convertCallError(failure) : convertStreamError(url, cause);
+    throw failure ? convertCallError(failure) : convertStreamError(endpoint.url, cause);
   }
 }
 
 /** Converts the failure of a stream that had no last response. */
 export function convertStreamError(url: string, cause: unknown): JubileeError {
   const error = ConnectError.from(cause);
-  const code = error.findDetails(api.RejectionSchema)[0]?.code;
+  const code = getRejectionCode(error);
   return new JubileeError(code === "unauthenticated" || code === "invalid_argument" ? code : "unavailable", `coordinator ${url}: ${error.rawMessage}`, { cause });
 }

@@ -5,6 +5,8 @@ import { type AddressInfo, createServer, Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { promisify } from "node:util";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { RejectionSchema } from "../src/generated/jubilee/v1/transaction_pb.js";
 import { Client, OutcomeUnknownError, putValue } from "../src/index.js";
 import { type MockCoordinator, startMockCoordinator } from "./mock.js";
 
@@ -25,6 +27,18 @@ test("a call that follows GOAWAY on an idle connection throws nothing outside it
     for (let index = 0; index < turnCount; index++) await setImmediate();
     await client.newSession().commit(request);
   }
+});
+
+test("a call for which the coordinator rejects its whole stream fails alone", async (t) => {
+  const mock = await startMockCoordinator(t, (call) => {
+    if (call.case === "read") throw new ConnectError("unknown field", Code.InvalidArgument, {}, [{ desc: RejectionSchema, value: { code: "invalid_argument" } }]);
+    return { case: "commit", value: {} };
+  });
+  const client = new Client({ urls: [mock.url], apiToken: "token", timeoutMs: 30_000 });
+  t.after(() => client.close());
+  await client.newSession().commit(request);
+  const commits = Array.from({ length: 10 }, () => client.newSession().commit(request));
+  await Promise.all([...commits, assert.rejects(client.newSession().read({ keys: ["key"] }), { code: "invalid_argument" })]);
 });
 
 test("large commits succeed after uploads were abandoned", async (t) => {

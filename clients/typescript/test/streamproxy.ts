@@ -18,6 +18,8 @@ export interface StreamProxy {
   /** Holds back the responses of all later calls of `Watch` and `ScanChanges`. */
   holdLaterStreams(): void;
   getOpenStreamCount(): number;
+  /** Returns the `performance.now()` of each call of `Watch` and `ScanChanges`. */
+  listStartTimes(): number[];
   /** Resets the next `count` calls with REFUSED_STREAM, as a server does with those that cross its GOAWAY. */
   refuseStreams(count: number): void;
   /** Asks each client to use a new connection. Open calls continue. */
@@ -28,22 +30,23 @@ export interface StreamProxy {
 
 interface ProxiedStream {
   readonly stream: http2.ServerHttp2Stream;
+  readonly startTime: number;
   heldChunks?: Buffer[] | undefined;
 }
 
 const heartbeatBytes = 5;
 
 /** Starts an HTTP/2 proxy, which answers PINGs itself. */
-export async function startStreamProxy(t: TestContext, targetUrl: string): Promise<StreamProxy> {
+export async function startStreamProxy(t: TestContext, targetUrl: string, settings: http2.Settings = {}): Promise<StreamProxy> {
   const connectUpstream = (url: string) => http2.connect(url).on("error", () => undefined);
   let upstream = connectUpstream(targetUrl);
   let [isHoldingLaterStreams, refusalCount] = [false, 0];
   const [sessions, streams] = [[] as http2.ServerHttp2Session[], [] as ProxiedStream[]];
-  const server = http2.createServer().listen(0, "127.0.0.1").on("session", (session) => sessions.push(session));
+  const server = http2.createServer({ settings }).listen(0, "127.0.0.1").on("session", (session) => sessions.push(session));
   server.on("stream", (stream: http2.ServerHttp2Stream, headers) => {
     if (refusalCount-- > 0) return stream.on("error", () => undefined).close(http2.constants.NGHTTP2_REFUSED_STREAM);
     if (upstream.closed || upstream.destroyed) upstream = connectUpstream(targetUrl);
-    const [request, proxied]: [http2.ClientHttp2Stream, ProxiedStream] = [upstream.request(headers).on("error", () => undefined), { stream }];
+    const [request, proxied]: [http2.ClientHttp2Stream, ProxiedStream] = [upstream.request(headers).on("error", () => undefined), { stream, startTime: performance.now() }];
     if (/Watch|ScanChanges/.test(headers[":path"] ?? "")) {
       streams.push(proxied);
       if (isHoldingLaterStreams) proxied.heldChunks = [];
@@ -61,6 +64,7 @@ export async function startStreamProxy(t: TestContext, targetUrl: string): Promi
     holdStreams: () => holdStreams([...streams]),
     holdLaterStreams: () => void (isHoldingLaterStreams = true),
     getOpenStreamCount: () => streams.filter(({ stream }) => !stream.destroyed).length,
+    listStartTimes: () => streams.map(({ startTime }) => startTime),
     refuseStreams: (count) => void (refusalCount = count),
     sendGoaway: () => sessions.forEach((session) => session.close()),
     switchTarget: (url) => {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { Socket } from "node:net";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { addCounter, Client, deleteField, type Item, type JubileeError, putValue, requireFieldExists, setField } from "../src/index.js";
@@ -47,15 +48,67 @@ for (const fault of ["heal", "freezeConnections"] as const) {
   });
 }
 
-test("a watch leaves an expired connection without an interruption", { timeout: 120_000 }, async (t) => {
+test("a watch stays on a connection beyond its maximum age", { timeout: 120_000 }, async (t) => {
   const client = newClient(t, [`http://${await startCoordinator(t, cluster, "--max-connection-age=1s")}`]);
-  const codes: string[] = [];
-  const watch = client.newSession().watchItems({ keys: ["expiry"] }, { onInterruption: ({ code }) => codes.push(code) });
+  const watch = client.newSession().watchItems({ keys: ["expiry"] }, { onInterruption: (error) => assert.fail(error) });
   await watch.next();
   await sleep(1100);
-  await client.newSession().watchItems({ keys: ["other"] }).next(); // Its request gets the GOAWAY.
+  await client.newSession().watchItems({ keys: ["other"] }).next(); // The request of another method would get GOAWAY.
+  const next = watch.next();
+  await sleep(3000); // A replacement of the stream would repeat the state.
+  const { version } = await newClient(t).newSession().commit({ writes: [putValue("expiry", "new")] });
+  assert.equal((await next).value?.[0].version, version);
+});
+
+test("a watch leaves a retired connection without an interruption", { timeout: 120_000 }, async (t) => {
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  const watch = newClient(t, [proxy.url]).newSession().watchItems({ keys: ["goaway"] }, { onInterruption: (error) => assert.fail(error) });
+  await watch.next();
+  proxy.sendGoaway();
   await watch.next(); // The next stream repeats the state.
-  assert.deepEqual(codes, []);
+  assert.equal(proxy.getSessionCount(), 2);
+});
+
+for (const cause of ["retired", "lost"]) {
+  test(`the watches of a ${cause} connection start 128 streams without a response at a time`, { timeout: 120_000 }, async (t) => {
+    const [proxy, watchCount] = [await startStreamProxy(t, cluster.urls[0]), 1000];
+    const client = newClient(t, [proxy.url]);
+    const watches = Array.from({ length: watchCount }, () => client.newSession().watchItems({ keys: ["pacing"] }));
+    for (let index = 0; index < watchCount; index += 100) await Promise.all(watches.slice(index, index + 100).map((watch) => watch.next()));
+    const previousCount = proxy.listStartTimes().length;
+    const connect = t.mock.method(Socket.prototype, "connect");
+    proxy.holdLaterStreams();
+    if (cause === "retired") proxy.sendGoaway();
+    else proxy.switchTarget(cluster.urls[0]);
+    let startTime = performance.now();
+    // The first attempt opens a socket, so it starts after the last check that finds none.
+    for (; connect.mock.callCount() === 0; await sleep(1)) startTime = performance.now();
+    while (proxy.listStartTimes().length < previousCount + watchCount) await sleep(10);
+    const durationMs = proxy.listStartTimes().at(-1)! - startTime;
+    assert.ok(durationMs >= 7 * 240, `8 groups of streams started within ${durationMs} ms`);
+  });
+}
+
+test("watches beyond the stream limit of a connection get their snapshots", { timeout: 120_000 }, async (t) => {
+  const proxy = await startStreamProxy(t, cluster.urls[0], { maxConcurrentStreams: 10 });
+  const client = newClient(t, [proxy.url]);
+  await Promise.all(Array.from({ length: 25 }, () => client.newSession().watchItems({ keys: ["limit"] }, { onInterruption: (error) => assert.fail(error) }).next()));
+  assert.equal(proxy.getSessionCount(), 3);
+});
+
+test("a watch reports a discarded snapshot whose replacement is late", { timeout: 120_000 }, async (t) => {
+  const proxy = await startStreamProxy(t, cluster.urls[0]);
+  const [session, other] = [newClient(t, [proxy.url]).newSession(), newClient(t).newSession()];
+  const watch = session.watchItems({ keys: ["late"] }, { onInterruption: (error) => assert.fail(error.message) });
+  await watch.next();
+  const held = proxy.holdStreams();
+  proxy.holdLaterStreams();
+  await other.commit({ writes: [putValue("late", "discarded")] });
+  await held.waitForData();
+  await session.commit({ writes: [putValue("late", "own")] });
+  const next = watch.next();
+  held.releaseFirstResponse();
+  await assert.rejects(next, { message: /no snapshot as new as the session/ });
 });
 
 test("a watch and a feed scan report an outage in which each of their connections is retired", { timeout: 120_000 }, async (t) => {
