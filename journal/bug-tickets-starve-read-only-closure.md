@@ -19,7 +19,7 @@ A closure of 200 changing keys timed out in 3 of 6 and 3 of 4 calls on 2,000 sha
 **Fix.** Every restart for a changed key counts. Only the session's observations of the requested keys keep a run from its snapshot. A run with shared locks follows two synchronized ones, or replaces them (R9). Members are no samples.
 [bounded-reads.md](bounded-reads.md) has the design, the safety argument, what failed and the cost. The first two scripts then had no failure in three runs each (128 and 241 closures), with at most 5 runs of a closure.
 
-The third ran on four cores of a shared machine. Two runs had 17 and 16 results and no timeout, but their slowest closure took 8.9 s of its 10.
+The third ran on four cores of a shared machine. Three runs passed, with 46 results and [one timeout](bug-wide-closure-is-slow-under-loss.md).
 In another, a compiler shared those cores. It had 3 results and 5 failures under loss, four of them refusals for overload. It has not run on an idle machine.
 
 **Tests.** `escalation_test.go` in the simulation, the checks `read-progress` of the simulation and the audit, and the mutations of R9 and V3.

@@ -13,6 +13,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/protocol/writer"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/internal/verify/testtier"
 )
 
@@ -331,7 +332,35 @@ func TestRefusedLockDoesNotFailARead(t *testing.T) {
 	require.Equal(t, 1, refusalCount)
 }
 
-// The closure reads 40 groups of five keys, four keys at a time. Each commit writes one group.
+// startWideClosureLoad loses 5% of the messages, while the writer with committerIndex commits groups of five keys.
+// The result runs a closure that reads 40 such groups, four keys at a time, and returns its runs.
+func startWideClosureLoad(t *testing.T, shardCount, committerIndex int) (l *dependentReadLoad, runWideClosure func() int) {
+	const groupCount, groupSize, keysPerRead = 40, 5, 4
+	l = newDependentReadLoad(t, newLatencyModel(shardCount, committerIndex+1))
+	l.sharePeers(6)
+	l.speedup, l.dropProbability, l.storeRetryDelay = 4, 0.05, 10*time.Millisecond
+	keys := make([]string, groupCount*groupSize)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key/", index)
+	}
+	l.repeatStep(100, func(number int) {
+		var writes []writer.Write
+		for _, key := range keys[l.random.IntN(groupCount)*groupSize:][:groupSize] {
+			writes = append(writes, putCounter(key, int64(number)))
+		}
+		l.startCommits(l.writers[committerIndex], &writer.Session{}, writes)
+	})
+	l.runUntil(l.now + 3*time.Second)
+	return l, func() int {
+		return l.runClosure(writer.TransactionOptions{IsReadOnly: true}, func(*writer.Read) {}, func(step int, _ []*message.KeyState) []*message.KeyRead {
+			if step*keysPerRead == len(keys) {
+				return nil
+			}
+			return selectAll(keys[step*keysPerRead:][:keysPerRead]...)
+		})
+	}
+}
+
 func TestWideClosureEndsUnderLoss(t *testing.T) {
 	for _, test := range []struct{ shardCount, closureCount int }{{20, 25}, {2000, 6}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -339,34 +368,29 @@ func TestWideClosureEndsUnderLoss(t *testing.T) {
 				testtier.SkipUnlessIntegration(t)
 			}
 			t.Parallel()
-			const groupCount, groupSize, keysPerRead = 40, 5, 4
-			l := newDependentReadLoad(t, newLatencyModel(test.shardCount, 1))
-			l.sharePeers(6)
-			l.speedup, l.dropProbability, l.storeRetryDelay = 4, 0.05, 10*time.Millisecond
-			keys := make([]string, groupCount*groupSize)
-			for index := range keys {
-				keys[index] = fmt.Sprint("key/", index)
-			}
-			l.repeatStep(100, func(number int) {
-				var writes []writer.Write
-				for _, key := range keys[l.random.IntN(groupCount)*groupSize:][:groupSize] {
-					writes = append(writes, putCounter(key, int64(number)))
-				}
-				l.startCommits(l.reader, &writer.Session{}, writes)
-			})
-			l.runUntil(l.now + 3*time.Second)
+			l, runWideClosure := startWideClosureLoad(t, test.shardCount, 0)
 			for range test.closureCount {
-				runCount := l.runClosure(writer.TransactionOptions{IsReadOnly: true}, func(*writer.Read) {}, func(step int, _ []*message.KeyState) []*message.KeyRead {
-					if step*keysPerRead == len(keys) {
-						return nil
-					}
-					return selectAll(keys[step*keysPerRead:][:keysPerRead]...)
-				})
-				require.LessOrEqual(t, runCount, maxReadOnlyRunCount)
+				require.LessOrEqual(t, runWideClosure(), maxReadOnlyRunCount)
 			}
 			l.requireReleasedLocks()
 		})
 	}
+}
+
+// The reader makes no other calls, so it detects no loss and hedges no request. Each closure must still end.
+func TestWideClosureOfAQuietClientEndsInTimeUnderLoss(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	const defaultTimeout = 10 * time.Second
+	l, runWideClosure := startWideClosureLoad(t, 20, 1)
+	l.timeout = 10 * time.Minute
+	var duration time.Duration
+	for count := 0; count < 100 && duration < defaultTimeout; count++ {
+		startedAt := l.now
+		runWideClosure()
+		duration = l.now - startedAt
+	}
+	knownbug.ExpectFailure(t, "wide-closure-is-slow-under-loss", func(t require.TestingT) { require.Less(t, duration, defaultTimeout) })
 }
 
 // Each early run ends after a further read, and the locked one takes far longer than any of them.
