@@ -121,7 +121,7 @@ func collectReplicaMetrics(sink metricSink, replicas []*adminpb.ReplicaStatus) {
 	var servingCount, degradedCount, unappliedCount float64
 	for _, replica := range replicas {
 		roleCounts[storage.Role(replica.Role)]++
-		servingCount += monitoring.ConvertBool(replica.IsServing)
+		servingCount += monitoring.ConvertBool(replica.IsServing && !replica.Agent.GetAwaitsIdExpiry())
 		degradedCount += monitoring.ConvertBool(len(replica.LaggingNodes) > 0)
 		unappliedCount += float64(replica.CommitIndex - min(replica.AppliedIndex, replica.CommitIndex))
 	}
