@@ -29,7 +29,7 @@ Found by a model reviewing the changes to tests between 0.4.0 and 0.5.0. Another
 
 - `TestRollingUpgrade` has its rates and assertions, but runs each variant without faults alone, and keeps etcd in memory. [A control](bug-upgrade-variants-starve-each-other.md) showed that a starved host fails it with no upgrade.
   So no test shows [the failures of an upgrade near the capacity](bug-brief-peak-not-held.md).
-- `TestTypeScriptExportWithARetiredElementIsAccepted` runs no TypeScript, so it cannot notice a fix there.
+- `TestTypeScriptExportWithARetiredElementIsAccepted` runs no TypeScript, and `TestOldAgentThatHaltedOnAFinalizedLeaseCanBeUpgraded` no old agent. Neither can notice a fix there.
 - The reproductions with slow syncs disable asynchronous writes, since they delay a system call. A delay below the file system needs a device of its own.
 
 **Test.** None shows these, since they are properties of the tests.

@@ -20,3 +20,4 @@ Found by a model repeating two tests of the flow control. No release had this th
 **Cost.** A client that hears nothing of an overloaded node for 0.8 s sends it more calls sooner. This was measured only in the models, and not on real processes.
 
 **Tests.** `TestThrottleIgnoresTheEstimateOfAKindWithoutRecentSamples` and `TestReplyWithoutAQueueDoesNotExtendTheSaturation`. The two flaky tests are unchanged.
+With all three fixes, `hot_key` passed 501 of 501 runs, and the test of many clients 203 of 203. The least share was 0.41, against a limit of 0.4, so a rare failure remains possible. `slow_machine` was not repeated.
