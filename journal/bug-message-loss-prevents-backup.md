@@ -1,12 +1,20 @@
-# Message loss prevents the backup of many shards
+# Message loss prevented the backup of many shards
 
-State: open.
+State: fixed.
 
 Found by a model testing backups. With 400 shards, 600 commits/s and 5% of the messages lost, no commit failed. The backup exited with 1 after 33 to 35 s, in 3 of 3 runs: "the shards did not all accept it". With 2% it took 11 to 20 s instead of 2 s.
 
-**Suspected cause.** A barrier lasts at most 1 s, and must span two requests to every shard. A lost one is repeated only after 500 ms. `pinSnapshot` gives up after eight tries, whatever `--timeout` is (`backup/snapshot.go`).
+**Cause.** A barrier lasts at most 1 s, and must span two requests to every shard. A lost one was repeated only after 500 ms. `pinSnapshot` gave up after eight tries, whatever `--timeout` was.
 
-No fix has been tried yet. Idea: retransmit those requests after a few round trips, and keep trying until `--timeout`.
+**Fix.** In every round of small requests to all shards, the late ones get copies once half have finished: after 20 ms, and then at intervals that grow by a quarter (`backup/round.go`).
+That needs no estimate of the round trip, and adds nothing while the whole cluster is slow. The agents already accept duplicates, so V6 is unchanged.
 
-**Test.** `TestReproduction/backups/message-loss-prevents-backup` is expected to fail.
-The figures above are of 0.5.0. On 0.5.1 it showed the fault in 2 of 2 runs alone. Beside two other scripts on four cores, its one backup succeeded after 23 s, so it runs alone.
+Tries continue until `--timeout`, and leave the commits 2 s between two barriers of 1 s. The lookahead grows beyond 1 s only if a shard has refused the pin, since a broken barrier gains nothing from it.
+
+A longer barrier was rejected, because commits wait for it.
+
+**Result.** With the same script, backups took 8.2 to 9.4 s. One of about 36,000 commits failed meanwhile, on four busy cores.
+
+**Cost.** Up to half of the shards get copies, about ten in the first second. A cluster in which no barrier can hold, as with a round trip above 0.6 s, pauses its commits repeatedly for `--timeout` instead of eight times.
+
+**Tests.** `TestBarrierOfManyShardsHoldsUnderMessageLoss` and `TestBarrierIsRepeatedUntilTheTimeout` use virtual time, and fail without the fix. `TestReproduction/backups/message-loss-prevents-backup` runs the script.

@@ -23,8 +23,12 @@ var Feature = version.Feature{Name: "a key scan", Version: 5}
 const (
 	// maxPageKeys lets a caller read the items of a page in one request.
 	maxPageKeys = record.MaxRequestKeys
-	// The number of shards that are asked at once doubles up to maxConcurrentShards, while they have few keys.
-	maxConcurrentShards = 64
+	// A round asks as many shards as are expected to fill the page, up to maxConcurrentShards, which fit the initial window of one node.
+	maxConcurrentShards = 128
+	// Each of several shards may return twice the expected number of keys, plus extraKeyCount.
+	extraKeyCount = 32
+	// The first sampleRoundCount rounds finish a shard and count the keys of a whole one. The next follows without a pause, within maxSampleDuration.
+	sampleRoundCount, maxSampleDuration = 2, time.Second
 	// maxPageDuration ends a page early, so that its progress is saved well before a timeout.
 	maxPageDuration = 250 * time.Millisecond
 	// After a round that met foreground load, the scan waits pauseFactor times as long, within these bounds.
@@ -72,34 +76,61 @@ func (s Scan) FetchPage(ctx context.Context, start Position) (Page, error) {
 		return Page{}, err
 	}
 	page, startedAt := Page{End: start}, time.Now()
-	for width := 1; page.End.shard < s.shardCount && len(page.Keys) < maxPageKeys && time.Since(startedAt) < maxPageDuration; {
-		roundStartedAt, previousShard := time.Now(), page.End.shard
-		hasForegroundLoad, err := s.extendPage(ctx, &page, width)
+	var sample keySample
+	var pause time.Duration
+	for roundCount, isLate := 1, false; !isLate && s.hasCapacity(page); roundCount++ {
+		roundStartedAt := time.Now()
+		width, limit := sample.planRound(page, s.partitionCount)
+		hasForegroundLoad, err := s.extendPage(ctx, &page, width, limit)
 		if err != nil && page.End == start {
 			return Page{}, err
 		} else if err != nil {
 			break
 		}
-		if width = min(2*width, maxConcurrentShards); page.End.shard == previousShard || page.End.startAfter != "" {
-			width = 1
-		}
 		//mutation:S13.pause false
-		if hasForegroundLoad && wait.ForDuration(ctx, min(minPause+pauseFactor*time.Since(roundStartedAt), maxPause)) != nil {
-			break
+		if hasForegroundLoad {
+			pause += minPause + pauseFactor*time.Since(roundStartedAt)
 		}
+		if width == 1 && roundCount <= sampleRoundCount && s.hasCapacity(page) && time.Since(startedAt) < maxSampleDuration {
+			continue
+		}
+		isLate, pause = wait.ForDuration(ctx, min(pause, maxPause)) != nil || time.Since(startedAt) >= maxPageDuration, 0
 	}
 	page.IsLast = page.End.shard >= s.shardCount
 	return page, nil
 }
 
-// extendPage asks width shards at once, and adds their keys in order, up to the first shard that has more.
-func (s Scan) extendPage(ctx context.Context, page *Page, width int) (hasForegroundLoad bool, err error) {
+func (s Scan) hasCapacity(page Page) bool {
+	return page.End.shard < s.shardCount && len(page.Keys) < maxPageKeys
+}
+
+// keySample is the part of a page that begins at the start of a shard. Keys are hashed, so it predicts the other shards.
+type keySample struct {
+	isStarted                 bool
+	firstShard, firstKeyIndex int
+}
+
+// planRound returns the number of shards that the next round of page asks, and the most records of each.
+func (k *keySample) planRound(page Page, partitionCount int) (width, limit int) {
+	freeCount := maxPageKeys - len(page.Keys)
+	if page.End.startAfter != "" {
+		return 1, freeCount
+	}
+	if !k.isStarted {
+		*k = keySample{true, page.End.shard, len(page.Keys)}
+		return 1, freeCount
+	}
+	expectedCount := (len(page.Keys)-k.firstKeyIndex)*partitionCount/(page.End.shard-k.firstShard) + 1
+	return min(freeCount/expectedCount+1, maxConcurrentShards), min(2*expectedCount+extraKeyCount, freeCount)
+}
+
+// extendPage asks width shards at once for limit records each, and adds their keys in order, up to the first shard that has more.
+func (s Scan) extendPage(ctx context.Context, page *Page, width, limit int) (hasForegroundLoad bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	defer cancel()
 	var results []chan shardPage
-	limit := maxPageKeys - len(page.Keys)
 	for next := page.End; len(results) < width && next.shard < s.shardCount; next = (Position{shard: next.shard + s.partitionCount}) {
 		result := make(chan shardPage, 1)
 		results = append(results, result)

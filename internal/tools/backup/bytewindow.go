@@ -20,18 +20,20 @@ type byteWindow struct {
 	mutex     sync.Mutex
 	sizeBytes int64
 	// admission lets one batch at a time wait for permits, so that the others get a current share.
-	admission sync.Mutex
+	admission *semaphore.Weighted
 }
 
 func newByteWindow(concurrency int) *byteWindow {
 	maxBytes := max(int64(concurrency)*maxBatchBytes, minWindowBytes)
-	return &byteWindow{permits: semaphore.NewWeighted(maxBytes), maxBytes: maxBytes, sizeBytes: minWindowBytes}
+	return &byteWindow{permits: semaphore.NewWeighted(maxBytes), maxBytes: maxBytes, sizeBytes: minWindowBytes, admission: semaphore.NewWeighted(1)}
 }
 
 // admitBatch waits until byteCount fits. The caller calls release when the batch has ended.
 func (w *byteWindow) admitBatch(ctx context.Context, byteCount int) (release func(), err error) {
-	w.admission.Lock()
-	defer w.admission.Unlock()
+	if err := w.admission.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer w.admission.Release(1)
 	w.mutex.Lock()
 	share := min(int64(byteCount)*w.maxBytes/w.sizeBytes, w.maxBytes)
 	w.mutex.Unlock()

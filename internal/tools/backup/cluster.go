@@ -44,6 +44,8 @@ type Cluster struct {
 	pendingReplies *sync.Map
 	// historyIDs, unless it is nil, has the history ID that a reply of each shard must have.
 	historyIDs []uint64
+	// halfFinished is nil except in the view that visitAllShards passes on.
+	halfFinished chan struct{}
 }
 
 // Connect returns the Cluster of the Router that connect creates, which needs the admin role except for Import.
@@ -88,8 +90,8 @@ func (c *Cluster) requireHistories(historyIDs []uint64) *Cluster {
 // sendRequest is callShard for a request about a snapshot or a feed.
 func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard int, request *message.Message) (*message.Message, error) {
 	request.Shard, request.RequestId = uint32(shard), rand.Uint64()
-	replies := make(chan *message.Message, 2)
-	c.pendingReplies.Store(request.RequestId, replies)
+	waiter := replyWaiter{cluster: c, request: request, replies: make(chan *message.Message, 2)}
+	c.pendingReplies.Store(request.RequestId, waiter.replies)
 	defer c.pendingReplies.Delete(request.RequestId)
 	var failure *message.Failure
 	for deadline, isRetry := time.Now().Add(timeout), false; time.Now().Before(deadline); {
@@ -97,21 +99,20 @@ func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard 
 		if !c.router.Send(request, isRetry) {
 			delay = retryDelay
 		}
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-time.After(delay):
-			isRetry = true
-			continue
-		case reply := <-replies:
-			if reply.GetSnapshotReply() != nil || reply.GetFeedReply() != nil {
-				if c.historyIDs != nil && reply.HistoryId != c.historyIDs[shard] {
-					return nil, fmt.Errorf("%w on shard %d", errHistoryChanged, shard)
-				}
-				return reply, nil
-			}
-			failure, isRetry = reply.GetFailure(), false
+		reply, err := waiter.waitForReply(ctx, delay)
+		if err != nil {
+			return nil, err
 		}
+		if isRetry = reply == nil; isRetry {
+			continue
+		}
+		if reply.GetSnapshotReply() != nil || reply.GetFeedReply() != nil {
+			if c.historyIDs != nil && reply.HistoryId != c.historyIDs[shard] {
+				return nil, fmt.Errorf("%w on shard %d", errHistoryChanged, shard)
+			}
+			return reply, nil
+		}
+		failure = reply.GetFailure()
 		switch failure.GetReason() {
 		case message.Failure_SNAPSHOT_TOO_OLD:
 			return nil, fmt.Errorf("%w on shard %d: %s", ErrSnapshotLost, shard, failure.Detail)
@@ -164,8 +165,8 @@ func (c *Cluster) callAllShards(ctx context.Context, timeout time.Duration, cloc
 // collectReplies sends body to every shard, whose clock moves up to clockTs. After an error, some replies are nil.
 func (c *Cluster) collectReplies(ctx context.Context, timeout time.Duration, clockTs uint64, body *message.SnapshotRequest) ([]*message.Message, error) {
 	replies := make([]*message.Message, c.shardCount)
-	err := visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) (err error) {
-		replies[shard], err = c.sendRequest(ctx, timeout, shard, &message.Message{Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}})
+	err := c.visitAllShards(ctx, func(ctx context.Context, round *Cluster, shard int) (err error) {
+		replies[shard], err = round.sendRequest(ctx, timeout, shard, &message.Message{Clock: clockTs, Body: &message.Message_Snapshot{Snapshot: body}})
 		return err
 	})
 	return replies, err

@@ -41,10 +41,10 @@ func (c *Cluster) getPositions() (positions []shardPosition) {
 
 // checkContinuity returns an error that matches errGap unless every shard now continues its state at each of marks (B10).
 func (c *Cluster) checkContinuity(ctx context.Context, timeout time.Duration, marks ...*mark) error {
-	return visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) error {
+	return c.visitAllShards(ctx, func(ctx context.Context, round *Cluster, shard int) error {
 		var deadline time.Time
 		for {
-			reply, err := c.sendRequest(ctx, timeout, shard, newProbe())
+			reply, err := round.sendRequest(ctx, timeout, shard, newProbe())
 			if err != nil {
 				return err
 			}

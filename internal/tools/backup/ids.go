@@ -61,11 +61,11 @@ func getHighestIDTimeMs(block *record.ItemBlock) int64 {
 	return timeMs
 }
 
-// collectIDs returns the blocks of scanIDs of all shards, except the empty ones.
+// collectIDs returns the blocks of scanIDs of all shards, except the empty ones. The caller renews the leases.
 func (r *snapshotReader) collectIDs(ctx context.Context) ([]*record.ItemBlock, error) {
 	blocks := make([][]*record.ItemBlock, r.shardCount)
-	err := visitShards(ctx, listShards(0, r.shardCount), r.options.Concurrency, func(ctx context.Context, shard int) error {
-		return r.scanIDs(ctx, shard, func(block *record.ItemBlock) error {
+	err := r.visitAllShards(ctx, func(ctx context.Context, round *Cluster, shard int) error {
+		return r.useCluster(round).scanIDs(ctx, shard, func(block *record.ItemBlock) error {
 			if block.SizeVT() > 0 {
 				blocks[shard] = append(blocks[shard], block)
 			}
@@ -77,6 +77,7 @@ func (r *snapshotReader) collectIDs(ctx context.Context) ([]*record.ItemBlock, e
 
 // findIDHorizon returns a time above that of every ID that is decided in the snapshot (S10).
 func (r *snapshotReader) findIDHorizon(ctx context.Context) (time.Time, error) {
+	defer r.startRenewals(ctx)()
 	blocks, err := r.collectIDs(ctx)
 	var timeMs int64
 	for _, block := range blocks {

@@ -7,7 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -15,8 +19,14 @@ import (
 )
 
 const (
-	// maxRoundBatchCount bounds the memory of a file whose items go to many shards, in units of maxBatchBytes.
+	// maxRoundBatchCount bounds the memory of an itemRound whose items go to many shards, in units of maxBatchBytes.
 	maxRoundBatchCount = 32
+	// itemOverheadBytes is the memory of a decoded item besides its content.
+	itemOverheadBytes = 128
+	// maxSmallBatchFactor bounds how many small batches may be in progress instead of a full one.
+	maxSmallBatchFactor = 16
+	// maxCommitFieldCount bounds the fields of the progress item that one commit sets.
+	maxCommitFieldCount = 500
 	// positionInterval is the least time between two commits of one file's position.
 	positionInterval = 5 * time.Second
 )
@@ -26,8 +36,16 @@ const (
 type itemLoader struct {
 	*restoreLock
 	directory *Directory
-	// roundBatchCount is the number of batches that a file collects before it sends them.
-	roundBatchCount int
+	// targetCount is the number of shards for which one file has items.
+	targetCount int
+}
+
+// itemRound has the items that one worker has read and not yet sent. It spans files, since a file may have few items for each shard.
+type itemRound struct {
+	items     []*record.Item
+	sizeBytes int
+	// progressWrites are due once the items are stored.
+	progressWrites []jubilee.Write
 }
 
 func (l *itemLoader) loadShards(ctx context.Context, shards []int) error {
@@ -40,12 +58,26 @@ func (l *itemLoader) loadShards(ctx context.Context, shards []int) error {
 		l.meter.totalSteps.Add(sizeBytes) // An error only spoils the reported progress.
 		return err
 	})
-	// Keys map to shards by their hash modulo the count, so one file has items for this many shards.
-	targetCount := l.cluster.shardCount / findGreatestCommonDivisor(l.cluster.shardCount, l.source.ShardCount)
-	l.roundBatchCount = min(targetCount, maxRoundBatchCount)
-	// Twice the concurrency lets half of the files be read while the others are sent.
-	return visitShards(ctx, shards, max(2*l.options.Concurrency/l.roundBatchCount, 1), l.loadShard)
+	// Keys map to shards by their hash modulo the count.
+	l.targetCount = l.cluster.shardCount / findGreatestCommonDivisor(l.cluster.shardCount, l.source.ShardCount)
+	smallBatchFactor := min(l.targetCount/l.getRoundBatchCount(), maxSmallBatchFactor)
+	l.commitPermits = semaphore.NewWeighted(int64(l.options.Concurrency * smallBatchFactor))
+	// Twice the concurrency lets half of the workers read while the others send.
+	workerCount := max(2*l.options.Concurrency/l.getRoundBatchCount(), 1)
+	var startedCount atomic.Int64
+	return visitShards(ctx, listShards(0, workerCount), workerCount, func(ctx context.Context, _ int) error {
+		round := &itemRound{}
+		for count := startedCount.Add(1); count <= int64(len(shards)); count = startedCount.Add(1) {
+			if err := l.loadShard(ctx, shards[count-1], round); err != nil {
+				return err
+			}
+		}
+		return l.sendRound(ctx, round)
+	})
 }
+
+// getRoundBatchCount returns the size of a full itemRound, in units of maxBatchBytes.
+func (l *itemLoader) getRoundBatchCount() int { return min(l.targetCount, maxRoundBatchCount) }
 
 func findGreatestCommonDivisor(a, b int) int {
 	for b != 0 {
@@ -54,46 +86,52 @@ func findGreatestCommonDivisor(a, b int) int {
 	return a
 }
 
-func (l *itemLoader) loadShard(ctx context.Context, shard int) error {
+// loadShard adds the items of a file to round, and sends that whenever it is full.
+func (l *itemLoader) loadShard(ctx context.Context, shard int, round *itemRound) error {
 	field := strconv.Itoa(shard)
 	position, startPosition, saveTime := int64(0), parsePosition(l.startPositions[field]), time.Now()
-	var round []*record.Item
-	var roundBytes int
 	var idHorizonMs int64
+	addProgress := func(field string, number int64) {
+		round.progressWrites = append(round.progressWrites, jubilee.SetField(l.progressKey, field, strconv.AppendInt(nil, number, 10)))
+	}
 	err := l.directory.visitBlocks(ctx, shard, func(item *record.Item) error {
 		if position++; item.Key == l.lockKey {
 			return l.replaceLock(ctx, item)
 		} else if position <= startPosition {
 			return nil
 		}
-		round, roundBytes = append(round, item), roundBytes+item.SizeVT()
-		if len(round) < l.roundBatchCount*l.meter.getBatchSize() && roundBytes < l.roundBatchCount*maxBatchBytes {
+		round.items, round.sizeBytes = append(round.items, item), round.sizeBytes+item.SizeVT()+itemOverheadBytes
+		if len(round.items) < l.targetCount*l.meter.getBatchSize() && round.sizeBytes < l.getRoundBatchCount()*maxBatchBytes {
 			return nil
 		}
-		err := l.sendItems(ctx, round)
-		if round, roundBytes = nil, 0; err != nil || time.Since(saveTime) < positionInterval {
-			return err
+		if time.Since(saveTime) >= positionInterval {
+			saveTime = time.Now()
+			addProgress(field, position)
 		}
-		saveTime = time.Now()
-		return l.saveNumber(ctx, field, position)
+		return l.sendRound(ctx, round)
 	}, func(block *record.ItemBlock, sizeBytes int64) error {
 		l.meter.completedSteps.Add(sizeBytes)
 		idHorizonMs = max(idHorizonMs, block.IdHorizonMs)
 		return l.cluster.restoreIDs(ctx, block.DecidedIds, l.source.ShardCount, l.options)
 	})
 	if err == nil {
-		err = l.sendItems(ctx, round)
+		addProgress(finishedFieldPrefix+field, idHorizonMs)
 	}
-	if err != nil {
-		return err
-	}
-	return l.saveNumber(ctx, finishedFieldPrefix+field, idHorizonMs)
+	return err
 }
 
-// saveNumber does nothing if the restore has ended.
-func (l *itemLoader) saveNumber(ctx context.Context, field string, number int64) error {
-	conditions := []jubilee.Condition{l.sameRestore}
-	return l.commitUnlessChanged(ctx, conditions, jubilee.SetField(l.progressKey, field, strconv.AppendInt(nil, number, 10)))
+// sendRound stores the items of round, then commits its progress unless the restore has ended, and empties it.
+func (l *itemLoader) sendRound(ctx context.Context, round *itemRound) error {
+	if err := l.sendItems(ctx, round.items); err != nil {
+		return err
+	}
+	for writes := range slices.Chunk(round.progressWrites, maxCommitFieldCount) {
+		if err := l.commitUnlessChanged(ctx, []jubilee.Condition{l.sameRestore}, writes...); err != nil {
+			return err
+		}
+	}
+	*round = itemRound{}
+	return nil
 }
 
 // replaceLock commits an application's item that has the key of the lock, exactly once.
@@ -103,14 +141,15 @@ func (l *itemLoader) replaceLock(ctx context.Context, item *record.Item) error {
 	return l.commitUnlessChanged(ctx, conditions, newPut(item), jubilee.SetField(l.progressKey, lockItemField, nil))
 }
 
-// sendItems stores items, which are in key order, on their shards.
+// sendItems stores items on their shards.
 func (l *itemLoader) sendItems(ctx context.Context, items []*record.Item) error {
 	byShard := map[int][]*record.Item{}
 	for _, item := range items {
 		shard := record.GetKeyShard(item.Key, l.cluster.shardCount)
 		byShard[shard] = append(byShard[shard], item)
 	}
-	return visitShards(ctx, slices.Collect(maps.Keys(byShard)), l.options.Concurrency, func(ctx context.Context, shard int) error {
+	return visitShards(ctx, slices.Collect(maps.Keys(byShard)), l.options.Concurrency*maxSmallBatchFactor, func(ctx context.Context, shard int) error {
+		slices.SortFunc(byShard[shard], func(a, b *record.Item) int { return strings.Compare(a.Key, b.Key) })
 		for remaining := byShard[shard]; len(remaining) > 0; {
 			count, byteCount := 0, 0
 			for maxCount := min(l.meter.getBatchSize(), len(remaining)); count < maxCount && byteCount < maxBatchBytes; count++ {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,8 +23,11 @@ import (
 const (
 	logBlockBytes   = 512 << 10
 	logTrailerBytes = 4
-	// logConcurrency bounds the pages in progress. They have no rate limit, since the copy must keep up with the commits.
-	logConcurrency = 8
+	// A byteWindow bounds the pages in progress. They have no rate limit, since the copy must keep up with the commits.
+	// The first page of a shard is small, so that many shards with few changes fit the window.
+	firstLogPageBytes, logPageGrowthFactor = 8 << 10, 8
+	// logConcurrency shards are in progress, each with less than minLogBlockBytes outside the window.
+	logConcurrency, minLogBlockBytes = 512, 32 << 10
 	// longLogShardCount shards with the default size of a feed fit one S3 object.
 	longLogShardCount = 32
 )
@@ -54,6 +58,7 @@ type logWriter struct {
 	name    string
 	// previousIndexes is the result of readLogIndexes for the previous interval.
 	previousIndexes map[int]*logIndex
+	pageWindow      *byteWindow
 	// mutex guards the rest.
 	mutex  sync.Mutex
 	output io.Writer
@@ -62,8 +67,8 @@ type logWriter struct {
 
 func (w *logWriter) writeFile(ctx context.Context, shards ShardRange) error {
 	return w.archive.store.CreateObject(ctx, w.name, func(output io.Writer) error {
-		w.output = output
-		if err := visitShards(ctx, shards.listShards(), min(w.options.Concurrency, logConcurrency), w.copyShard); err != nil {
+		w.output, w.pageWindow = output, newByteWindow(w.options.Concurrency)
+		if err := visitShards(ctx, shards.listShards(), logConcurrency, w.copyShard); err != nil {
 			return err
 		}
 		var content, encoded bytes.Buffer
@@ -77,30 +82,33 @@ func (w *logWriter) writeFile(ctx context.Context, shards ShardRange) error {
 	})
 }
 
-// readPage reads the next page of request, which it then advances. A page that has reached the present is followed by a pause.
-func (w *logWriter) readPage(ctx context.Context, shard int, request *message.FeedRequest, endTs hlc.Timestamp) (*message.FeedReply, error) {
-	sent := proto.CloneOf(request) // A retransmitted message is immutable.
-	reply, err := w.cluster.sendRequest(ctx, w.options.Timeout, shard, &message.Message{Body: &message.Message_Feed{Feed: sent}})
+// readPage passes the next page of request to consume, and advances request. A page that has reached the present is followed by a pause.
+func (w *logWriter) readPage(ctx context.Context, shard int, request *message.FeedRequest, endTs hlc.Timestamp, consume func(*message.FeedReply) error) error {
+	windowBytes := max(int(request.MaxBytes), firstLogPageBytes)
+	release, err := w.pageWindow.admitBatch(ctx, windowBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	sent, startTime := proto.CloneOf(request), time.Now() // A retransmitted message is immutable.
+	sent.FeedId, sent.IsSizeStrict = w.archive.FeedID, true
+	reply, err := w.cluster.sendRequest(ctx, w.options.Timeout, shard, &message.Message{Body: &message.Message_Feed{Feed: sent}})
+	w.pageWindow.addResult(windowBytes, time.Since(startTime) > targetPageLatency)
 	page := reply.GetFeedReply()
-	request.AfterTs, request.ScanStartTs, request.ScanOwner = page.ThroughTs, page.ScanStartTs, reply.Owner
-	if !page.HasMore && page.ThroughTs < endTs {
+	if err == nil {
+		request.AfterTs, request.ScanStartTs, request.ScanOwner = page.ThroughTs, page.ScanStartTs, reply.Owner
+		err = consume(page)
+	}
+	if release(); err == nil && !page.HasMore && page.ThroughTs < endTs {
 		err = wait.ForDuration(ctx, 4*retryDelay)
 	}
-	return page, err
+	return err
 }
 
 // copyShard asks the shard at least once, so that a changed history is noticed.
 func (w *logWriter) copyShard(ctx context.Context, shard int) error {
-	request := &message.FeedRequest{FeedId: w.archive.FeedID, AfterTs: w.AfterTs, MaxBytes: logBlockBytes}
-	block, sizeBytes, blockCount := &record.ChangeBlock{}, 0, 0
-	for {
-		page, err := w.readPage(ctx, shard, request, w.ThroughTs)
-		if err != nil {
-			return err
-		}
+	request := &message.FeedRequest{AfterTs: w.AfterTs, MaxBytes: firstLogPageBytes}
+	block, sizeBytes, blockCount, isComplete := &record.ChangeBlock{}, 0, 0, false
+	addPage := func(page *message.FeedReply) error {
 		for _, data := range page.Changes {
 			change := &record.Change{}
 			if err := change.UnmarshalVTUnsafe(data); err != nil {
@@ -112,18 +120,36 @@ func (w *logWriter) copyShard(ctx context.Context, shard int) error {
 				block.Changes, sizeBytes = append(block.Changes, stored), sizeBytes+stored.SizeVT()
 			}
 		}
-		//mutation:B2.logged or !page.HasMore
-		isComplete := page.ThroughTs >= w.ThroughTs
-		if sizeBytes >= logBlockBytes/2 || isComplete && sizeBytes > 0 {
-			if err := w.appendBlock(shard, blockCount, block); err != nil {
-				return err
-			}
-			block, sizeBytes, blockCount = &record.ChangeBlock{}, 0, blockCount+1
+		if page.HasMore {
+			request.MaxBytes = max(min(logPageGrowthFactor*request.MaxBytes, logBlockBytes), page.NextBytes)
 		}
-		if isComplete {
-			return w.finishShard(ctx, shard, blockCount)
+		//mutation:B2.logged or !page.HasMore
+		isComplete = page.ThroughTs >= w.ThroughTs
+		if sizeBytes == 0 || sizeBytes < minLogBlockBytes && !isComplete {
+			return nil
+		}
+		err := w.appendBlock(shard, blockCount, block)
+		block, sizeBytes, blockCount = &record.ChangeBlock{}, 0, blockCount+1
+		return err
+	}
+	for !isComplete {
+		if err := w.readPage(ctx, shard, request, w.ThroughTs, addPage); err != nil {
+			return err
 		}
 	}
+	return w.finishShard(ctx, shard, blockCount)
+}
+
+// getFirstTimestamp returns that of the first transaction that page has or omits for its size, or 0.
+func getFirstTimestamp(page *message.FeedReply) (hlc.Timestamp, error) {
+	switch {
+	case len(page.Changes) > 0:
+		first, err := record.ParseChange(page.Changes[0])
+		return first.Timestamp, err
+	case page.NextBytes > 0:
+		return page.ThroughTs + 1, nil
+	}
+	return 0, nil
 }
 
 // finishShard requires that the feed still has the latest commit of the earlier logs. It lacks that if all disks have been
@@ -134,23 +160,21 @@ func (w *logWriter) finishShard(ctx context.Context, shard, blockCount int) erro
 		return nil
 	}
 	lastTs := previous.lastTs[shard]
-	for request := (&message.FeedRequest{FeedId: w.archive.FeedID, AfterTs: lastTs - 1, MaxBytes: 1}); request.AfterTs < lastTs; {
-		page, err := w.readPage(ctx, shard, request, lastTs)
+	var firstTs hlc.Timestamp
+	for request := (&message.FeedRequest{AfterTs: lastTs - 1, MaxBytes: 1}); firstTs == 0 && request.AfterTs < lastTs; {
+		err := w.readPage(ctx, shard, request, lastTs, func(page *message.FeedReply) (err error) {
+			firstTs, err = getFirstTimestamp(page)
+			return err
+		})
 		if errors.Is(err, errFeedTrimmed) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		var first record.EncodedChange
-		if len(page.Changes) > 0 {
-			if first, err = record.ParseChange(page.Changes[0]); err != nil {
-				return err
-			}
-		}
-		//mutation:B3.lastCommit false
-		if page.ThroughTs >= lastTs && first.Timestamp != lastTs {
-			return fmt.Errorf("%w: shard %d lacks its commit at the timestamp %d", errRolledBack, shard, lastTs)
-		}
+	}
+	//mutation:B3.lastCommit false
+	if firstTs != lastTs {
+		return fmt.Errorf("%w: shard %d lacks its commit at the timestamp %d", errRolledBack, shard, lastTs)
 	}
 	//mutation:B3.idleShard false
 	if blockCount == 0 {

@@ -186,8 +186,8 @@ func (p *publisher) publishPoint(ctx context.Context, number int) error {
 
 func (p *publisher) addMark(ctx context.Context) error {
 	probes := make([]*message.Message, p.ShardCount)
-	err := visitShards(ctx, listShards(0, p.ShardCount), p.ShardCount, func(ctx context.Context, shard int) (err error) {
-		if probes[shard], err = p.cluster.sendRequest(ctx, p.options.Timeout, shard, newProbe()); err == nil {
+	err := p.cluster.visitAllShards(ctx, func(ctx context.Context, round *Cluster, shard int) (err error) {
+		if probes[shard], err = round.sendRequest(ctx, p.options.Timeout, shard, newProbe()); err == nil {
 			p.pointAge.setClusterTime(getClusterTime(probes[shard].GetSnapshotReply()))
 		}
 		return err
@@ -254,12 +254,15 @@ func (p *publisher) createBarrier(ctx context.Context, m *mark, isBase bool) (er
 	reader := p.cluster.newSnapshotReader("restore point", options)
 	defer reader.meter.finishRun()
 	reader.isMark, reader.isBase = true, isBase
+	startTime := time.Now()
 	if err := reader.pinSnapshot(ctx); err != nil {
 		return err
 	}
-	p.barrierCount, p.barrierTime = p.barrierCount+1, time.Now()
+	// The duration of a barrier counts toward the interval, of which the commits keep at least half.
+	p.barrierCount, p.barrierTime = p.barrierCount+1, time.Now().Add(-min(time.Since(startTime), p.options.PointInterval/2))
 	m.Snapshot, m.AdvanceTime, m.Positions = reader.snapshot, reader.advanceTime, p.cluster.getPositions()
 	m.FormatVersion, m.Witnesses = ContinuousFormatVersion, reader.witnesses
+	defer reader.startRenewals(ctx)() // No other process can renew the pins of a base before it is started.
 	idBlocks, err := reader.collectIDs(ctx)
 	if err != nil || !isBase {
 		reader.releaseSnapshot(ctx)

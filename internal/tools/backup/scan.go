@@ -61,8 +61,12 @@ type shardScan struct {
 
 // readPage repeats a page that timed out, for Options.Timeout. The wait for pageWindow does not count.
 func (s *shardScan) readPage(ctx context.Context, startAfter string) (*message.SnapshotReply, error) {
+	windowBytes := maxBatchBytes
+	if s.action == message.SnapshotRequest_SCAN_IDS { // Such a page is small, and nearly always empty.
+		windowBytes = 0
+	}
 	for elapsed := time.Duration(0); elapsed < s.options.Timeout; {
-		release, err := s.pageWindow.admitBatch(ctx, maxBatchBytes)
+		release, err := s.pageWindow.admitBatch(ctx, windowBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -71,7 +75,7 @@ func (s *shardScan) readPage(ctx context.Context, startAfter string) (*message.S
 			Action: s.action, SnapshotTs: s.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(pageSize),
 		})
 		latency := time.Since(startTime)
-		s.pageWindow.addResult(maxBatchBytes, latency > targetPageLatency)
+		s.pageWindow.addResult(windowBytes, latency > targetPageLatency)
 		if release(); !errors.Is(err, errScanTimeout) {
 			if latency <= targetPageLatency {
 				s.maxPageSize = max(s.maxPageSize, pageSize+pageSize/4+1)

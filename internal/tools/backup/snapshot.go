@@ -21,6 +21,8 @@ const (
 	maxLookahead   = 32 * time.Second
 	// maxBarrierTimeout bounds how long a commit waits for a run that stalls at the barrier. The lookahead does too.
 	maxBarrierTimeout = time.Second
+	// barrierRetryDelay lets the commits proceed between two tries with maxBarrierTimeout.
+	barrierRetryDelay = 2 * maxBarrierTimeout
 	// maxRenewalInterval also bounds the time until a run notices that a shard has lost the snapshot.
 	maxRenewalInterval = 5 * time.Second
 	// releaseTimeout is short because the lease releases a pin anyway.
@@ -64,7 +66,7 @@ type snapshotReader struct {
 	advanceTime time.Time
 	// witnesses has, for each shard, an owner that has stored a ceiling at or above the snapshot (F13).
 	witnesses []uint32
-	// pageWindow counts each page as maxBatchBytes.
+	// pageWindow counts each page of items as maxBatchBytes.
 	pageWindow *byteWindow
 	// estimator is nil outside copyShards.
 	estimator *progressEstimator
@@ -76,7 +78,7 @@ func (c *Cluster) newSnapshotReader(operation string, options SnapshotOptions) s
 
 // pinSnapshot implements S1. The snapshot has every commit that was acknowledged before the call.
 func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
-	for lookahead := firstLookahead; ; lookahead *= 2 {
+	for lookahead, deadline := firstLookahead, time.Now().Add(r.options.Timeout); ; {
 		highest, err := r.callAllShards(ctx, r.options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_PROBE})
 		if err != nil {
 			return fmt.Errorf("start a snapshot: %w", err)
@@ -87,14 +89,19 @@ func (r *snapshotReader) pinSnapshot(ctx context.Context) error {
 			FormatVersion: FormatVersion, ClusterID: r.id, ShardCount: r.shardCount,
 			Timestamp: highest.ClockTs + offset, Time: getClusterTime(highest),
 		}
-		if err = r.pinShards(ctx, lookahead); err == nil {
+		failedAction, err := r.pinShards(ctx, lookahead)
+		if err == nil {
 			return nil
 		}
 		if r.releaseSnapshot(ctx); !errors.Is(err, ErrSnapshotLost) {
 			return fmt.Errorf("start a snapshot: %w", err)
 		}
-		if lookahead >= maxLookahead {
-			return fmt.Errorf("start a snapshot: the shards did not all accept it within %s", lookahead)
+		if failedAction == message.SnapshotRequest_PIN && lookahead < maxLookahead || lookahead < maxBarrierTimeout {
+			lookahead *= 2
+		} else if time.Now().After(deadline) { // The error must not match ErrSnapshotLost, since a new run would not help.
+			return fmt.Errorf("start a snapshot: the shards did not all accept it within %s: %s", r.options.Timeout, err.Error())
+		} else if err := wait.ForDuration(ctx, barrierRetryDelay); err != nil {
+			return err
 		}
 	}
 }
@@ -106,7 +113,7 @@ func getClusterTime(reply *message.SnapshotReply) time.Time {
 
 // pinShards pins the snapshot behind a barrier, which it ends once every clock has reached the snapshot (V6).
 // If its items will be read, it then waits until no outage of a status shard can end the pin (S6), and verifies that none has.
-func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration) error {
+func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration) (failedAction message.SnapshotRequest_Action, _ error) {
 	for _, action := range []message.SnapshotRequest_Action{
 		message.SnapshotRequest_PIN, message.SnapshotRequest_ADVANCE, message.SnapshotRequest_END_BARRIER, message.SnapshotRequest_AWAIT_OUTCOMES, message.SnapshotRequest_RENEW,
 	} {
@@ -115,13 +122,13 @@ func (r *snapshotReader) pinShards(ctx context.Context, lookahead time.Duration)
 		request.BarrierTimeoutMs = uint32(min(lookahead, maxBarrierTimeout).Milliseconds())
 		replies, err := r.collectReplies(ctx, r.options.Timeout, 0, request)
 		if err != nil || action == message.SnapshotRequest_END_BARRIER && r.isMark && !r.isBase {
-			return err
+			return action, err
 		}
 		if action == message.SnapshotRequest_ADVANCE {
 			r.advanceTime, r.witnesses = getClusterTime(mergeReplies(replies)).Add(time.Millisecond), listOwners(replies)
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 func (r *snapshotReader) newLeaseRequest(action message.SnapshotRequest_Action, lookahead time.Duration) *message.SnapshotRequest {
@@ -158,11 +165,34 @@ func (r *snapshotReader) releaseShard(ctx context.Context, shard int) {
 }
 
 func (r *snapshotReader) releaseSnapshot(ctx context.Context) {
-	var group sync.WaitGroup
+	_ = r.visitAllShards(context.WithoutCancel(ctx), func(ctx context.Context, round *Cluster, shard int) error {
+		r.useCluster(round).releaseShard(ctx, shard)
+		return nil
+	})
+}
+
+// useCluster returns a copy of r that sends its requests through view.
+func (r *snapshotReader) useCluster(view *Cluster) *snapshotReader {
+	reader := *r
+	reader.Cluster = view
+	return &reader
+}
+
+// startRenewals renews the leases of all shards until stop is called. A step that needs a lost pin notices that itself.
+func (r *snapshotReader) startRenewals(ctx context.Context) (stop func()) {
+	var renewals sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
 	for shard := range r.shardCount {
-		group.Go(func() { r.releaseShard(ctx, shard) })
+		renewals.Go(func() {
+			if r.waitForRenewal(ctx) == nil {
+				r.renewLease(ctx, shard, func(error) {})
+			}
+		})
 	}
-	group.Wait()
+	return func() {
+		cancel()
+		renewals.Wait()
+	}
 }
 
 // copyShards calls copyShard for each of shards. It renews the lease of a shard until that call has
@@ -203,9 +233,13 @@ func (r *snapshotReader) renewLease(ctx context.Context, shard int, onLoss func(
 		if errors.Is(err, ErrSnapshotLost) && ctx.Err() == nil && (r.isCopied == nil || !r.isCopied(shard)) {
 			onLoss(err)
 		}
-		interval := min(r.options.Lease/4, maxRenewalInterval)
-		_ = wait.ForDuration(ctx, interval/2+rand.N(interval/2+1))
+		_ = r.waitForRenewal(ctx)
 	}
+}
+
+func (r *snapshotReader) waitForRenewal(ctx context.Context) error {
+	interval := min(r.options.Lease/4, maxRenewalInterval)
+	return wait.ForDuration(ctx, interval/2+rand.N(interval/2+1))
 }
 
 // repeatAfterLoss calls run until it does not lose its snapshot, at most maxSnapshotCount times. After a loss,
