@@ -101,6 +101,22 @@ func TestSnapshotsThatFitOneAtATimeAreInstalled(t *testing.T) {
 	})
 }
 
+// A leader can start a transfer before the first Raft message of the restarted peer.
+func TestTransferToARestartedPeerGetsItsWholeTimeout(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		advanceClock(t, 2*transferTimeoutTicks*testTick)
+		for age, isExpired := range map[uint64]bool{0: false, transferTimeoutTicks + 1: true} {
+			isCanceled := false
+			c.runOnReplica(nodeA, func(r *replica) {
+				peer := &replicaPeer{session: r.findPeer(nodeC).session, startTick: r.incarnation.tickCount - age}
+				(&snapshotTransfer{cancel: func() { isCanceled = true }}).superviseTransfer(r, peer)
+			})
+			require.Equal(t, isExpired, isCanceled, "%d ticks after the restart", age)
+		}
+	})
+}
+
 func TestSnapshotThatFitsIsInstalledAlthoughTheRunsOfTheSenderDoNot(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startClusterWithStaleNode(t, 1, 270<<10)
