@@ -1,6 +1,7 @@
 import { JubileeError } from "./errors.js";
 import type * as api from "./generated/jubilee/v1/transaction_pb.js";
 import type { CallContext } from "./pool.js";
+import type { EndAttempt } from "./reconnections.js";
 import { StreamRetries } from "./streamretries.js";
 import { isInvalidTokenError, type TokenSet } from "./token.js";
 import type { WatchOptions, WatchPool } from "./watch.js";
@@ -18,6 +19,7 @@ type ReplacementCause = "discarded" | "retired";
 interface Stream {
   readonly controller: AbortController;
   readonly onReplacement: (cause: ReplacementCause) => void;
+  readonly endAttempt: EndAttempt | undefined;
   /** Set once its connection is retired. It withdraws the replacement from the pool's `reconnections`. */
   cancelRetirement?: () => void;
 }
@@ -48,7 +50,7 @@ export class ItemWatch {
   #snapshotCount = 0;
   #discardTimer: NodeJS.Timeout | undefined;
   /** Belongs to the next stream, if that has waited in the pool's `reconnections`. */
-  #releasePermit: (() => void) | undefined;
+  #endAttempt: EndAttempt | undefined;
 
   constructor(
     private readonly pool: WatchPool, private readonly request: api.ReadRequest, private readonly options: WatchOptions,
@@ -138,8 +140,8 @@ export class ItemWatch {
   /** The stream continues until its replacement may start. */
   #retireStream(stream: Stream): void {
     if (stream !== this.#currentStream) return;
-    stream.cancelRetirement ??= this.pool.reconnections.addWaiter((releasePermit) => {
-      this.#releasePermit = releasePermit;
+    stream.cancelRetirement ??= this.pool.reconnections.addWaiter((endAttempt) => {
+      this.#endAttempt = endAttempt;
       this.#replaceStream("retired");
     });
   }
@@ -149,7 +151,7 @@ export class ItemWatch {
     if (signal.aborted) return;
     await new Promise<void>((resolve) => {
       const endWait = (): void => (removeWaiter(), signal.removeEventListener("abort", endWait), resolve());
-      const removeWaiter = this.pool.reconnections.addWaiter((releasePermit) => ((this.#releasePermit = releasePermit), endWait()));
+      const removeWaiter = this.pool.reconnections.addWaiter((endAttempt) => ((this.#endAttempt = endAttempt), endWait()));
       signal.addEventListener("abort", endWait);
     });
   }
@@ -184,9 +186,11 @@ export class ItemWatch {
   /** Opens a stream, and returns once that has been replaced or has failed. */
   async #runCurrentStream(urlIndex: number, tokens: TokenSet): Promise<ReplacementCause | JubileeError> {
     return new Promise((resolve) => {
-      const stream: Stream = (this.#currentStream = { controller: new AbortController(), onReplacement: resolve });
+      const stream: Stream = (this.#currentStream = { controller: new AbortController(), onReplacement: resolve, endAttempt: this.#endAttempt });
+      this.#endAttempt = undefined;
       this.#receiveStream(stream, urlIndex, tokens).catch((error: unknown) => {
         stream.cancelRetirement?.();
+        stream.endAttempt?.(error instanceof JubileeError ? error : undefined);
         if (!(error instanceof JubileeError)) this.#failWatch(error);
         else if (this.#replacedStreams.has(stream)) this.#reportInterruption(error);
         else if (stream === this.#currentStream) {
@@ -199,18 +203,16 @@ export class ItemWatch {
 
   async #receiveStream(stream: Stream, urlIndex: number, tokens: TokenSet): Promise<never> {
     const { signal } = stream.controller;
-    const releasePermit = this.#releasePermit;
-    this.#releasePermit = undefined;
     let isRequested = this.#wakeLoop !== undefined;
     return tokens.runRequest(this.newContext(signal), (sessionToken, { onToken }) => this.pool.receiveStream(urlIndex, { ...this.request, sessionToken }, {
       signal,
-      onResponse: () => releasePermit?.(),
       onToken: (token) => stream === this.#currentStream && onToken?.(token),
       onSnapshot: (response) => {
+        stream.endAttempt?.();
         if (stream === this.#currentStream) this.#handleSnapshot({ response, isRequested });
         isRequested = false;
       },
-      onInterruption: (error) => this.#reportInterruption(error),
+      onInterruption: (error) => (stream.endAttempt?.(error), this.#reportInterruption(error)),
       onRetirement: () => this.#retireStream(stream),
     }));
   }

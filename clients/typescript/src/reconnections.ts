@@ -1,15 +1,25 @@
+import type { JubileeError } from "./errors.js";
+
 /** The attempts in progress. More would block the event loop, and displace other calls at the coordinator. */
-const maxAttemptCount = 128;
-/** An attempt without a response counts for this long. So an unavailable shard stops no others, and an outage causes about 500 attempts per second. */
-const permitTimeoutMs = 250;
+const maxAttemptCount = 64;
+/**
+ * An attempt that has no response, or is refused, counts for this long, so that an unavailable shard does not stop the others.
+ * A much shorter time would keep a busy coordinator overloaded.
+ */
+const permitTimeoutMs = 2000;
+/** An attempt counts for this long after any other failure, which bounds the rate of attempts in an outage. */
+const failureDelayMs = 200;
+
+/** Reports a response of an attempt, or its failure. It may be called repeatedly. */
+export type EndAttempt = (error?: JubileeError) => void;
 
 /** Starts the streams that replace lost or retired ones, in arrival order and at the pace of their first responses. */
 export class ReconnectionQueue {
   readonly #waiters = new Set<() => void>();
   #attemptCount = 0;
 
-  /** Calls `startAttempt` later, unless the result is called first. The attempt calls `releasePermit` at each response. */
-  addWaiter(startAttempt: (releasePermit: () => void) => void): () => void {
+  /** Calls `startAttempt` later, unless the result is called first. */
+  addWaiter(startAttempt: (endAttempt: EndAttempt) => void): () => void {
     const waiter = (): void => startAttempt(this.#takePermit());
     this.#waiters.add(waiter);
     queueMicrotask(() => this.#startAttempts());
@@ -17,14 +27,14 @@ export class ReconnectionQueue {
   }
 
   #startAttempts(): void {
-    for (const waiter of this.#waiters) {
-      if (this.#attemptCount >= maxAttemptCount) return;
-      this.#waiters.delete(waiter);
-      waiter();
+    while (this.#attemptCount < maxAttemptCount && this.#waiters.size > 0) {
+      const [waiter] = this.#waiters;
+      this.#waiters.delete(waiter!);
+      waiter!();
     }
   }
 
-  #takePermit(): () => void {
+  #takePermit(): EndAttempt {
     let isHeld = true;
     const releasePermit = (): void => {
       if (!isHeld) return;
@@ -35,6 +45,9 @@ export class ReconnectionQueue {
     };
     const timer = setTimeout(releasePermit, permitTimeoutMs);
     this.#attemptCount++;
-    return releasePermit;
+    return (error) => {
+      if (error === undefined) releasePermit();
+      else if (isHeld && error.code !== "resource_exhausted") setTimeout(releasePermit, failureDelayMs);
+    };
   }
 }

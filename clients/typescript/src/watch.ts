@@ -21,7 +21,6 @@ export interface WatchOptions {
 
 interface StreamListener {
   readonly signal: AbortSignal;
-  readonly onResponse: () => void;
   readonly onToken: (token: string) => void;
   readonly onSnapshot: (snapshot: api.ReadResponse) => void;
   readonly onInterruption: (error: JubileeError) => void;
@@ -151,7 +150,6 @@ export class WatchPool {
       const headers = { Authorization: `Bearer ${credentials.apiToken}` };
       for await (const { snapshot, interruption, error } of connection.service.watch(request, { headers, signal: listener.signal })) {
         if (listener.signal.aborted) break;
-        listener.onResponse();
         const token = (snapshot ?? error)?.sessionToken;
         if (token) listener.onToken(token);
         if (snapshot) listener.onSnapshot(snapshot);

@@ -70,8 +70,8 @@ test("a watch leaves a retired connection without an interruption", { timeout: 1
 });
 
 for (const cause of ["retired", "lost"]) {
-  test(`the watches of a ${cause} connection start 128 streams without a response at a time`, { timeout: 120_000 }, async (t) => {
-    const [proxy, watchCount] = [await startStreamProxy(t, cluster.urls[0]), 1000];
+  test(`the watches of a ${cause} connection start 64 streams without a response at a time`, { timeout: 120_000 }, async (t) => {
+    const [proxy, watchCount] = [await startStreamProxy(t, cluster.urls[0]), 200];
     const client = newClient(t, [proxy.url]);
     const watches = Array.from({ length: watchCount }, () => client.newSession().watchItems({ keys: ["pacing"] }));
     for (let index = 0; index < watchCount; index += 100) await Promise.all(watches.slice(index, index + 100).map((watch) => watch.next()));
@@ -85,7 +85,7 @@ for (const cause of ["retired", "lost"]) {
     for (; connect.mock.callCount() === 0; await sleep(1)) startTime = performance.now();
     while (proxy.listStartTimes().length < previousCount + watchCount) await sleep(10);
     const durationMs = proxy.listStartTimes().at(-1)! - startTime;
-    assert.ok(durationMs >= 7 * 240, `8 groups of streams started within ${durationMs} ms`);
+    assert.ok(durationMs >= 3 * 1900, `4 groups of streams started within ${durationMs} ms`);
   });
 }
 

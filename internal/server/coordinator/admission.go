@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"go.opentelemetry.io/otel/propagation"
@@ -39,7 +40,9 @@ type admissionHandler struct {
 
 	serviceTokens *serviceTokens
 
-	callRefusal, byteRefusal, cpuRefusal *refusal
+	callRefusal, byteRefusal, cpuRefusal, watchStartRefusal *refusal
+	// startingWatchCount counts the calls of Watch that count as calls.
+	startingWatchCount atomic.Int64
 }
 
 var errorWriter = connect.NewErrorWriter()
@@ -52,6 +55,8 @@ func newAdmissionHandler(options Options, metrics *metrics, tokens *serviceToken
 		callRefusal: newRefusal(metrics.callLimit, limitMessage),
 		byteRefusal: newRefusal(metrics.byteLimit, limitMessage),
 		cpuRefusal:  newRefusal(metrics.cpuLimit, "calls arrive faster than the coordinator's CPUs execute them"),
+
+		watchStartRefusal: newRefusal(metrics.callLimit, "watches arrive faster than the coordinator starts them"),
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/api/jubileev1/jubileev1connect"
 	"jubilee.example/jubilee/internal/base/workerpool"
 	"jubilee.example/jubilee/internal/client/writerhost"
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -146,7 +147,9 @@ func (s *Server) newHandlerSelector(ctx context.Context) func(path, contentType 
 	})
 	registerDiscovery(func() bool { return ctx.Err() == nil && !s.service.isolation.isIsolated() }, admitted, public)
 	return func(path, contentType string) http.Handler {
-		if handler := admitted[path]; handler != nil {
+		if handler := admitted[path]; path == jubileev1connect.TransactionServiceWatchProcedure {
+			return s.admission.admitWatch(handler, contentType)
+		} else if handler != nil {
 			return s.admission.admitRequest(handler, contentType)
 		}
 		return public

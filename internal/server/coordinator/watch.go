@@ -106,6 +106,7 @@ func (w *watchStream) openWatch(call *http.Request, encoded *encodedRequest) err
 	}
 	s.metrics.watches.Inc()
 	body.releaseCapacity()
+	endWatchStart(call.Context())
 	body.callContext = nil // It would retain the header and the state of Connect.
 	w.reservation.handler, w.authorization = body.handler, call.Header.Get("Authorization")
 	w.snapshots = body.handler.budget.getSnapshotQueue(call.Context())

@@ -76,6 +76,16 @@ func TestWatchesHaveTheirOwnLimitAndEndAtShutdown(t *testing.T) {
 	})
 }
 
+func TestStartingWatchesLeaveCapacityForCalls(t *testing.T) {
+	t.Parallel()
+	const maxCalls = 16
+	s := startTestServer(t, apiclient.ClientOptions{}, Options{MaxCalls: maxCalls, ShutdownTimeout: time.Second})
+	s.server.admission.budget.uploadStallTimeout = time.Hour
+	endedCount := s.startPartialRequests(jubileev1connect.TransactionServiceWatchProcedure, 2*maxCalls, nil)
+	require.Eventually(t, func() bool { return endedCount.Load() == 2*maxCalls-maxCalls/4 }, stallTestTimeout, time.Millisecond)
+	s.readItem("card")
+}
+
 func TestWatchServesPlainJSONAsLines(t *testing.T) {
 	runOnBothProtocols(t, Options{}, func(s *testServer) {
 		postWatch := func(body string, expectedStatus int) *bufio.Reader {
