@@ -2,6 +2,7 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -14,6 +15,8 @@ const (
 	maxUnrecordedIDLeadMs = 1000
 	// idBoundLookaheadMs is added to futureIDBound, so that a client with a fast clock rarely waits for the shard record.
 	idBoundLookaheadMs = 5000
+	// clusterTimeTimeout is how long after its takeover an agent expects a cluster time, before an expiry uses its estimate.
+	clusterTimeTimeout = 5 * time.Second
 )
 
 // loadLossID prepares shard for the takeover. A record of an earlier release counts as open, since no command would open it.
@@ -60,11 +63,23 @@ func (r *request) waitForIDBound(id record.ID) bool {
 	return false
 }
 
+// getLossTimeMs returns the cluster time, or the estimate that bounds IDs in its absence, or 0 while that absence may be brief.
+func (a *Agent) getLossTimeMs() (timeMs int64, isEstimate bool) {
+	//mutation:S14.estimate true
+	if timeMs = a.environment.GetClusterTimeMs(); timeMs != 0 || a.now < a.takeoverAt+clusterTimeTimeout {
+		return timeMs, false
+	}
+	return a.estimateIDTimeMs(), true
+}
+
 // describeLoss limits UsedIdBoundMs to what correct clocks can produce, because the expiry waits until that time.
 func (a *Agent) describeLoss() *message.SnapshotReply {
-	timeMs := a.environment.GetClusterTimeMs()
+	timeMs, isEstimate := a.getLossTimeMs()
 	boundMs := min(a.proposedShard.FutureIdBoundMs, timeMs+a.config.IDFutureTolerance.Milliseconds()+1)
 	reply := &message.SnapshotReply{UsedIdBoundMs: max(boundMs, timeMs+maxUnrecordedIDLeadMs+1)}
+	if isEstimate {
+		reply.EstimatedTimeMs = timeMs
+	}
 	if a.awaitsIDExpiry() {
 		reply.LossId = a.lossID
 	}

@@ -134,6 +134,7 @@ type idExpiry struct {
 	request
 	horizonMs, lossHorizonMs int64
 	lossTs                   hlc.Timestamp
+	isLoss                   bool
 }
 
 func (r *idExpiry) releaseResources() {}
@@ -158,7 +159,11 @@ func (r *idExpiry) makeProgress() {
 func (r *idExpiry) mayExpireLiveCommit() bool {
 	const transitDivisor = 10
 	a := r.agent
-	ageMs, graceMs := a.environment.GetClusterTimeMs()-max(r.horizonMs, 1), a.config.ImportGracePeriod.Milliseconds()
+	timeMs := a.environment.GetClusterTimeMs()
+	if r.isLoss {
+		timeMs, _ = a.getLossTimeMs()
+	}
+	ageMs, graceMs := timeMs-max(r.horizonMs, 1), a.config.ImportGracePeriod.Milliseconds()
 	if ageMs < graceMs/transitDivisor || ageMs >= graceMs {
 		return ageMs < graceMs
 	}

@@ -40,7 +40,7 @@ func newSnapshotRequest(body *message.SnapshotRequest) *request {
 		return &r.request
 	case message.SnapshotRequest_EXPIRE_OUTCOMES:
 		//mutation:S14.importHorizon after r.horizonMs = 0
-		r := &idExpiry{horizonMs: body.IdHorizonMs, lossHorizonMs: body.IdHorizonMs, lossTs: body.SnapshotTs}
+		r := &idExpiry{horizonMs: body.IdHorizonMs, lossHorizonMs: body.IdHorizonMs, lossTs: body.SnapshotTs, isLoss: true}
 		r.handler = r
 		return &r.request
 	case message.SnapshotRequest_OPEN_AFTER_LOSS:

@@ -4277,6 +4277,13 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EstimatedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.UsedIdBoundMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedIdBoundMs))
 		i--
@@ -6369,6 +6376,9 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	}
 	if m.UsedIdBoundMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsedIdBoundMs))
+	}
+	if m.EstimatedTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EstimatedTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15528,6 +15538,25 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsedIdBoundMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedTimeMs", wireType)
+			}
+			m.EstimatedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

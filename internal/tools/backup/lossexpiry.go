@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -30,16 +31,16 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 		states[shard], err = c.callShard(ctx, timeout, shard, &message.SnapshotRequest{Action: action})
 		return err
 	})
-	var horizonMs, clusterTimeMs int64
-	for _, state := range states {
-		horizonMs, clusterTimeMs = max(horizonMs, state.GetUsedIdBoundMs()), max(clusterTimeMs, state.GetClusterTimeMs())
+	plan := planExpiry(states, errs, time.Now().UnixMilli())
+	if plan.delay > maxSilentDelay {
+		logger.Warn("waiting until the cluster time, or without it every clock, has passed the earlier transaction IDs", "delay", plan.delay)
 	}
-	delay := time.Duration(horizonMs-clusterTimeMs) * time.Millisecond
-	if delay > maxSilentDelay {
-		logger.Warn("waiting until the cluster time has passed the transaction IDs that were ahead of it", "delay", delay)
+	// A shard whose estimate is ahead would otherwise store a horizon that expires the new IDs of other clocks.
+	if err := wait.ForDuration(ctx, plan.skew); err != nil {
+		return err
 	}
 	visitRemainingShards(func(shard int) error {
-		_, err := c.callShard(ctx, delay+timeout, shard, &message.SnapshotRequest{Action: action, IdHorizonMs: horizonMs, SnapshotTs: states[shard].ClockTs})
+		_, err := c.callShard(ctx, plan.delay+timeout, shard, &message.SnapshotRequest{Action: action, IdHorizonMs: plan.horizonMs, SnapshotTs: states[shard].ClockTs})
 		return err
 	})
 	visitRemainingShards(func(shard int) (err error) {
@@ -53,4 +54,42 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 		return fmt.Errorf("%d of %d shards have not confirmed it, first shard %d: %w", len(failedShards), c.shardCount, failedShards[0], errs[failedShards[0]])
 	}
 	return nil
+}
+
+// expiryPlan has the lossHorizon of all shards, and the time until the slowest clock reaches it.
+type expiryPlan struct {
+	horizonMs int64
+	delay     time.Duration
+	// skew is the greatest difference between the clocks, or 0 if every shard has a cluster time.
+	skew time.Duration
+}
+
+// planExpiry lets localTimeMs replace the cluster time if no shard has one. A shard whose estimate is
+// more than maxEstimateError from that time gets an element of errs, since its horizon could refuse IDs for long.
+func planExpiry(states []*message.SnapshotReply, errs []error, localTimeMs int64) (plan expiryPlan) {
+	const maxEstimateError = 10 * time.Minute
+	var referenceMs int64
+	for _, state := range states {
+		referenceMs = max(referenceMs, state.GetClusterTimeMs())
+	}
+	if referenceMs == 0 {
+		referenceMs, plan.horizonMs = localTimeMs, localTimeMs
+	}
+	minTimeMs, maxTimeMs := referenceMs, referenceMs
+	for shard, state := range states {
+		if errs[shard] != nil {
+			continue
+		}
+		if state.EstimatedTimeMs != 0 {
+			if offset := time.UnixMilli(state.EstimatedTimeMs).Sub(time.UnixMilli(referenceMs)); offset.Abs() > maxEstimateError {
+				errs[shard] = fmt.Errorf("its node has no cluster time, and its clock differs by %s from that of other nodes or this host: "+
+					"correct the clocks, or start more nodes", offset.Round(time.Second))
+				continue
+			}
+			minTimeMs, maxTimeMs = min(minTimeMs, state.EstimatedTimeMs), max(maxTimeMs, state.EstimatedTimeMs)
+		}
+		plan.horizonMs = max(plan.horizonMs, state.UsedIdBoundMs)
+	}
+	plan.delay, plan.skew = time.Duration(max(plan.horizonMs-minTimeMs, 0))*time.Millisecond, time.Duration(maxTimeMs-minTimeMs)*time.Millisecond
+	return plan
 }

@@ -66,6 +66,7 @@ var snapshotMutations = []mutation{
 	{name: "S8.lateDuplicate", detector: "TestRestoreSurvivesTakeoverAndLateDuplicate"},
 	{name: "S8.commit", detector: "TestRaceClosedShardAbortsPreparedTransaction"},
 	{name: "S10.commit", detector: "TestRaceImportHorizonAbortsPreparedTransaction"},
+	{name: "S14.estimate", detector: "TestAcceptedLossExpiresIDsWithoutAClusterTime"},
 	{name: "S14.idTime", detector: "TestAcceptedLossExpiresEarlierOutcomes"},
 	{name: "S14.commitTs", detector: "TestAcceptedLossExpiresEarlierOutcomes"},
 	{name: "S14.query", detector: "TestAcceptedLossExpiresEarlierOutcomes"},

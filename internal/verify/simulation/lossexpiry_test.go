@@ -141,3 +141,19 @@ func TestStatusShardAndKeyShardBoundFutureID(t *testing.T) {
 		}
 	}, disableGracePeriod)
 }
+
+func TestAcceptedLossExpiresIDsWithoutAClusterTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const action = message.SnapshotRequest_EXPIRE_OUTCOMES
+		s.commitIncrement(s.newID(0))
+		s.getNewestHost(0).clusterTimeKnownAt = time.Hour
+		s.runFor(6 * time.Second)
+		state := s.sendLossRequest(0, &message.SnapshotRequest{Action: action}).GetSnapshotReply()
+		s.Zero(state.GetClusterTimeMs())
+		s.InDelta(s.getWallTimeMs(), state.GetEstimatedTimeMs(), 1000)
+		s.Greater(state.GetUsedIdBoundMs(), state.GetEstimatedTimeMs())
+		s.runFor(2 * time.Second)
+		s.sendLossRequest(0, &message.SnapshotRequest{Action: action, IdHorizonMs: state.GetUsedIdBoundMs(), SnapshotTs: state.GetClockTs()})
+		s.Equal(state.GetUsedIdBoundMs(), s.loadShardRecord(0).LossHorizonMs)
+	}, disableGracePeriod)
+}

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/protocol/message"
+)
+
+func TestExpiryCoversEveryClockWithoutAClusterTime(t *testing.T) {
+	const nowMs, yearMs = 1_800_000_000_000, 365 * 86_400_000
+	known := &message.SnapshotReply{ClusterTimeMs: nowMs, UsedIdBoundMs: nowMs + 1000}
+	newEstimate := func(offsetMs int64) *message.SnapshotReply {
+		return &message.SnapshotReply{EstimatedTimeMs: nowMs + offsetMs, UsedIdBoundMs: nowMs + offsetMs + 1000}
+	}
+	for name, testCase := range map[string]struct {
+		first, second *message.SnapshotReply
+		localTimeMs   int64
+		expected      expiryPlan
+		failsSecond   bool
+	}{
+		"a cluster time overrides the local clock": {known, known, nowMs + yearMs, expiryPlan{nowMs + 1000, time.Second, 0}, false},
+		"an estimate is ahead":                     {newEstimate(0), newEstimate(30_000), nowMs, expiryPlan{nowMs + 31_000, 31 * time.Second, 30 * time.Second}, false},
+		"all estimates are behind":                 {newEstimate(-30_000), newEstimate(-30_000), nowMs, expiryPlan{nowMs, 30 * time.Second, 30 * time.Second}, false},
+		"an estimate is far ahead":                 {newEstimate(0), newEstimate(yearMs), nowMs, expiryPlan{nowMs + 1000, time.Second, 0}, true},
+		"an estimate is far behind":                {known, newEstimate(-yearMs), nowMs - yearMs, expiryPlan{nowMs + 1000, time.Second, 0}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			errs := []error{nil, nil, errors.New("the shard is down")}
+			require.Equal(t, testCase.expected, planExpiry([]*message.SnapshotReply{testCase.first, testCase.second, nil}, errs, testCase.localTimeMs))
+			require.NoError(t, errs[0])
+			require.Equal(t, testCase.failsSecond, errs[1] != nil)
+		})
+	}
+}
