@@ -14,6 +14,7 @@ The agents halted and named `accept-loss --store`, which failed with "shard 2 is
 The reported case passed on real processes, with and without a restart of the halted agents. The command without the flag was refused, and so was the earlier session afterwards.
 
 **What remains.** An agent halts only if it sees its shard vanish. It does not if it was down, or if an emptied etcd looks like a reinstalled member. It then exits at its next start, as an emptied etcd showed.
+Nor does it halt if its PostgreSQL table is dropped: the other servers' shards keep serving, and the command is refused.
 Halting there would turn a mistyped prefix into an outage that outlasts its correction. A fix needs a consent at the agent's start.
 
 **Tests.** `TestLossOfAWholeShardCanBeAccepted` and `TestNoShardIsRecreatedBesideOneOfAnotherCluster`. `TestShardThatWasLostWhileNoAgentRanCanBeAccepted` is an expected failure.

@@ -15,6 +15,8 @@ var reproductions = []reproduction{
 	{"", "public/feed-response-exceeds-reply-limit", modeOnRequest, "FAULT: expected responses of at most 64 MiB"},
 	{"", "changes/feed-consumer-exceeds-buffer-limit", modeOnRequest, "FAULT: expected a buffer of 128 MiB"},
 	{"", "outside/etcd-drained-member-stops-cluster", modeOnRequest, "FAULT: expected that commits succeed"},
+	{"", "upgrades/lone-agent-cannot-accept-loss", modeOnRequest, "from accept-loss, get, settle and three puts"},
+	{"", "upgrades/wrong-clock-prevents-accepted-loss", modeOnRequest, "from accept-loss, get, settle and three puts"},
 	{"", "upgrades/agent-finalize-never-ends", modeOnRequest, "FAULT: expected exit code 0"},
 	{"", "upgrades/finalize-waits-for-rebuilt-dead-node", modeOnRequest, "FAULT: expected exit code 0"},
 	{"", "history/referenced-read-never-ends", modeOnRequest, "FAULT: expected every read to end"},
