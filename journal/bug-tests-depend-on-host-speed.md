@@ -81,3 +81,9 @@ Found by CI. Both were bugs of the product, and neither test was changed.
 
 - `TestQueuedEntriesOfSeveralShardsCauseNoElection/102400_bytes` [lost a leadership](bug-idle-follower-times-out-early.md) in 6 of 360 runs.
 - In `TestClientAndCoordinatorRefuseOldDisksAfterAConfigReload`, the one shard [did not serve on the old copies](bug-up-is-ready-before-third-sync.md).
+
+## An abort of the race detector
+
+At a load average of 165, the second race part of `internal/storage` ended with `ThreadSanitizer: CHECK failed`, and with no result of a test. Go 1.26 has an open report of such aborts with `testing/synctest` (golang/go#78156).
+The runtime gives all timers of a bubble one context of the detector, and several threads can run them. That this was the cause here is inferred.
+`.ci/run` repeats a package once after that message, unless any test of the step has failed, panicked or raced.
