@@ -13,7 +13,7 @@ The reviewer fixed both, so those fixes have had no review.
 
 | Run | Result |
 |---|---|
-| 8 losses of a majority on five nodes under load, with retries of earlier IDs, and IDs up to 6 s ahead. In 4, a first command and a node were killed. | Of 8,544 IDs, none applied twice, or settled against the data. 555 acknowledged ones were partial or absent, and all had expired. |
+| 8 losses of a majority on five nodes under load, with retries of earlier IDs, and IDs up to 6 s ahead. In 4, a first command and a node were killed. | Of 8,544 IDs, none applied twice, or settled against the data. 561 acknowledged ones were partial or absent, and all had expired. |
 | The command is killed, and the nodes restart | The shards stay closed, and its repetition opens them. They stay open through a revert to 0.5.0 and an upgrade. |
 | One of the two remaining nodes runs 0.5.0 | Exit code 1 with the remedy, which succeeds after the upgrade. Shards that 0.5.0 leads serve meanwhile, without the expiry. |
 | The command of 0.5.0 | Storage nodes serve, and no ID expires. With `--store` it reports that all shards serve while all are closed, until the remedy that `status` names. |
@@ -32,6 +32,9 @@ The reviewer fixed both, so those fixes have had no review.
 - The arguments match the code, except that S14 assumed a cluster time. All 23 mutations of `S14.*` and of the other new clauses are detected.
 - `getCurrentTick` can exceed `tickCount`, but no use of `receiveTick` or `contactTick` subtracts it.
 - `mistakenhistory_test.go` is as strict as before: it only adds the step that opens the shards.
+- 02d6f93d, which was only read, is sound: a peer's restart cancels its transfer and sets `startTick`, so a silent peer still times out.
+- The lossy-link test has the stalls and the limit from before 0c5c9546, but keeps that commit's wait of one election timeout before it reads the terms. One of its three phases is an expected failure.
+- The partition test with cells and `lossy_update_test.go` only gained a write and a bound. The rebuild test gained an expected failure, but its other assertion still needs only one installed round in 15 s.
 - The etcd member's verdict was only read. It holds while a connection ends with the member's process, which a gRPC proxy does not ensure. Slow links and real power losses were not run.
 
 ## Lead
