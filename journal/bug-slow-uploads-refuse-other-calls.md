@@ -6,6 +6,7 @@ Found by a model reviewing the changes to tests. [The fix for slow uploads](bug-
 
 **Suspected cause.** A coordinator resets an upload only once it is 2 s behind 256 KiB per second. Until then it holds its part of the budget, and other calls are refused instead of waiting.
 
-No fix has been tried yet.
+No fix has been tried yet. The [queue of snapshots](bug-slow-watch-client-blocks-coordinator.md) does not apply: it bounds one connection, and here each has one upload.
+Idea: let requests of 64 to 512 KiB wait for a part of the budget that all connections share, as large ones do.
 
 **Test.** `TestCommitIsNotRefusedWhileSlowUploadsHoldTheBudget` is expected to fail.

@@ -1,6 +1,6 @@
 # A TypeScript watch warns late after it discards a snapshot
 
-State: open.
+State: fixed.
 
 Found by a model testing watches during an overload, on real processes. No data is wrong, and a failed condition is never discarded.
 
@@ -9,6 +9,9 @@ On a link with 3.7 s each way it took 11.1 s, and 3.7 s if the session did not a
 
 **Cause.** `ItemWatch` discards the snapshot and opens a new stream, which reports nothing for another 9 to 10 s. The replaced stream has delivered its snapshot, so it reports nothing either.
 
-**Possible fix.** Start a short timer when the snapshot of a waiting loop is discarded, and report an interruption unless one is yielded in time.
+**Fix.** When the snapshot of a waiting loop is discarded, the watch reports an interruption unless the next one arrives within 1 s. The discarded one can already be 9 s late.
+The case above now reports after 4.7 s.
 
-**Test.** `TestReproduction/sessions/typescript-watch-warns-late-after-discard` is expected to fail.
+**Cost.** If a new stream takes over 1 s for its snapshot, each discard is reported.
+
+**Tests.** `TestReproduction/sessions/typescript-watch-warns-late-after-discard`, and in `watch.test.ts` "a watch reports a discarded snapshot whose replacement is late".
