@@ -9,6 +9,9 @@ The continuous backup kept publishing points of the old cluster, with no warning
 
 **Fix.** The library and the command share `Config.HasSameConnections`. After such a change, the command connects and opens the backup again. It continues with moved nodes, and exits with 2 at a restored cluster, which lacks its feed.
 
+A review then found that the command exited with 2, which systemd does not restart, if the new credentials arrived after `cluster.yaml`. It now logs an error and retries once per point interval.
+It does not keep its earlier connections meanwhile, since the applications may have left that cluster.
+
 **Cost.** The metrics listener restarts too.
 
-**Tests.** `TestContinuousBackupWatchesEverySettingOfItsConnections`. `TestReproduction/upgrades/backup-ignores-new-addresses` repeats the case on real processes.
+**Tests.** `TestContinuousBackupWatchesEverySettingOfItsConnections` and `TestContinuousBackupWaitsForCredentialsThatArriveAfterItsConfiguration`. `TestReproduction/upgrades/backup-ignores-new-addresses` repeats the case on real processes.

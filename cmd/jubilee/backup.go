@@ -53,6 +53,9 @@ func (c *backupCommand) Run(ctx context.Context, env *environment) error {
 			return err
 		}
 		env.Logger.Info("the backup connects again, because its configuration has other nodes or credentials", "path", c.Config)
+		if c.waitForCredentials(ctx, env) != nil {
+			return nil // A signal has ended the continuous backup.
+		}
 	}
 }
 

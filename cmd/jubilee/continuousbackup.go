@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"jubilee.example/jubilee/internal/base/memlimit"
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/feedadmin"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/credentials"
@@ -92,6 +93,21 @@ func (c *backupCommand) runContinuously(
 		return nil
 	}
 	return classifyTransferError(err)
+}
+
+// waitForCredentials returns once --config and its credentials load, which may arrive after that file. It fails only when ctx ends.
+func (c *backupCommand) waitForCredentials(ctx context.Context, env *environment) error {
+	for {
+		cluster, _, err := c.connectAsAdmin()
+		if err == nil {
+			cluster.Close()
+			return nil
+		}
+		env.Logger.Error("the backup cannot load its changed configuration, and will retry", "error", err)
+		if err := wait.ForDuration(ctx, c.PointInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // watchConfig returns a context that ends when the applications would reconnect, because --config differs from applied.

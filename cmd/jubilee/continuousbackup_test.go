@@ -99,6 +99,23 @@ func TestContinuousBackupEndsWhenItsConfigurationNamesAnotherCluster(t *testing.
 	runBinary(t, exitSuccess, "", "verify-backup", path)
 }
 
+func TestContinuousBackupWaitsForCredentialsThatArriveAfterItsConfiguration(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	up := startUp(t, t.TempDir(), "--shards=3", "--coordinators=0")
+	directory, content := filepath.Dir(up.Config), readTextFile(t, up.Config)
+	configPath := filepath.Join(directory, "backup.yaml")
+	require.NoError(t, os.WriteFile(configPath, []byte(content), 0o600))
+	process, stop := startContinuousBackup(t, configPath, filepath.Join(t.TempDir(), "backup"))
+	content = strings.Replace(content, "credentials_directory: credentials", "credentials_directory: later", 1)
+	require.NoError(t, os.WriteFile(configPath, []byte(content), 0o600))
+	transporttest.WaitUntil(t, "the backup names the missing files", func() bool { return countInFile(t, process.Log, filepath.Join(directory, "later")) > 0 })
+	pointCount := countInFile(t, process.Log, pointMessage)
+	require.NoError(t, os.Symlink("credentials", filepath.Join(directory, "later")))
+	transporttest.WaitUntil(t, "the backup has another point", func() bool { return countInFile(t, process.Log, pointMessage) > pointCount })
+	stop()
+}
+
 func TestContinuousBackupWatchesEverySettingOfItsConnections(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
