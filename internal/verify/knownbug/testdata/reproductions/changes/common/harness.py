@@ -114,6 +114,26 @@ class Cluster:
     def put_value(self, key, value, timeout_seconds=8):
         return self.commit_writes([{"key": key, "put": {"value": encode_value(value)}}], timeout_seconds)
 
+    def import_items(self, items):
+        with open("items.jsonl", "w") as file:
+            file.writelines(json.dumps(item) + "\n" for item in items)
+        self.run_command("import", "--source=other", "items.jsonl")
+        os.remove("items.jsonl")
+
+
+def build_go_program(source_path):
+    """Builds source_path against the library of JUBILEE_SOURCE, and returns the path of the executable."""
+    directory = os.path.abspath(os.path.basename(source_path).removesuffix(".go") + "-module")
+    os.mkdir(directory)
+    shutil.copy(source_path, f"{directory}/main.go")
+    shutil.copy(f"{SOURCE}/go.sum", directory)
+    module = read_text(f"{SOURCE}/go.mod").replace("module jubilee.example/jubilee", "module reproduction", 1)
+    with open(f"{directory}/go.mod", "w") as file:
+        file.write(f"{module}\nrequire jubilee.example/jubilee v0.0.0\nreplace jubilee.example/jubilee => {SOURCE}\n")
+    result = subprocess.run(["go", "build", "-mod=mod", "-o", "program", "."], cwd=directory, capture_output=True, text=True, env=BUILD_ENVIRONMENT)
+    require_condition(result.returncode == 0, f"go build failed: {result.stderr[-1500:]}")
+    return f"{directory}/program"
+
 
 def get_resident_mebibytes(pid, field="VmRSS"):
     return next(int(line.split()[1]) >> 10 for line in read_text(f"/proc/{pid}/status").splitlines() if line.startswith(field + ":"))
