@@ -18,6 +18,7 @@ The field is optional, because the JSON encoder otherwise adds it to every read.
 
 **Safety.** Locks affect only progress: the commit still has its conditions.
 
-**Cost.** One field of the API, and `ReadRequest.ReserveDuration` in Go. A slow closure delays its keys' other writers, as in Go. A coordinator of 0.5.0 keeps the short lease. While coordinators of both releases serve, a client can lose a stream to one of 0.5.0 that it has not yet recognized, and then repeats its calls.
+**Cost.** One field of the API, and `ReadRequest.ReserveDuration` in Go. A slow closure delays its keys' other writers, as in Go. A coordinator of 0.5.0 keeps the short lease. While coordinators of both releases serve, a client can lose a stream to one of 0.5.0 that it has not yet recognized. It then repeats its calls, and the refused read without the field.
+At first that read failed its closure: a model reviewing the change saw 6 of 846 fail behind a load balancer, and none of 797 afterwards.
 
-**Tests.** "a slow closure keeps its lock until its commit" and "a repeated run omits its duration for a coordinator that does not announce that field" in the TypeScript client, `TestReproduction/history/slow-typescript-closure-starves` and `TestReproduction/connectors/typescript-slow-closure-starves`.
+**Tests.** "a slow closure keeps its lock until its commit", "a repeated run omits its duration for a coordinator that does not announce that field" and the test after it in the TypeScript client, `TestReproduction/history/slow-typescript-closure-starves` and `TestReproduction/connectors/typescript-slow-closure-starves`.

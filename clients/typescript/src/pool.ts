@@ -128,7 +128,7 @@ export class CoordinatorPool {
   async #repeatRequest(call: symbol, method: Method, parts: readonly Uint8Array[], context: CallContext): Promise<Response["value"]> {
     const request = encodeCallField(method, parts);
     const { reserveDurationMs } = context;
-    const reservingRequest = method === "read" && reserveDurationMs ? encodeCallField(method, [...parts, encodeRequest(api.ReadRequestSchema, { reserveDurationMs })]) : request;
+    let reservingRequest = method === "read" && reserveDurationMs ? encodeCallField(method, [...parts, encodeRequest(api.ReadRequestSchema, { reserveDurationMs })]) : request;
     const isFilling = this.#parkedCalls.size > this.maxInFlight / 4 && this.#inFlightCount > (this.maxInFlight * 5) / 8;
     let attemptTimeoutMs = isFilling ? shortAttemptTimeoutMs : firstAttemptTimeoutMs;
     const lastAttemptMs = (context.deadline - performance.now()) * lastAttemptShare;
@@ -146,9 +146,10 @@ export class CoordinatorPool {
       }
       const coordinator = this.#chooseCoordinator(unavailableCoordinators);
       const attempt: Attempt = { timeoutMs: Math.min(attemptTimeoutMs, remainingMs), signal: context.signal, isSent: false, onWritten: endUpload };
+      const sentRequest = reservingRequest !== request && this.#maySendReserveDuration(coordinator) ? reservingRequest : request;
       context.onAttempt?.();
       try {
-        const { response } = await coordinator.sendCall(reservingRequest !== request && this.#maySendReserveDuration(coordinator) ? reservingRequest : request, attempt);
+        const { response } = await coordinator.sendCall(sentRequest, attempt);
         if (response.case === undefined) throw new JubileeError("unavailable", `${method}: the result is empty`);
         if ("sessionToken" in response.value) context.onToken?.(response.value.sessionToken);
         if (response.case === "error") throw convertCallError(response.value);
@@ -158,7 +159,9 @@ export class CoordinatorPool {
         if (!(error instanceof JubileeError)) throw error;
         if (attempt.isSent && !definiteCodes.includes(error.code)) context.onPossibleEffect?.();
         if (error.code === "unavailable") unavailableCoordinators.add(coordinator);
-        if (!retryableCodes.includes(error.code)) throw error;
+        // A load balancer can lead the next stream of a URL to a coordinator of 0.5.0.
+        if (error.code === "invalid_argument" && sentRequest !== request) reservingRequest = request;
+        else if (!retryableCodes.includes(error.code)) throw error;
         if (error.unavailableShard !== undefined && this.#parkedCalls.add(call).size > Math.ceil(this.maxInFlight / 2)) {
           this.#parkedCalls.delete(call); // Other results of this batch are handled before `finally`.
           throw error;

@@ -12,6 +12,7 @@ export type MockResponse = NonNullable<MessageInitShape<typeof api.CallResultSch
 export interface MockCoordinator {
   readonly url: string;
   readonly sessions: http2.ServerHttp2Session[];
+  announcesReserveDuration?: boolean;
   /** While it is set, each new stream goes to it, and is not read. */
   onStalledStream?: ((request: http2.Http2ServerRequest) => void) | undefined;
 }
@@ -21,7 +22,8 @@ export async function startMockCoordinator(t: TestContext, answerCall: (request:
   const getResponse = (request: api.Call["request"]): MockResponse =>
     request.case === "newTransactionId" ? { case: request.case, value: { transactionId: generateUuidV7({ msecs: getClusterTime() }), shardCount: 4 } } : answerCall(request);
   const serveRequest = connectNodeAdapter({
-    routes: (router) => router.rpc(api.TransactionService.method.execute, async function* (messages) {
+    routes: (router) => router.rpc(api.TransactionService.method.execute, async function* (messages, { responseHeader }) {
+      if (mock.announcesReserveDuration) responseHeader.set("Jubilee-Reserve-Duration", "1");
       for await (const { calls } of messages) yield { results: calls.map(({ callId, request }) => ({ callId, response: getResponse(request) })) };
     }),
   });

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Outcome } from "../src/generated/jubilee/v1/transaction_pb.js";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { Outcome, RejectionSchema } from "../src/generated/jubilee/v1/transaction_pb.js";
 import * as jubilee from "../src/index.js";
 import { FaultProxy, startCluster } from "./cluster.js";
 import { type MockResponse, startMockCoordinator } from "./mock.js";
@@ -111,6 +112,20 @@ test("a repeated run omits its duration for a coordinator that does not announce
     await sleep(10);
   });
   assert.deepEqual(hasDuration, [false, false]);
+});
+
+test("a read is repeated without its duration if the coordinator behind its URL no longer accepts that field", async (t) => {
+  let [commitCount, rejectionCount] = [0, 0];
+  const mock = await startMockCoordinator(t, (call): MockResponse => {
+    if (call.case === "commit") return ++commitCount === 1 ? { case: "error", value: { code: "failed_precondition" } } : { case: "commit", value: {} };
+    assert.ok(call.case === "read");
+    if (call.value.reserveDurationMs === undefined) return { case: "read", value: { items: call.value.keys.map(({ key }) => ({ key, version: "1" })) } };
+    rejectionCount++;
+    throw new ConnectError("unknown field", Code.InvalidArgument, {}, [{ desc: RejectionSchema, value: { code: "invalid_argument" } }]);
+  });
+  mock.announcesReserveDuration = true;
+  await new jubilee.Client({ ...options, urls: [mock.url] }).newSession().runTransaction((transaction) => incrementValue(transaction, "a"));
+  assert.deepEqual([commitCount, rejectionCount > 0], [2, true]);
 });
 
 test("a repeated run reserves the whole item of a partial read, except for getField", async (t) => {
