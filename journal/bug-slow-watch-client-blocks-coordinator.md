@@ -15,7 +15,7 @@ A snapshot costs its size instead of a call's share, and all together get half o
 **Argument.** The second read is a full read of the watch's session, with its conditions, and its result is sent even if it is unchanged. So a drop only skips a state.
 For W7, a watch that has not reached its write 4 s after the start of the first read sends an interruption, which does not wait in the queue.
 
-**Result.** No read of about 360 failed, in 2 of 2 runs and in one with a paused client. The slow client got 440 snapshots per second, the rate of its link, and each of its watches had one within 30 s.
+**Result.** No read of about 360 failed, in 3 of 3 runs and in one with a paused client. The slow client got 440 snapshots per second, the rate of its link, and each of its watches had one within 30 s.
 
 **Cost.** On a congested connection a snapshot takes two reads. If the callers behind a proxy leave half of the budget unread, other watches fail with `unavailable` until the stall policy resets those streams.
 
