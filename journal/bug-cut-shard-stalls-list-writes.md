@@ -15,7 +15,7 @@ The rule only delays a Prepare before it has any effect, so safety does not depe
 
 - Refusing such a Prepare would stop commits whenever only the link between the two agents has failed. So the writer confirms its Begin, which a crashed or cut-off one never does.
   That is a field of Inheritance, because relays and agents of 0.5.0 accept that message.
-- With suspicion after one timeout, also of the agent's own shard, 581 instead of 480 updates of one key failed at 10% message loss. It now takes two, except on a busy key.
+- With suspicion after one timeout, 581 updates of one key failed at 10% message loss, against 480 after two. It now takes two, except on a busy key, and never concerns the agent's own shard.
 
 **Result.** In the script, the median during the cut fell from 304 ms to 5 ms, and the slowest write took 61 ms.
 

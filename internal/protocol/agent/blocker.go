@@ -1,6 +1,11 @@
 package agent
 
-import "jubilee.example/jubilee/internal/protocol/message"
+import (
+	"time"
+
+	"jubilee.example/jubilee/internal/protocol/item"
+	"jubilee.example/jubilee/internal/protocol/message"
+)
 
 // lockWait sums up the blockers of the locks of one request.
 type lockWait struct {
@@ -15,7 +20,7 @@ func (r *keyRequest) waitForPredecessor(l *lock, wait *lockWait) bool {
 		return true
 	}
 	r.agent.countPath(pathLockQueued)
-	r.addBlocker(l, nil, false, wait)
+	r.addBlocker(l, nil, nil, false, wait)
 	wait.waitsForOlder = true
 	return false
 }
@@ -32,7 +37,7 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 			//mutation:C3.sameID or l.prepare != nil && v.attempt != l.prepare.request.attempt
 			if v.attempt == nil || v.attempt.ID != l.id {
 				a.countPath(pathConditionWaitedForVersion)
-				r.addBlocker(l, v.attempt, l.reservation != nil && l.reservation.reserver.IsFirstRead, wait)
+				r.addBlocker(l, v.attempt, &v.Footprint, l.reservation != nil && l.reservation.reserver.IsFirstRead, wait)
 			}
 		}
 	}
@@ -43,14 +48,14 @@ func (r *keyRequest) waitForHolders(l *lock, wait *lockWait) {
 		//mutation:C3.guard false
 		if g.blocksLock(l, a.clock.Read()) {
 			a.countPath(pathGuardBlockedWrite)
-			r.addBlocker(l, g.attempt, false, wait)
+			r.addBlocker(l, g.attempt, g.footprint, false, wait)
 		}
 	}
 }
 
-// addBlocker notes that l waits, for holder unless that is nil. A younger holder inherits the priority of l if
+// addBlocker notes that l waits, for heldPart of holder unless that is nil. A younger holder inherits the priority of l if
 // passesPriority is set, and is otherwise wounded. It may fail the request.
-func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bool, wait *lockWait) {
+func (r *keyRequest) addBlocker(l *lock, holder *attemptState, heldPart *item.Footprint, passesPriority bool, wait *lockWait) {
 	l.awaitedHolder = holder
 	if !wait.isBlocked || holder.hasLateQuery() {
 		r.setBlocker(l.key, holder)
@@ -71,7 +76,7 @@ func (r *keyRequest) addBlocker(l *lock, holder *attemptState, passesPriority bo
 		//mutation:Q2.wound skip
 		r.agent.locks.woundHolder(holder)
 	}
-	r.superviseBlocker(holder)
+	r.superviseBlocker(holder, r.agent.locks.getHolderTimeout(l, holder, heldPart))
 }
 
 // notifyWaiters must be called when the Prepare of p has replied. It wakes the requests that must start the blocker timeout
@@ -115,13 +120,13 @@ func (r *keyRequest) reportWait(wait lockWait) {
 }
 
 // superviseBlocker aborts a blocker whose writer is dead or stalled (Q7). The timeout starts with this agent's reply to it.
-func (r *keyRequest) superviseBlocker(blocker *attemptState) {
+func (r *keyRequest) superviseBlocker(blocker *attemptState, stallTimeout time.Duration) {
 	a := r.agent
 	if blocker == nil || !blocker.hasReplied {
 		return
 	}
-	queryAt := blocker.repliedAt + a.locks.getBlockerTimeout()
-	abortAt := blocker.repliedAt + scaleTimeout(a.locks.getStallTimeout(), blocker.Number)
+	queryAt := blocker.repliedAt + min(a.locks.getBlockerTimeout(), stallTimeout)
+	abortAt := blocker.repliedAt + scaleTimeout(stallTimeout, blocker.Number)
 	switch {
 	case a.isStatusUnreachable(blocker):
 		a.countPath(pathStatusUnreachable)

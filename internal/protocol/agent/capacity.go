@@ -49,7 +49,7 @@ func (r *prepareRequest) waitForCapacity() bool {
 		r.setBlocker(k, nil)
 		if isFirst && len(k.undecided) > 0 { // Otherwise the versions wait for a pre-image (S2).
 			r.setBlocker(k, k.undecided[0].attempt)
-			r.superviseBlocker(k.undecided[0].attempt)
+			r.superviseBlocker(k.undecided[0].attempt, r.agent.locks.getStallTimeout())
 		}
 		return false
 	}

@@ -95,5 +95,5 @@ func (p *prepareKey) findOriginTs(minTs hlc.Timestamp) hlc.Timestamp {
 		}
 		minTs = max(minTs, e.originTs)
 	}
-	return p.key.findOriginTs(p.getExactReadPart(), minTs)
+	return p.key.findOriginTs(p.getExactReadPart(), max(minTs, p.getCreationTs()))
 }

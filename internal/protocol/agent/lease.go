@@ -7,9 +7,10 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
-// getLease returns how long a grant to reserver lasts (Q4). Orphans and outages raise the stall timeout without bound.
-func (t *lockTable) getLease(reserver *message.Reserver) time.Duration {
-	stallTimeout := min(scaleTimeout(t.getStallTimeout(), reserver.Attempt.Number), t.config.OrphanTimeout+t.shard.getTimeoutExtension())
+// getLease returns how long granted lasts (Q4). Orphans and outages raise the stall timeout without bound.
+func (t *lockTable) getLease(granted *reservation) time.Duration {
+	reserver := granted.reserver
+	stallTimeout := min(scaleTimeout(t.getReservationTimeout(granted), reserver.Attempt.Number), t.config.OrphanTimeout+t.shard.getTimeoutExtension())
 	return max(stallTimeout, min(stallTimeout+time.Duration(reserver.HoldMs)*time.Millisecond, t.config.MaxHoldTime))
 }
 

@@ -19,9 +19,14 @@ func (h *harness) queueMessage(sender transaction, m *message.Message) {
 }
 
 // queuePrepares delivers a Prepare for each of prepareCount transactions from first on. Each has condition, and sets its own field.
+// With requireKey it also puts the item, so that all of them conflict.
 func (h *harness) queuePrepares(first transaction, prepareCount int, condition *record.Condition) {
+	elements := []any{condition}
+	if condition == requireKey {
+		elements = append(elements, &record.Operation{Kind: record.Operation_PUT})
+	}
 	for sender := first; sender < first+transaction(prepareCount); sender++ {
-		h.queueMessage(sender, sender.newPrepare(condition, setField(fmt.Sprint("member/", sender))))
+		h.queueMessage(sender, sender.newPrepare(append(elements, setField(fmt.Sprint("member/", sender)))...))
 	}
 }
 

@@ -56,6 +56,8 @@ type prepareKey struct {
 	write              item.Write
 	sizeBytes          int
 	conditionFootprint item.Footprint
+	// assumesExistence reports that conditionFootprint omits the names on which only the creation of the item depends (C17).
+	assumesExistence bool
 	// escrow is set if a condition is a counter bound, and the conditions held at the latest examination (C10).
 	escrow        *escrow
 	guard         *guard
@@ -108,7 +110,7 @@ func (r *prepareRequest) makeProgress() {
 		}
 		r.startLimitRefresh()
 	}
-	if r.phase == prepareLoaded && r.waitForRefresh() && r.waitForLocks() {
+	if r.phase == prepareLoaded && r.waitForRefresh() && (r.hasOutdatedVersion() || r.waitForLocks()) {
 		r.dequeueLocks()
 		r.executeKeys()
 	}

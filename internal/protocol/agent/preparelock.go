@@ -35,6 +35,7 @@ func (r *prepareRequest) waitForLocks() bool {
 		r.refuseLock(r.fullKey)
 		return false
 	}
+	r.updateExistenceParts()
 	var wait lockWait
 	isRepeated := r.isRepeated()
 	for index := range r.keys {

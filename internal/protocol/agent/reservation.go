@@ -213,7 +213,7 @@ func (t *lockTable) grantReservation(own *reservation) {
 	}
 	own.writer, own.reader, own.grantedAt = own.reader.from, nil, t.now
 	own.locks[0].updateRequestIndexes()
-	t.scheduleAfter(t.getLease(own.reserver), func() {
+	t.scheduleAfter(t.getLease(own), func() {
 		//mutation:Q4.lease false
 		if len(own.locks) > 0 {
 			t.expireLease(own)

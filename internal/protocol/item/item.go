@@ -26,6 +26,9 @@ type Item struct {
 // New returns an item with the given value and no entries.
 func New(value []byte) *Item { return &Item{value: value} }
 
+// GetCreatedTs returns a timestamp at which the item exists, or 0 if it was loaded.
+func (i *Item) GetCreatedTs() hlc.Timestamp { return i.createdTs }
+
 // GetEntryBytes returns the size of entry that counts toward record.MaxItemBytes.
 func GetEntryBytes(entry *record.Entry) int {
 	if entry == nil {

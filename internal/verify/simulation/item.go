@@ -43,6 +43,14 @@ func getConditionNames(condition *record.Condition) nameSet {
 	return getNameSet(condition.Name)
 }
 
+// getTrueConditionNames is getConditionNames for a condition that has held. Only a put or delete can end the existence of an item.
+func getTrueConditionNames(condition *record.Condition) nameSet {
+	if condition.Kind == record.Condition_KEY_EXISTS {
+		return wholeItemBit
+	}
+	return getConditionNames(condition)
+}
+
 // getReadConditionNames is getConditionNames for a read, which learns from a condition on existence only what a read of named entries does.
 func getReadConditionNames(condition *record.Condition) nameSet {
 	if condition.Kind == record.Condition_KEY_EXISTS || condition.Kind == record.Condition_KEY_ABSENT {

@@ -130,7 +130,7 @@ func (o *oracle) checkKeyRequest(t *transaction, key *message.KeyPrepare) {
 		names = wholeItem
 	}
 	for _, condition := range key.Conditions {
-		names |= getConditionNames(condition)
+		names |= getTrueConditionNames(condition)
 		if !state.satisfiesCondition(condition) {
 			o.reportViolation("condition", "%v has the condition {%s} on %s, but the item before its commit is %v",
 				t, formatMessage(condition), key.Key, state)

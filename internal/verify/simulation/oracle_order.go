@@ -1,5 +1,11 @@
 package simulation
 
+import (
+	"slices"
+
+	"jubilee.example/jubilee/internal/protocol/record"
+)
+
 // view is a set of item parts that one read, one run of a closure, the conditions of one commit or
 // one pinned snapshot saw at timestamp.
 type view struct {
@@ -34,7 +40,10 @@ func (t *transaction) getConditionView() view {
 	}
 	for _, key := range t.committed.keys {
 		for _, condition := range key.Conditions {
-			result.parts = append(result.parts, viewPart{key: key.Key, names: getConditionNames(condition)})
+			result.parts = append(result.parts, viewPart{key: key.Key, names: getTrueConditionNames(condition)})
+			if condition.Kind == record.Condition_KEY_EXISTS { // It also reveals a write that has created the item.
+				result.bounds = append(slices.Clip(result.bounds), newConditionPredicate(key.Key, condition, wholeItem))
+			}
 		}
 	}
 	return result

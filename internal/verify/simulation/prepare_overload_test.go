@@ -50,6 +50,13 @@ func newMemberRequest(index int) writer.CommitRequest {
 	}
 }
 
+// newReplacementRequest conflicts with every other such request.
+func newReplacementRequest(index int) writer.CommitRequest {
+	request := newMemberRequest(index)
+	request.Writes = []writer.Write{putCounter("team", 1), request.Writes[0]}
+	return request
+}
+
 func newManagedMemberRequest(index int) writer.CommitRequest {
 	if index%2500 == 0 {
 		return writer.CommitRequest{Writes: []writer.Write{deleteField("team", "manager")}}
@@ -67,7 +74,7 @@ func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
 		capacity, rate, minShare float64
 	}{
 		"bounded additions":     {newSeatRequest, 600, 2000, 0.5},
-		"conditions on the key": {newMemberRequest, 28, 200, 0.5},
+		"conditions on the key": {newReplacementRequest, 28, 200, 0.5},
 		"full record":           {newManagedMemberRequest, 900, 3000, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
