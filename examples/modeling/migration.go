@@ -2,6 +2,7 @@ package modeling
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"jubilee.example/jubilee"
@@ -33,7 +34,22 @@ func migrateCards(ctx context.Context, client *jubilee.Client, progressKey strin
 	return nil
 }
 
+// convertCards halves keys after an error, because large cards can exceed the size limits or the timeout of one transaction.
 func convertCards(ctx context.Context, session *jubilee.Session, keys []string, convert convertFunc) error {
+	err := convertInTransaction(ctx, session, keys, convert)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	if len(keys) == 1 {
+		return fmt.Errorf("convert %s: %w", keys[0], err)
+	}
+	if err := convertCards(ctx, session, keys[:len(keys)/2], convert); err != nil {
+		return err
+	}
+	return convertCards(ctx, session, keys[len(keys)/2:], convert)
+}
+
+func convertInTransaction(ctx context.Context, session *jubilee.Session, keys []string, convert convertFunc) error {
 	_, err := session.RunTransaction(ctx, jubilee.TransactionOptions{}, func(ctx context.Context, tx *jubilee.Transaction) error {
 		cards, err := tx.GetItems(ctx, jubilee.SelectKeys(keys...)...)
 		for _, card := range cards {

@@ -197,3 +197,34 @@ func TestRecipeMigrationResumesAndKeepsAConcurrentEdit(t *testing.T) {
 	require.Equal(t, map[string][]byte{"label": []byte("red")}, card.Fields)
 	require.Equal(t, map[string]int64{"views": 3}, card.Counters)
 }
+
+func TestRecipeMigrationConvertsLargeCards(t *testing.T) {
+	for name, test := range map[string]struct{ cardCount, oldSize, newSize int }{
+		"commit exceeds 16 MiB":   {110, 180_000, 180_000},
+		"read exceeds 64 MiB":     {70, 1 << 20, 10},
+		"conversion enlarges all": {20, 10, 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := jubileetest.NewCluster(t, jubileetest.Options{ShardCount: 1, Client: jubilee.Options{DefaultTimeout: time.Minute}}).Client
+			session := client.NewSession()
+			for index := range test.cardCount {
+				commitWrites(t, session, jubilee.PutValue(fmt.Sprint("card/", index), bytes.Repeat([]byte("1"), test.oldSize)))
+			}
+			expected := bytes.Repeat([]byte("2"), test.newSize)
+			require.NoError(t, migrateCards(t.Context(), client, "migration/v2", func(value []byte) ([]byte, bool) { return expected, value[0] == '1' }))
+			for index := range test.cardCount {
+				require.True(t, bytes.Equal(expected, readItem(t, session, fmt.Sprint("card/", index)).Value), "card %d", index)
+			}
+		})
+	}
+}
+
+func TestRecipeMigrationReportsAnInvalidCard(t *testing.T) {
+	client := newCluster(t).Client
+	createBoard(t, client.NewSession(), "migration", "v1:", 5)
+	err := migrateCards(t.Context(), client, "migration/v2", func(value []byte) ([]byte, bool) {
+		return make([]byte, 1<<20+1), string(value) == "v1:migration-3"
+	})
+	require.ErrorIs(t, err, jubilee.ErrInvalidArgument)
+	require.ErrorContains(t, err, "card/migration-3")
+}
