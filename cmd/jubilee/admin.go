@@ -3,11 +3,31 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"jubilee.example/jubilee/internal/cluster/admin"
+	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
+
+// lockCredentials precedes each change of the credentials directory. It waits up to timeout for other commands.
+func (f configFlag) lockCredentials(ctx context.Context, timeout time.Duration) (io.Closer, error) {
+	if err := checkFlagMinimum("timeout", &timeout, time.Millisecond); err != nil {
+		return nil, withExitCode(exitUsage, err)
+	}
+	cluster, err := f.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	lock, err := credentials.LockDirectory(ctx, cluster.CredentialsDirectory)
+	if err != nil && ctx.Err() == nil {
+		return nil, withExitCode(exitUsage, err)
+	}
+	return lock, err
+}
 
 // runAdministration calls action with an admin client, and with timeout as its deadline. A refusal has the exit code exitUsage.
 func (f configFlag) runAdministration(ctx context.Context, timeout time.Duration, action func(context.Context, *admin.Client) error) error {

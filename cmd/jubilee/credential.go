@@ -65,6 +65,11 @@ func (c *credentialAddCommand) Run(ctx context.Context, env *environment) error 
 	if err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	lock, err := c.lockCredentials(ctx, c.Timeout)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	writeFiles, err := c.issueCertificate(credential)
 	if err != nil {
 		return err
@@ -75,6 +80,7 @@ func (c *credentialAddCommand) Run(ctx context.Context, env *environment) error 
 			return err
 		}
 		if result.Files, err = writeFiles(); err == nil {
+			lock.Close() // Other commands need not wait for a silent node.
 			_, err = client.WaitForTable(ctx)
 		}
 		if err != nil {

@@ -84,9 +84,14 @@ func (c *nodeAddCommand) Run(ctx context.Context, env *environment) error {
 
 // addNodes prints the nodes that it has added, even if a later one fails.
 func (c *nodeAddCommand) addNodes(ctx context.Context, env *environment, replacedID topology.NodeID) error {
+	lock, err := c.lockCredentials(ctx, c.Timeout)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	var added []addedNode
 	text := "Copy cluster.yaml to each host, and the listed files into credentials/ beside it. Then run:\n"
-	err := c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
+	err = c.runAdministration(ctx, c.Timeout, func(ctx context.Context, client *admin.Client) error {
 		for _, host := range c.Hosts {
 			node, err := client.AddNode(ctx, c.parseHost(host), replacedID)
 			if err != nil {

@@ -30,7 +30,7 @@ type rotateCommand struct {
 // nextRotationActions holds what the operator does after copying the files of a step.
 var nextRotationActions = map[[2]string]string{
 	{"certificates", "begin"}:       "Include the coordinators, the library clients, and the callers of TLS coordinators. Then run the step switch.",
-	{"certificates", "switch"}:      "Then run the step finish.",
+	{"certificates", "switch"}:      "Include each service that has a certificate. Then run the step finish.",
 	{"api-token", "begin"}:          "Include every coordinator. Then run the step switch.",
 	{"api-token", "switch"}:         "Give api-token to every caller. Run the step finish once jubilee_coordinator_alternate_token_requests_total stops increasing.",
 	{"session-token-key", "begin"}:  "Include every coordinator and library client. Then run the step switch.",
@@ -42,10 +42,15 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 	if err != nil {
 		return err
 	}
+	lock, err := c.lockCredentials(ctx, c.Timeout)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	var files []string
 	switch c.Kind {
 	case "certificates":
-		files, err = credentials.RotateCertificates(cluster, c.Step, func(fingerprint string) ([]topology.NodeID, error) {
+		files, err = credentials.RotateCertificates(cluster, c.Step, func(fingerprint string) ([]credentials.Identity, error) {
 			return c.waitForNodes(ctx, cluster, fingerprint)
 		})
 	case "api-token":
@@ -67,9 +72,9 @@ func (c *rotateCommand) Run(ctx context.Context, env *environment) error {
 	return credentials.MarkReported(cluster.CredentialsDirectory, c.Step, files)
 }
 
-// waitForNodes returns the IDs of the storage nodes once the step can disconnect none of them. With
-// --force it waits only for one node, whose placement table lists the nodes that need a certificate.
-func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Config, fingerprint string) (nodes []topology.NodeID, err error) {
+// waitForNodes returns the identities of the storage nodes and services once the step can disconnect no node. With
+// --force it waits only for one node, whose placement table lists them.
+func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Config, fingerprint string) (identities []credentials.Identity, err error) {
 	if c.Force && c.Step == credentials.StepFinish {
 		return nil, nil
 	}
@@ -88,9 +93,12 @@ func (c *rotateCommand) waitForNodes(ctx context.Context, cluster *topology.Conf
 			return fmt.Errorf("step %s changed nothing within --timeout %s: %w", c.Step, c.Timeout, err)
 		}
 		for _, node := range status.Nodes {
-			nodes = append(nodes, node.ID)
+			identities = append(identities, credentials.Identity{Role: credentials.RoleStorage, NodeID: node.ID})
+		}
+		for _, credential := range client.GetPlacement().GetTable().GetCredentials() {
+			identities = append(identities, credentials.Identity{Role: credentials.RoleClient, ServiceName: credential.Name, CredentialID: credential.Id})
 		}
 		return nil
 	})
-	return nodes, err
+	return identities, err
 }

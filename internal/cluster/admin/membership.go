@@ -99,7 +99,7 @@ func (c *Client) SetNodeState(ctx context.Context, state topologypb.Node_State, 
 
 // AddNode issues the certificate of a new storage node and adds it to the table. If replacedID is not 0,
 // the new node receives the replicas of that one, which then leaves. The result has the lowest ID above
-// all that were ever used, or the ID of the node that already has the address.
+// all that were ever used, or the ID of the node that already has the address. Concurrent callers need credentials.LockDirectory.
 func (c *Client) AddNode(ctx context.Context, node topology.Node, replacedID topology.NodeID) (topology.Node, error) {
 	if err := c.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
 		return node, err
@@ -119,10 +119,18 @@ func (c *Client) AddNode(ctx context.Context, node topology.Node, replacedID top
 	if err := credentials.IssueStorageCertificate(c.cluster, node.ID); err != nil {
 		return node, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	if err := c.ChangeMembership(ctx, change); err != nil {
+	if err := c.ChangeMembership(ctx, change); errors.Is(err, ErrRefused) && c.hasNewerNode(ctx, current, node.ID) {
+		return c.AddNode(ctx, node, replacedID) // A command with another credentials directory has taken the ID.
+	} else if err != nil {
 		return node, err
 	}
 	return c.GetPlacement().GetNode(node.ID)
+}
+
+// hasNewerNode reports whether the controller's table has the node with id, and previous lacks it.
+func (c *Client) hasNewerNode(ctx context.Context, previous *topology.Placement, id topology.NodeID) bool {
+	return topology.FindNode(previous.GetTable(), id) == nil && c.Configure(ctx, &topologypb.Change_SetSettings{}) == nil &&
+		topology.FindNode(c.GetPlacement().GetTable(), id) != nil
 }
 
 // checkController returns an error unless isDone returns true for the controller's status and its table.

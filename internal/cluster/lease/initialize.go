@@ -24,6 +24,15 @@ const PendingIDFileName = "pending-cluster-id"
 // CreateCluster assigns the shards of an empty store to a new cluster, and then writes its files to directory. secrets are further
 // files of the credentials directory. After a failure or a crash, a call with the same directory continues with the same cluster.ClusterID.
 func CreateCluster(ctx context.Context, store kv.Store, directory string, cluster *topology.Config, secrets map[string][]byte) error {
+	if err := atomicfile.CreateDirectory(directory); err != nil {
+		return err
+	}
+	// A concurrent call would take the pending ID for that of an interrupted one, and delete these files.
+	lock, err := credentials.LockDirectory(ctx, directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	configPath, credentialsPath := filepath.Join(directory, topology.FileName), filepath.Join(directory, cluster.CredentialsDirectory)
 	for _, path := range []string{configPath, credentialsPath} {
 		if _, err := os.Lstat(path); err == nil && !isCreationPending(directory) {
@@ -99,9 +108,6 @@ func initializeStore(ctx context.Context, store kv.Store, directory string, clus
 		}
 		return err
 	}); err != nil {
-		return err
-	}
-	if err := atomicfile.CreateDirectory(directory); err != nil {
 		return err
 	}
 	if err := atomicfile.Write(idPath, []byte(cluster.ClusterID)); err != nil {

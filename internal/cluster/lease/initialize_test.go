@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/config/topology"
@@ -29,6 +30,24 @@ func (s *interruptedStore) Submit(shard int, batch kv.Batch, done func([]kv.Resu
 	default:
 		done(nil, kv.ErrUnavailable)
 	}
+}
+
+func TestOneOfConcurrentCreationsSucceeds(t *testing.T) {
+	store, directory, results := memory.NewStore(3), t.TempDir(), make(chan error)
+	const callCount = 8
+	for range callCount {
+		go func() { results <- CreateCluster(t.Context(), store, directory, newCluster(), nil) }()
+	}
+	successCount := 0
+	for range callCount {
+		if err := <-results; err == nil {
+			successCount++
+		} else {
+			assert.ErrorIs(t, err, fs.ErrExist)
+		}
+	}
+	require.Equal(t, 1, successCount)
+	require.FileExists(t, filepath.Join(directory, topology.FileName))
 }
 
 func TestCreationIsRepeatableAfterAnInterruptionAtEachRequest(t *testing.T) {

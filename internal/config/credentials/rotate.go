@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"jubilee.example/jubilee/internal/base/atomicfile"
@@ -82,8 +83,8 @@ func finishRotation(directory, credential, name string, content []byte) ([]strin
 // RotateCertificates takes one step of replacing the CA and every certificate, and returns the names of
 // the changed files. It does not need the key of the old CA. Before StepSwitch and StepFinish it calls
 // checkCluster with the fingerprint of the new CA, and changes nothing if that fails. checkCluster
-// returns the cluster's storage nodes, which receive certificates even if the directory has none for them.
-func RotateCertificates(config *topology.Config, step Step, checkCluster func(fingerprint string) ([]topology.NodeID, error)) ([]string, error) {
+// returns the cluster's storage nodes and services, which receive certificates even if the directory has none for them.
+func RotateCertificates(config *topology.Config, step Step, checkCluster func(fingerprint string) ([]Identity, error)) ([]string, error) {
 	trusted, err := readAuthorities(config)
 	if err != nil {
 		return nil, err
@@ -103,16 +104,12 @@ func RotateCertificates(config *topology.Config, step Step, checkCluster func(fi
 	case step == StepFinish && !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
 	}
-	// After an interrupted StepSwitch, checkCluster may lack a matching certificate and key.
-	if err := installStagedFiles(directory); err != nil {
-		return nil, err
-	}
-	nodes, err := checkCluster(getFingerprint(newest))
+	members, err := checkCluster(getFingerprint(newest))
 	if err != nil {
 		return nil, err
 	}
 	if step == StepSwitch {
-		return reissueCertificates(config, trusted, nodes)
+		return reissueCertificates(config, trusted, members)
 	}
 	return finishRotation(directory, authorityName, authorityName+certificateSuffix, encodeCertificate(newest.Raw))
 }
@@ -131,7 +128,7 @@ func addAuthority(config *topology.Config, trusted authorities) ([]string, error
 	return replaceFile(config.CredentialsDirectory, authorityName+certificateSuffix, bundle)
 }
 
-func reissueCertificates(config *topology.Config, trusted authorities, nodes []topology.NodeID) ([]string, error) {
+func reissueCertificates(config *topology.Config, trusted authorities, members []Identity) ([]string, error) {
 	directory := config.CredentialsDirectory
 	nextKeyPath := filepath.Join(directory, nextAuthorityName+keySuffix)
 	issuer, err := trusted.loadIssuer(nextKeyPath)
@@ -142,10 +139,11 @@ func reissueCertificates(config *topology.Config, trusted authorities, nodes []t
 	if err != nil {
 		return nil, err
 	}
-	identities := listIdentities(config)
+	// The first identity of a name counts: a file can have the ID of a revoked credential with the name of a member.
+	identities := append(listIdentities(config), members...)
 	for _, entry := range entries {
 		identity, err := parseIdentityName(strings.TrimSuffix(entry.Name(), certificateSuffix))
-		if err != nil {
+		if err != nil || slices.ContainsFunc(identities, func(other Identity) bool { return other.String() == identity.String() }) {
 			continue
 		}
 		if identity.ServiceName != "" {
@@ -154,9 +152,6 @@ func reissueCertificates(config *topology.Config, trusted authorities, nodes []t
 			}
 		}
 		identities = append(identities, identity)
-	}
-	for _, node := range nodes {
-		identities = append(identities, Identity{Role: RoleStorage, NodeID: node})
 	}
 	files := fileSet{}
 	for _, identity := range identities {

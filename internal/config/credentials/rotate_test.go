@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"jubilee.example/jubilee/internal/config/topology"
 )
 
 var allSteps = []Step{StepBegin, StepSwitch, StepFinish}
 
-func acceptCluster(string) ([]topology.NodeID, error) { return []topology.NodeID{7}, nil }
+func acceptCluster(string) ([]Identity, error) {
+	return []Identity{{Role: RoleStorage, NodeID: 7}}, nil
+}
 
 func TestOnlyAdjacentCertificateStepsInteroperate(t *testing.T) {
 	config := initializeTestCluster(t)
@@ -68,7 +68,7 @@ func TestFailedClusterCheckKeepsTheCertificates(t *testing.T) {
 	_, err := RotateCertificates(config, StepBegin, nil)
 	require.NoError(t, err)
 	errNotReady := errors.New("not ready")
-	_, err = RotateCertificates(config, StepSwitch, func(string) ([]topology.NodeID, error) { return nil, errNotReady })
+	_, err = RotateCertificates(config, StepSwitch, func(string) ([]Identity, error) { return nil, errNotReady })
 	require.ErrorIs(t, err, errNotReady)
 	require.True(t, before.HasSameCertificate(loadIdentity(t, config, clientIdentity).GetCurrent()))
 }
@@ -106,7 +106,10 @@ func TestSwitchInterruptedBetweenCertificateAndKeyCanBeRepeated(t *testing.T) {
 	require.ErrorContains(t, err, "admin.key")
 	require.NoError(t, errors.Join(os.Remove(keyPath), os.Rename(keyPath+".old", keyPath)))
 
-	_, err = RotateCertificates(config, StepSwitch, func(string) ([]topology.NodeID, error) {
+	lock, err := LockDirectory(t.Context(), config.CredentialsDirectory)
+	require.NoError(t, err)
+	defer lock.Close()
+	_, err = RotateCertificates(config, StepSwitch, func(string) ([]Identity, error) {
 		_, err := Load(config, Identity{Role: RoleAdmin})
 		return nil, err
 	})
