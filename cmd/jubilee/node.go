@@ -245,8 +245,15 @@ func (c *nodeWaitBalancedCommand) Run(ctx context.Context, env *environment) err
 		if err := client.WaitUntilBalanced(ctx); err != nil {
 			return fmt.Errorf("wait until the placement is balanced: %w", err)
 		}
-		version := client.GetPlacement().GetVersion()
-		return env.printResult(map[string]any{"version": version}, fmt.Sprintf("placement version %d is balanced", version))
+		current, deadNodes := client.GetPlacement(), []topology.NodeID{}
+		text := fmt.Sprintf("placement version %d is balanced", current.GetVersion())
+		for _, node := range admin.ListDeadNodes(current) {
+			deadNodes = append(deadNodes, node.ID)
+		}
+		if len(deadNodes) > 0 {
+			text += fmt.Sprintf(" without the dead nodes %v", deadNodes)
+		}
+		return env.printResult(map[string]any{"version": current.GetVersion(), "dead_nodes": deadNodes}, text)
 	})
 }
 

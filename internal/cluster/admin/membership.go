@@ -146,8 +146,8 @@ func (c *Client) checkController(ctx context.Context, isDone func(*adminpb.Contr
 	return nil
 }
 
-// WaitUntilBalanced waits until the controller has nothing left to do, and every replica votes. It returns an error if a
-// shard then still depends on one zone.
+// WaitUntilBalanced waits until the controller has nothing left to do, every replica votes, and no dead node is about to
+// receive replicas. It returns an error if a shard then still depends on one zone.
 func (c *Client) WaitUntilBalanced(ctx context.Context) error {
 	if err := c.waitUntilFinal(ctx); err != nil {
 		return errors.Join(err, c.describeZones(c.GetPlacement()).CheckTolerance())
@@ -176,8 +176,35 @@ func (c *Client) waitUntilFinal(ctx context.Context) error {
 				}
 			}
 		}
+		if err := c.checkDeadNodes(ctx, current); err != nil {
+			return err
+		}
 		return c.checkUnchanged(current)
 	})
+}
+
+// ListDeadNodes returns the active nodes of current that are marked dead.
+func ListDeadNodes(current *topology.Placement) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(current.GetNodes()), func(node topology.Node) bool {
+		entry := topology.FindNode(current.GetTable(), node.ID)
+		return !entry.IsDead || entry.State != topologypb.Node_ACTIVE
+	})
+}
+
+// checkDeadNodes accepts a dead node only if its replicas were rebuilt and it is still out of service. The controller
+// has no pending work for any dead node, and probes it rarely.
+func (c *Client) checkDeadNodes(ctx context.Context, current *topology.Placement) error {
+	attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	for _, report := range c.querySomeNodes(attemptContext, ListDeadNodes(current), nil, func(*adminpb.NodeStatus) {}) {
+		if report.Error == "" && report.Status.GetDiskError() == "" && report.Status.GetRecurringDiskError() == "" {
+			return fmt.Errorf("dead node %d has returned, and has no replicas yet", report.ID)
+		}
+		if topology.FindNode(current.GetTable(), report.ID).WasEmptyAtDeath {
+			return fmt.Errorf("node %d is not in service, and has received no replicas: start it, or run `jubilee node remove %[1]d`", report.ID)
+		}
+	}
+	return ctx.Err()
 }
 
 func (c *Client) checkUnchanged(previous *topology.Placement) error {

@@ -214,7 +214,7 @@ func (p *planner) updateDeaths() {
 		case outageCount+returnedCount > outageLimit: // The last nodes of a zone that returns get a timeout of their own.
 			p.notePendingWork("the automatic rebuild is suspended for up to %s: %d nodes have returned from a wide outage", timeout, returnedCount)
 		default:
-			node.IsDead = true
+			node.IsDead, node.WasEmptyAtDeath = true, node.holdingCount == 0
 		}
 	}
 }

@@ -35,32 +35,47 @@ func ListZones(table *topologypb.Table) []string {
 }
 
 // ListZoneDependentShards returns the shards that have no majority without one zone. With two zones that holds for
-// any placement, so it returns those with all replicas in one zone. With fewer it returns none. A moving replica
-// counts at its source.
+// any placement, so it returns those with all replicas in one zone. With fewer it returns none. A moving shard
+// needs that majority both among its previous and among its desired replicas.
 func ListZoneDependentShards(table *topologypb.Table) []int {
 	shards, zoneCount := []int{}, len(ListZones(table))
 	if zoneCount <= 1 {
 		return shards
 	}
-	for index, shard := range table.Shards {
-		minSurvivorCount := len(shard.Replicas)/2 + 1
+	isDependent := func(replicas []NodeID) bool {
+		minSurvivorCount := len(replicas)/2 + 1
 		if zoneCount < MinTolerantZoneCount {
 			minSurvivorCount = 1
 		}
-		if len(shard.Replicas)-countReplicasInLargestZone(table, shard) < minSurvivorCount {
+		return len(replicas)-countReplicasInLargestZone(table, replicas) < minSurvivorCount
+	}
+	for index, shard := range table.Shards {
+		if isDependent(shard.Replicas) || shard.Move != nil && isDependent(listPreviousReplicas(shard)) {
 			shards = append(shards, index)
 		}
 	}
 	return shards
 }
 
-func countReplicasInLargestZone(table *topologypb.Table, shard *topologypb.Shard) (maxCount int) {
+// listPreviousReplicas returns the replicas that may be the only voters of shard until its move ends. It omits one that a
+// growth replaces, which has failed.
+func listPreviousReplicas(shard *topologypb.Shard) []NodeID {
+	replicas, move := slices.Clone(shard.Replicas), shard.Move
+	switch {
+	case IsResizing(shard) && len(replicas) > DefaultReplicaCount:
+		return slices.DeleteFunc(replicas[:DefaultReplicaCount], func(id NodeID) bool { return id == move.Target })
+	case IsResizing(shard):
+		return ListHolders(shard)
+	case slices.Contains(replicas, move.Target) && !slices.Contains(replicas, move.Source):
+		replicas[slices.Index(replicas, move.Target)] = move.Source
+	}
+	return replicas
+}
+
+func countReplicasInLargestZone(table *topologypb.Table, replicas []NodeID) (maxCount int) {
 	replicaCounts := map[string]int{}
-	for _, id := range shard.Replicas {
-		if id == shard.Move.GetTarget() && !IsResizing(shard) && !slices.Contains(shard.Replicas, shard.Move.Source) {
-			id = shard.Move.Source
-		}
-		if zone := FindNode(table, id).Zone; zone != "" {
+	for _, id := range replicas {
+		if zone := FindNode(table, id).GetZone(); zone != "" {
 			replicaCounts[zone]++
 			maxCount = max(maxCount, replicaCounts[zone])
 		}

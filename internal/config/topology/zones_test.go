@@ -163,6 +163,15 @@ func TestListZoneDependentShards(t *testing.T) {
 		"nodes without zones": {[]string{"", "", "a", "b", "c"}, nil, false},
 		"2, 2, 1":             {[]string{"a", "a", "b", "b", "c"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3, 4, 5}}, false},
 		"3, 1, 1":             {[]string{"a", "a", "a", "b", "c"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3, 4, 5}}, true},
+		"unfinished growth":   {[]string{"a", "a", "b", "c", "c"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3, 4, 5}, Move: &topologypb.Move{}}, true},
+		"tolerant growth":     {[]string{"a", "b", "c", "a", "b"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3, 4, 5}, Move: &topologypb.Move{}}, false},
+		"growth to 3, 1, 1":   {[]string{"a", "b", "c", "a", "a"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3, 4, 5}, Move: &topologypb.Move{}}, true},
+		"growth that replaces a previous replica": {
+			[]string{"a", "c", "b", "b", "c", "a"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3, 4, 5}, Move: &topologypb.Move{Target: 2, AbandonedTargets: []NodeID{6}}}, true,
+		},
+		"unfinished reduction":  {[]string{"a", "b", "c", "a", "a"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3}, Move: &topologypb.Move{AbandonedTargets: []NodeID{4, 5}}}, true},
+		"tolerant reduction":    {[]string{"a", "b", "c", "a", "b"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3}, Move: &topologypb.Move{AbandonedTargets: []NodeID{4, 5}}}, false},
+		"move into a used zone": {[]string{"a", "b", "a", "c"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3}, Move: &topologypb.Move{Source: 4, Target: 3}}, true},
 		"unfinished repair": {
 			[]string{"a", "b", "c", "a"}, &topologypb.Shard{Replicas: []NodeID{1, 2, 3}, Move: &topologypb.Move{Source: 4, Target: 3}}, true,
 		},
@@ -171,6 +180,6 @@ func TestListZoneDependentShards(t *testing.T) {
 		for index, zone := range test.zones {
 			table.Nodes = append(table.Nodes, &topologypb.Node{Id: NodeID(index + 1), Zone: zone})
 		}
-		require.Equal(t, test.isDependent, len(ListZoneDependentShards(table)) > 0, name)
+		t.Run(name, func(t *testing.T) { require.Equal(t, test.isDependent, len(ListZoneDependentShards(table)) > 0) })
 	}
 }

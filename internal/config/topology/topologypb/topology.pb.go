@@ -278,6 +278,8 @@ type Node struct {
 	Successor uint32 `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The latest addresses that Change.SetAddress replaced. A cluster.yaml that has one of them is outdated.
 	FormerAddresses []string `protobuf:"bytes,8,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	// With is_dead: it had no replica when it was marked dead, like a new node that has not started. Since release 0.5.1.
+	WasEmptyAtDeath bool `protobuf:"varint,9,opt,name=was_empty_at_death,json=wasEmptyAtDeath,proto3" json:"was_empty_at_death,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *Node) GetFormerAddresses() []string {
 		return x.FormerAddresses
 	}
 	return nil
+}
+
+func (x *Node) GetWasEmptyAtDeath() bool {
+	if x != nil {
+		return x.WasEmptyAtDeath
+	}
+	return false
 }
 
 type Shard struct {
@@ -1421,7 +1430,7 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\ftoken_digest\x18\x03 \x01(\fR\vtokenDigest\x12#\n" +
 	"\rread_prefixes\x18\x04 \x03(\tR\freadPrefixes\x12%\n" +
-	"\x0ewrite_prefixes\x18\x05 \x03(\tR\rwritePrefixes\"\xc1\x02\n" +
+	"\x0ewrite_prefixes\x18\x05 \x03(\tR\rwritePrefixes\"\xee\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12%\n" +
@@ -1430,7 +1439,8 @@ const file_jubilee_topology_v1_topology_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x1f.jubilee.topology.v1.Node.StateR\x05state\x12\x17\n" +
 	"\ais_dead\x18\x06 \x01(\bR\x06isDead\x12\x1c\n" +
 	"\tsuccessor\x18\a \x01(\rR\tsuccessor\x12)\n" +
-	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddresses\";\n" +
+	"\x10former_addresses\x18\b \x03(\tR\x0fformerAddresses\x12+\n" +
+	"\x12was_empty_at_death\x18\t \x01(\bR\x0fwasEmptyAtDeath\";\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\f\n" +

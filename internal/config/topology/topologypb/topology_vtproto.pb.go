@@ -229,6 +229,16 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasEmptyAtDeath {
+		i--
+		if m.WasEmptyAtDeath {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.FormerAddresses) > 0 {
 		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FormerAddresses[iNdEx])
@@ -1464,6 +1474,9 @@ func (m *Node) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WasEmptyAtDeath {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2590,6 +2603,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasEmptyAtDeath", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasEmptyAtDeath = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
