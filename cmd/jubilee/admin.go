@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
+	"jubilee.example/jubilee/internal/base/directorylock"
 	"jubilee.example/jubilee/internal/cluster/admin"
-	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 )
 
@@ -22,7 +22,7 @@ func (f configFlag) lockCredentials(ctx context.Context, timeout time.Duration) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	lock, err := credentials.LockDirectory(ctx, cluster.CredentialsDirectory)
+	lock, err := directorylock.Acquire(ctx, cluster.CredentialsDirectory)
 	if err != nil && ctx.Err() == nil {
 		return nil, withExitCode(exitUsage, err)
 	}

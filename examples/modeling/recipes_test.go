@@ -211,7 +211,7 @@ func TestRecipeMigrationConvertsLargeCards(t *testing.T) {
 				commitWrites(t, session, jubilee.PutValue(fmt.Sprint("card/", index), bytes.Repeat([]byte("1"), test.oldSize)))
 			}
 			expected := bytes.Repeat([]byte("2"), test.newSize)
-			require.NoError(t, migrateCards(t.Context(), client, "migration/v2", func(value []byte) ([]byte, bool) { return expected, value[0] == '1' }))
+			require.NoError(t, migrateCards(t.Context(), client, "migration/large", func(value []byte) ([]byte, bool) { return expected, value[0] == '1' }))
 			for index := range test.cardCount {
 				require.True(t, bytes.Equal(expected, readItem(t, session, fmt.Sprint("card/", index)).Value), "card %d", index)
 			}

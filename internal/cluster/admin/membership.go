@@ -99,7 +99,7 @@ func (c *Client) SetNodeState(ctx context.Context, state topologypb.Node_State, 
 
 // AddNode issues the certificate of a new storage node and adds it to the table. If replacedID is not 0,
 // the new node receives the replicas of that one, which then leaves. The result has the lowest ID above
-// all that were ever used, or the ID of the node that already has the address. Concurrent callers need credentials.LockDirectory.
+// all that were ever used, or the ID of the node that already has the address. Concurrent callers must lock the credentials directory.
 func (c *Client) AddNode(ctx context.Context, node topology.Node, replacedID topology.NodeID) (topology.Node, error) {
 	if err := c.Configure(ctx, &topologypb.Change_SetSettings{}); err != nil {
 		return node, err

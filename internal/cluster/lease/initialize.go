@@ -12,6 +12,7 @@ import (
 	"github.com/google/uuid"
 
 	"jubilee.example/jubilee/internal/base/atomicfile"
+	"jubilee.example/jubilee/internal/base/directorylock"
 	"jubilee.example/jubilee/internal/config/credentials"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/protocol/record"
@@ -28,7 +29,7 @@ func CreateCluster(ctx context.Context, store kv.Store, directory string, cluste
 		return err
 	}
 	// A concurrent call would take the pending ID for that of an interrupted one, and delete these files.
-	lock, err := credentials.LockDirectory(ctx, directory)
+	lock, err := directorylock.Acquire(ctx, directory)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 // stagingDirectoryName holds complete files that replaceFiles has yet to move into the credentials directory.
+// Its name is fixed, so callers that change that directory must hold its directorylock.
 const stagingDirectoryName = ".rotation"
 
 // replaceFile durably replaces one file, and returns its name.
@@ -22,6 +23,9 @@ func replaceFile(directory, name string, content []byte) ([]string, error) {
 // replaceFiles durably replaces each file by a rename, and returns the sorted names. All are written first, so that a
 // certificate and its key disagree only between two renames, and installStagedFiles can complete an interrupted call.
 func (f fileSet) replaceFiles(directory string) ([]string, error) {
+	if err := installStagedFiles(directory); err != nil {
+		return nil, err
+	}
 	stagingPath := filepath.Join(directory, stagingDirectoryName)
 	temporaryPath := stagingPath + ".tmp"
 	defer os.RemoveAll(temporaryPath)

@@ -104,6 +104,10 @@ func RotateCertificates(config *topology.Config, step Step, checkCluster func(fi
 	case step == StepFinish && !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
 	}
+	// After an interrupted StepSwitch, checkCluster may lack a matching certificate and key.
+	if err := installStagedFiles(directory); err != nil {
+		return nil, err
+	}
 	members, err := checkCluster(getFingerprint(newest))
 	if err != nil {
 		return nil, err

@@ -106,9 +106,6 @@ func TestSwitchInterruptedBetweenCertificateAndKeyCanBeRepeated(t *testing.T) {
 	require.ErrorContains(t, err, "admin.key")
 	require.NoError(t, errors.Join(os.Remove(keyPath), os.Rename(keyPath+".old", keyPath)))
 
-	lock, err := LockDirectory(t.Context(), config.CredentialsDirectory)
-	require.NoError(t, err)
-	defer lock.Close()
 	_, err = RotateCertificates(config, StepSwitch, func(string) ([]Identity, error) {
 		_, err := Load(config, Identity{Role: RoleAdmin})
 		return nil, err
@@ -140,4 +137,23 @@ func TestInterruptedIssueOfAStorageCertificateCanBeRepeated(t *testing.T) {
 	require.NoError(t, os.Remove(keyPath+".tmp"))
 	require.NoError(t, IssueStorageCertificate(config, 9))
 	loadIdentity(t, config, Identity{Role: RoleStorage, NodeID: 9})
+}
+
+func TestCertificateIsIssuedAfterAnInterruptedOne(t *testing.T) {
+	config := initializeTestCluster(t)
+	addService := func(name string) error {
+		writeFiles, err := IssueServiceCertificate(config, name, 1)
+		require.NoError(t, err)
+		_, err = writeFiles()
+		return err
+	}
+	keyPath := filepath.Join(config.CredentialsDirectory, "service-first.key")
+	require.NoError(t, os.Mkdir(keyPath, 0o700)) // The rename of this key fails.
+	require.Error(t, addService("first"))
+	require.NoError(t, os.Remove(keyPath))
+
+	require.NoError(t, addService("second"))
+	for _, name := range []string{"first", "second"} {
+		loadIdentity(t, config, Identity{Role: RoleClient, ServiceName: name})
+	}
 }
