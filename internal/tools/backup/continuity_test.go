@@ -16,6 +16,7 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -136,4 +137,24 @@ func TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReturnToACopyIsAGapAfterAMarkWithoutWitnesses(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		s := r.startSteps()
+		s.copyBase()
+		restoreCopy := r.copyShardRecords()
+		time.Sleep(10 * time.Second)
+		s.addInterval()
+		restoreCopy()
+		r.commitWrites(jubilee.PutValue("removal", nil))
+		latest := s.readMark(3)
+		require.ErrorIs(t, s.leader.cluster.checkContinuity(t.Context(), time.Minute, latest), errGap)
+		latest.Witnesses = nil
+		knownbug.ExpectFailure(t, "old-mark-misses-rollback", func(t require.TestingT) {
+			if err := s.leader.cluster.checkContinuity(r.t.Context(), time.Minute, latest); err == nil {
+				require.Fail(t, "checkContinuity accepted the mark")
+			}
+		})
+	})
 }
