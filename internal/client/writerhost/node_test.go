@@ -66,6 +66,7 @@ func TestOperationThatEndsWorkPassesAFullClientWindow(t *testing.T) {
 		host := newModel(t, 3, 1).clients[0].host
 		host.gate.usedCost.Add(100 * initialLimit)
 		host.gate.probeCount.Store(maxProbeCount)
+		host.gate.probedAt.Store(int64(time.Hour)) // No reply counts as that of a probe.
 		now := host.getElapsed()
 		_, err := host.reserveCapacity(t.Context(), &admissionState{}, nil, nil, now, now+time.Second)
 		require.NoError(t, err)
