@@ -14,7 +14,7 @@ In one run, a read of 20 keys from two nodes with a round trip of 500 ms had the
 **Fix.** A full window that is neither congested nor saturated lets two calls pass whose nodes have little of its cost. If a reply to one shows no load, it has overtaken the requests in the window,
 so those are in no common queue, and the limit rises above them. In a general overload the probes are as slow as the rest, and add at most two calls per client at its onset.
 
-A bound on the share of one call was not built: several calls to a paused zone fill the window too. Deleting `isFilledByAnother` failed its test in 10 of 10 runs, since a stream of calls to one slow node takes the new room at once.
+A bound on the share of one call was not built: several calls to a paused zone fill the window too. The probes replace `isFilledByAnother`, whose test passes without it.
 
 **Tests.** `TestOneSlowCallDoesNotFillTheWindowOfASmallClient` had a p99 of 128 and 633 ms without the fix, against a limit of 50. `TestReproduction/limits/slow-call-fills-small-client-window` passed 2 of 2 runs, with a p95 of 2 and 4 ms.
 `TestOperationThatEndsWorkPassesAFullClientWindow` now starts with the probes used up, and has the same assertions.

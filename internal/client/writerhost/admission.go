@@ -166,7 +166,7 @@ func (h *Host) passGates(ctx context.Context, isAdmitted bool, reserved []*node,
 	}
 	if longestWait < 0 && !isAdmitted {
 		h.gate.endProbes()
-	} else if longestWait >= 0 && (h.gate.isFilledByAnother(reserved) || h.gate.tryProbe(reserved, now)) {
+	} else if longestWait >= 0 && h.gate.tryProbe(reserved, now) {
 		longestWait = -1
 	}
 	for index, found := range reserved {

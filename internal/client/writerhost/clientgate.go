@@ -39,8 +39,6 @@ type clientGate struct {
 	hasLargeCluster bool
 	// isWarm means that the window has been full at a reply. Until then it is minBurstLimit, since many clients may start at once.
 	isWarm bool
-	// dominantNode is the latest node that had over half of the requests in the window.
-	dominantNode atomic.Pointer[nodeGate]
 	// isCrowded means that the latest reply has reported hundreds of clients.
 	isCrowded atomic.Bool
 }
@@ -88,14 +86,4 @@ func (c *clientGate) limitBurst(clientCount uint32) {
 	} else if limit > maxLimit && burstLimit < initialLimit {
 		c.limit.Store(max(limit-(limit-maxLimit)/burstDecayCount-requestCost, maxLimit))
 	}
-}
-
-// isFilledByAnother reports whether the window is full only because of one node that is not among nodes. That one may be slow or cut off.
-func (c *clientGate) isFilledByAnother(nodes []*node) bool {
-	dominant := c.dominantNode.Load()
-	if dominant == nil || slices.ContainsFunc(nodes, func(n *node) bool { return &n.nodeGate == dominant }) {
-		return false
-	}
-	dominantCost, limit := dominant.usedCost.Load(), c.limit.Load()
-	return 2*dominantCost > limit && c.usedCost.Load()-dominantCost < limit
 }

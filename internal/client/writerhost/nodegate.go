@@ -49,9 +49,8 @@ type nodeGate struct {
 }
 
 func (n *nodeGate) AddRequest(byteCount int) {
-	if 2*n.usedCost.Add(getCost(byteCount)) > n.client.usedCost.Add(getCost(byteCount)) && n.client.dominantNode.Load() != n {
-		n.client.dominantNode.Store(n)
-	}
+	n.usedCost.Add(getCost(byteCount))
+	n.client.usedCost.Add(getCost(byteCount))
 }
 
 func (n *nodeGate) RemoveRequest(byteCount int) {

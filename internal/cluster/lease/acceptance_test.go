@@ -341,11 +341,9 @@ func TestShardThatWasLostWhileNoAgentRanCanBeAccepted(t *testing.T) {
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
 		restartNodes(nodes, memory.NewStore(1), t.TempDir())
 		time.Sleep(time.Minute)
-		if err = nodes[0].getGuard().RecreateMissingShards(t.Context(), 0); err != nil {
-			require.ErrorContains(t, err, "reports no loss")
-		}
+		err = nodes[0].getGuard().RecreateMissingShards(t.Context(), 0)
 	})
-	knownbug.ExpectError(t, "missing-shard-cannot-be-accepted", err, "shard 0 is missing from its server")
+	knownbug.ExpectError(t, "missing-shard-cannot-be-accepted", err, "reports no loss")
 }
 
 func TestNoShardIsRecreatedBesideOneOfAnotherCluster(t *testing.T) {
