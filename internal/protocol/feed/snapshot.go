@@ -13,8 +13,8 @@ import (
 
 const (
 	maxSnapshotLookahead = 32 * time.Second
-	// prefetchedShardCount bounds the shards that have a page in flight or in memory.
-	prefetchedShardCount = 8
+	// The shards that have a page in flight or in memory are at most as many as the earlier pages, within these bounds.
+	minPrefetchLimit, maxPrefetchLimit = 8, 128
 	// entryOverheadBytes is the memory of a decoded field or counter beyond its encoding.
 	entryOverheadBytes = 128
 	renewalsPerLease   = 4
@@ -32,8 +32,8 @@ type snapshotReader struct {
 	pinnedTs hlc.Timestamp
 	// scans holds the shards that are not completely delivered, in order.
 	scans []*shardScan
-	// maxPageBytes is the memory of the largest page so far, or 0 before the first.
-	maxPageBytes int
+	// maxPageBytes is the memory of the largest page so far, or 0 before the first. pageCount is the number of those pages.
+	maxPageBytes, pageCount int
 }
 
 type shardScan struct {
@@ -159,7 +159,7 @@ func (s *snapshotReader) renewLease(shard int) {
 func (s *snapshotReader) requestScans() {
 	count := 1
 	if s.maxPageBytes > 0 {
-		count = min(max(s.config.BufferBytes/s.maxPageBytes, 1), prefetchedShardCount)
+		count = min(max(s.config.BufferBytes/s.maxPageBytes, 1), max(s.pageCount, minPrefetchLimit), maxPrefetchLimit)
 	}
 	for index, scan := range s.scans[:min(len(s.scans), count)] {
 		if scan.isRequested {
@@ -177,7 +177,7 @@ func (s *snapshotReader) requestScans() {
 			for _, item := range scan.page.GetItems() {
 				sizeBytes += entryOverheadBytes * len(item.Entries)
 			}
-			s.maxPageBytes = max(s.maxPageBytes, sizeBytes)
+			s.maxPageBytes, s.pageCount = max(s.maxPageBytes, sizeBytes), s.pageCount+1
 			s.updateWitness(reply)
 		})
 	}

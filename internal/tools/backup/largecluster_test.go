@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -189,5 +190,23 @@ func TestRestoreIntoAnotherShardCountCombinesTheItemsOfManyFiles(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, target.shardCount, requestCount.Load())
 		require.Equal(t, source.exportLines(), target.exportLines())
+	})
+}
+
+func TestLateSmallPagesDoNotSerializeTheShards(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount, delay = 200, 1200 * time.Millisecond
+		c, options := startCluster(t, shardCount), newOptions()
+		options.Concurrency, options.BatchSize = 64, MaxBatchSize
+		var sendTimes sync.Map
+		cluster, _ := c.connectLink(&Traffic{}, delayedLink{inspectRequest: func(request *message.Message) bool {
+			sendTime, _ := sendTimes.LoadOrStore(request.RequestId, time.Now())
+			return request.Shard%3 != 0 || request.GetSnapshot().GetAction() != message.SnapshotRequest_SCAN || time.Since(sendTime.(time.Time)) > delay
+		}})
+		startTime := time.Now()
+		_, err := cluster.ExportToStream(t.Context(), io.Discard, options)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 15*delay)
 	})
 }

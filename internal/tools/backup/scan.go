@@ -75,7 +75,11 @@ func (s *shardScan) readPage(ctx context.Context, startAfter string) (*message.S
 			Action: s.action, SnapshotTs: s.snapshot.Timestamp, StartAfter: startAfter, Limit: uint32(pageSize),
 		})
 		latency := time.Since(startTime)
-		s.pageWindow.addResult(windowBytes, latency > targetPageLatency)
+		if isSlow := latency > targetPageLatency; !isSlow || err != nil || page.NextStartAfter != "" {
+			s.pageWindow.addResult(windowBytes, isSlow)
+		} else { // The last page of a shard has caused only its share of the delay.
+			s.pageWindow.addResult(min(max(page.SizeVT(), windowBytes*len(page.Items)/pageSize), windowBytes), true)
+		}
 		if release(); !errors.Is(err, errScanTimeout) {
 			if latency <= targetPageLatency {
 				s.maxPageSize = max(s.maxPageSize, pageSize+pageSize/4+1)
