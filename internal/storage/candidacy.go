@@ -14,11 +14,17 @@ import (
 // probeStartTicks leaves the voters one heartbeat interval to answer before Raft's shortest timeout.
 const probeStartTicks = electionTicks - 1 - heartbeatTicks
 
+// After a split vote, the candidate that is later in order waits yieldFactor times the duration of the election, up to maxYieldTicks.
+// Raft's random timeouts do not separate two campaigns if a message takes longer than their range.
+const yieldFactor, maxYieldTicks = 2, 10 * electionTicks
+
 // candidacy is the state of a replica's last election as a candidate.
 type candidacy struct {
 	term, tickCount uint64
 	// answeredNodes have answered a probe. Such an answer follows the vote, since both wait for the same syncs.
 	answeredNodes []NodeID
+	// yieldTerm is the last term in which a preceding candidate has split the vote, and yieldTickCount the wait that has followed it.
+	yieldTerm, yieldTickCount uint64
 }
 
 // hasUnsyncedVote reports whether the replica knows no leader, and has cast a vote that it cannot send yet.
@@ -41,12 +47,15 @@ func (c *candidacy) awaitVotes(r *replica) bool {
 		return false
 	}
 	if c.term != status.GetTerm() {
-		*c = candidacy{term: status.GetTerm(), answeredNodes: []NodeID{status.ID}}
+		*c = candidacy{term: status.GetTerm(), answeredNodes: []NodeID{status.ID}, yieldTerm: c.yieldTerm}
 	}
 	hasAnswered := func(id NodeID) bool { return slices.Contains(c.answeredNodes, id) }
-	if c.tickCount++; r.configuration.HasQuorum(hasAnswered) {
-		return false
+	if r.configuration.HasQuorum(hasAnswered) {
+		c.yieldTickCount++
+		//mutation:election.yield false
+		return c.yieldTerm == c.term && c.yieldTickCount <= min(yieldFactor*c.tickCount, maxYieldTicks)
 	}
+	c.tickCount++
 	for _, peer := range r.peers {
 		//mutation:election.probe false 1 of 4
 		if peer.isVoter && !hasAnswered(peer.session.peer) && c.tickCount >= probeStartTicks && c.tickCount%heartbeatTicks == 0 {
@@ -58,8 +67,21 @@ func (c *candidacy) awaitVotes(r *replica) bool {
 	return c.tickCount >= electionTicks
 }
 
-// recordAnswer takes each response to a pre-vote. One that precedes the probes is from the round before the election.
-func (c *candidacy) recordAnswer(id NodeID) {
+// recordRival takes each request of rival for a vote in term. The longer log precedes, or else the lower ID.
+func (c *candidacy) recordRival(r *replica, rival NodeID, term uint64, rivalLast position) {
+	isPreceding := r.log.last.IsBefore(rivalLast) || r.log.last == rivalLast && rival < r.incarnation.config.NodeID
+	if status := r.raft.BasicStatus(); isPreceding && term == status.GetTerm() {
+		c.yieldTerm = term
+	}
+}
+
+// recordAnswer takes each response to a pre-vote. One that precedes the probes is from the round before the election, and so is a
+// grant for the election's own term, which a slow link delivers later.
+func (c *candidacy) recordAnswer(id NodeID, term uint64, isRejection bool) {
+	//mutation:election.lateGrant false
+	if !isRejection && term <= c.term {
+		return
+	}
 	if c.tickCount >= probeStartTicks && !slices.Contains(c.answeredNodes, id) {
 		c.answeredNodes = append(c.answeredNodes, id)
 	}

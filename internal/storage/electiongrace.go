@@ -14,6 +14,8 @@ const (
 	maxGraceTicks    = 3 * electionTicks
 	// graceDecaySamples is the time constant with which the peak delay is forgotten.
 	graceDecaySamples = 20
+	// A leader waits lastQuorumGraceTicks for a follower without which it has had no quorum for absenceTicks.
+	lastQuorumGraceTicks, absenceTicks = 6 * electionTicks, 2 * electionTicks
 )
 
 // electionGrace extends the election timeout toward a peer that answers slowly, because an election would move all clocks, and
@@ -36,12 +38,30 @@ func (peer *replicaPeer) isWithinGrace() bool {
 	return s.incarnation.tickCount <= peer.receiveTick+s.grace.tickCount
 }
 
+// isAwaitedForLastQuorum reports whether the next response of peer is late, and leader had no quorum without peer at its last one.
+// The absent voters are probably down, so stepping down would only add an election. The wait is bounded, because they may be cut off from
+// the leader alone, and its heartbeats would keep peer from electing one of them.
+func (peer *replicaPeer) isAwaitedForLastQuorum(leader *replica) bool {
+	tick := leader.incarnation.tickCount
+	//mutation:electionGrace.lastQuorumBound false 3 of 3
+	if peer.responseTick == 0 || tick <= peer.responseTick+heartbeatTicks || tick > peer.responseTick+lastQuorumGraceTicks {
+		return false
+	}
+	//mutation:electionGrace.otherQuorum true
+	return !leader.configuration.HasQuorum(func(id NodeID) bool {
+		other := leader.findPeer(id)
+		return other == nil || other != peer && other.receiveTick+absenceTicks > peer.responseTick
+	})
+}
+
 // repeatHeartbeatResponses keeps a leader whose quorum is slow from stepping down. A response without a context confirms no read.
 func repeatHeartbeatResponses(leader *replica) {
 	self := leader.incarnation.config.NodeID
 	for _, peer := range leader.peers {
-		//mutation:electionGrace.leader false 1 of 2
-		if peer.isWithinGrace() && leader.incarnation.tickCount > peer.receiveTick+heartbeatTicks {
+		isSilent := leader.incarnation.tickCount > peer.receiveTick+heartbeatTicks
+		//mutation:electionGrace.leader replace peer.isWithinGrace() => false
+		//mutation:electionGrace.lastQuorum replace peer.isAwaitedForLastQuorum(leader) => false
+		if isSilent && peer.isWithinGrace() || peer.isAwaitedForLastQuorum(leader) {
 			leader.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(peer.session.peer), To: &self, Term: new(leader.leadership.term)})
 		}
 	}

@@ -82,6 +82,16 @@ func (f *failover) campaignIfDue(r *replica) {
 	}
 }
 
+// forgetCampaigningLeader precedes a vote request for term. One from the leader shows that it has stepped down. Raft would
+// ignore its requests until an election timeout, which each of them postpones by the leader's electionGrace.
+func forgetCampaigningLeader(r *replica, candidate *replicaPeer, term uint64) {
+	//mutation:failover.campaigningLeader false
+	if r.leader == candidate.session.peer && term > r.log.term {
+		_ = r.raft.ForgetLeader()
+		r.markDirty()
+	}
+}
+
 // abandonUnstableLeader precedes a vote request of candidate, which no longer hears the leader. If the link of r to the
 // leader is unstable too, r does not wait until both stall at once. It campaigns itself if it has the longer log.
 func abandonUnstableLeader(r *replica, candidate *replicaPeer, candidateLastIndex uint64) {

@@ -24,6 +24,8 @@ type shardHealth struct {
 type probe struct {
 	task
 	shard int
+	// lastHint is the OwnerNode of the latest NOT_OWNER reply.
+	lastHint uint32
 }
 
 // getProbeAttempt returns an attempt on shard whose ID is always expired, so that its outcome
@@ -35,6 +37,28 @@ func (w *Writer) getProbeAttempt(shard int) record.Attempt {
 func (r *request) isProbe() bool {
 	_, isProbe := r.task.operation.(*probe)
 	return isProbe
+}
+
+// getMinCopyInterval returns the least time until the next copy of r, which is 0 unless r is the probe of an outage that has outlasted
+// a failover. Otherwise the probes of many small clients would exceed their usual requests, and saturate the replicas that must
+// elect a leader. The first copies of a probe follow the route, and a Writer with many parked requests probes more often.
+func (r *request) getMinCopyInterval() time.Duration {
+	const parkedRequestsPerProbe = 16
+	w := r.task.writer
+	health := &w.shards[r.getShard()]
+	if !r.isProbe() || !health.isDown || r.failureCount+r.timeoutCount < maxRedirectCount {
+		return 0
+	}
+	interval := min(max(w.now-health.downAt-w.config.MaxTimeout, 0), w.config.MaxTimeout)
+	return interval / time.Duration(1+health.parkedCount/parkedRequestsPerProbe)
+}
+
+// isNewHint records the hint of a NOT_OWNER reply to r, and reports whether r is a probe whose previous reply did not have it.
+func (r *request) isNewHint(ownerNode uint32) (isNew bool) {
+	if p, isProbe := r.task.operation.(*probe); isProbe {
+		isNew, p.lastHint = ownerNode != 0 && ownerNode != p.lastHint, ownerNode
+	}
+	return isNew
 }
 
 func (w *Writer) startProbe(shard int) {
