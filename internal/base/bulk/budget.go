@@ -87,7 +87,12 @@ func (b *Budget) Acquire(ctx context.Context, byteCount int64, resources []int, 
 }
 
 // Release has no effect if g is nil or released.
-func (g *Grant) Release() {
+func (g *Grant) Release() { g.releaseBytes(true) }
+
+// ReleaseWithoutSample is Release for a call whose duration does not show the speed of its resources.
+func (g *Grant) ReleaseWithoutSample() { g.releaseBytes(false) }
+
+func (g *Grant) releaseBytes(isSample bool) {
 	if g == nil {
 		return
 	}
@@ -95,8 +100,9 @@ func (g *Grant) Release() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if g.pool != nil {
-		g.pool.countHolder(g, -1)
-		g.pool.adjustLimit(g)
+		if g.pool.countHolder(g, -1); isSample {
+			g.pool.adjustLimit(g)
+		}
 		g.pool = nil
 	} else if index := slices.Index(b.waiting, g); index >= 0 {
 		b.waiting = slices.Delete(b.waiting, index, index+1)

@@ -34,5 +34,14 @@ func (c *Call) acquireLargeShare(ctx context.Context, w *waiter, operation write
 	if w.largeShare = h.largeCommits.Acquire(ctx, int64(writeBytes), resources, c.deadline-c.readyAt); w.largeShare == nil {
 		return getWaitError(ctx)
 	}
+	w.expectsLockWait.Store(true)
 	return nil
+}
+
+// releaseSharesForLockWait follows the upload of a large commit that then waits for a lock. The commit of the lock's holder may need its shares.
+func releaseSharesForLockWait(ctx context.Context, w *waiter) {
+	w.largeShare.ReleaseWithoutSample()
+	if observer := getParkObserver(ctx); observer != nil {
+		observer.HandleLockWait()
+	}
 }

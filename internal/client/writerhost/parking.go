@@ -32,6 +32,8 @@ type ParkObserver interface {
 	// TryPark follows if the call still waits after that delay. It releases what other calls need.
 	// If it returns false, the call ends with writer.ErrTooManyParked.
 	TryPark() bool
+	// HandleLockWait runs on the goroutine of the call when its large commit waits for a lock.
+	HandleLockWait()
 }
 
 type parkObserverKey struct{}

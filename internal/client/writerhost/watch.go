@@ -108,6 +108,8 @@ type watchReadPermit func()
 
 func (watchReadPermit) GetParkDelay() time.Duration { return time.Millisecond }
 
+func (watchReadPermit) HandleLockWait() {}
+
 func (p watchReadPermit) TryPark() bool {
 	//mutation:W5.parkedRead skip
 	p()

@@ -111,6 +111,8 @@ type Call struct {
 	Admission Admission
 	// OnLaterHistory may be nil. It reports that a shard refuses a request until EvidenceSet.PermitHistories covers it, and must not block.
 	OnLaterHistory func()
+	// OnLockWait may be nil. It reports that a request waits for the lock of another transaction, and must not block.
+	OnLockWait func()
 	// Observations may be nil. The operation then publishes its observations itself.
 	Observations *CallObservations
 	// SendRequest, if set, replaces that of the Environment for the messages of this operation.

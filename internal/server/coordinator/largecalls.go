@@ -23,6 +23,13 @@ func (r *reservation) waitForLargeShare(ctx context.Context, byteCount int64) (e
 	return err
 }
 
+// HandleLockWait implements writerhost.ParkObserver. The call counts as parked if there is room, and otherwise keeps its share.
+func (r *reservation) HandleLockWait() {
+	if limit := r.handler.budget; !r.largeShare.IsEmpty() && limit.parked.Load()+r.cost <= limit.capacity/2 {
+		r.TryPark()
+	}
+}
+
 // getWaitTimeout returns the timeout parameter of acquireShare for a call with ctx.
 func (h *admissionHandler) getWaitTimeout(ctx context.Context) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
