@@ -106,3 +106,26 @@ func TestTwoNodesElectAndKeepALeaderOverASlowLink(t *testing.T) {
 		}
 	}
 }
+
+// Node B keeps reporting a short delay, as if its later reports were still in the link.
+func TestSuddenDelayBetweenTheLastTwoNodesMovesNoLeader(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startBusyCluster(t, 1)
+		c.isolateNode(nodeC)
+		advanceClock(t, 10*electionTimeout)
+		c.network.setFilter(func(sent sentMessage) bool {
+			if sent.from == nodeB {
+				sent.frame.DelayUs = 1
+				sent.data = encodeFrame(nil, sent.frame)
+			}
+			time.AfterFunc(2*testTick, func() { c.deliverMessage(sent) })
+			return false
+		})
+		term := c.getStatus(nodeA).Shards[0].Term
+		for range 4 * loadSampleTicks * delayWindowSamples {
+			advanceClock(t, testTick)
+			require.False(t, c.getNode(nodeA).IsSlow())
+		}
+		require.Equal(t, term, c.getStatus(nodeA).Shards[0].Term)
+	})
+}

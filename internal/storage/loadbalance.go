@@ -125,6 +125,8 @@ func (b *loadBalancer) handleTick() {
 	isCatchingUp := inc.node.catchUpPacer.IsActive()
 	b.hasReturnedPeer = slices.ContainsFunc(peers, func(peer *nodeLoad) bool { return peer.hasJustReturned && (peer.isEligible || isCatchingUp) })
 	sample := b.sampleRequestRate(time.Now())
+	//mutation:leaders.singleLink skip
+	sample.hasSingleLink = len(peers) == 1
 	if sample.delay = delay; inc.config.GetQueueing != nil {
 		sample.queueing = inc.config.GetQueueing()
 	}

@@ -81,6 +81,9 @@ type loadSample struct {
 	latestRate, maxShardRate float64
 	// hasNewShard means that a rate may include the backlog of a failover.
 	hasNewShard bool
+	// hasSingleLink means that the delay may as well be that of the only live peer. If it rises suddenly, each of the two finds itself
+	// slower than the other's last report, and their handovers would wait in that link.
+	hasSingleLink bool
 	// queueing is Config.GetQueueing, which the delay lacks if agents run beside the event loop.
 	queueing time.Duration
 }
@@ -160,7 +163,7 @@ func (p *loadPolicy) addSample(sample loadSample, peers []*nodeLoad) {
 		delaySum += delay
 	}
 	p.loadPoint = loadPoint{sample.requestRate, delaySum / delayWindowSamples}
-	p.updateSlowPoint(peers)
+	p.updateSlowPoint(sample, peers)
 	p.updateImbalance(sample, peers)
 	p.acceptsLeaders = p.isEligible && !p.isRecentlySlow() && !p.isHot
 }
@@ -183,14 +186,14 @@ func findMedianPeer(peers []*nodeLoad) *nodeLoad {
 	return measured[len(measured)/2]
 }
 
-func (p *loadPolicy) updateSlowPoint(peers []*nodeLoad) {
+func (p *loadPolicy) updateSlowPoint(sample loadSample, peers []*nodeLoad) {
 	groupRate := p.requestRate
 	for _, peer := range peers {
 		groupRate += peer.requestRate
 	}
 	groupRate /= float64(len(peers) + 1)
 	switch median := findMedianPeer(peers); {
-	case median != nil && p.isSlowerThan(median):
+	case median != nil && !sample.hasSingleLink && p.isSlowerThan(median):
 		p.recordSlowPoint()
 		p.slowSample, p.slowGroupRate = p.sampleCount, groupRate
 	case p.slowPoint.delay == 0 || p.isRecentlySlow():

@@ -18,6 +18,7 @@ var linkMutations = []mutation{
 	{name: "electionGrace.lastQuorumBound", detector: "TestLeaderOutlastsASilenceOfItsLastFollower", testPackage: storagePackage},
 	{name: "electionGrace.otherQuorum", detector: "TestLeaderThatLosesBothFollowersAtOnceStepsDownWithoutDelay", testPackage: storagePackage},
 	{name: "election.lateGrant", detector: "TestTwoNodesElectAndKeepALeaderOverASlowLink", testPackage: storagePackage},
+	{name: "leaders.singleLink", detector: "TestSuddenDelayBetweenTheLastTwoNodesMovesNoLeader", testPackage: storagePackage},
 	{name: "election.yield", detector: "TestTwoNodesElectAndKeepALeaderOverASlowLink", testPackage: storagePackage},
 	{name: "failover.campaigningLeader", detector: "TestFollowerWithinItsGraceElectsALeaderThatHasSteppedDown", testPackage: storagePackage},
 	{name: "electionGrace.leader", detector: "TestSilenceOfASaturatedLeaderCausesAnElectionOnlyLater", testPackage: storagePackage},
