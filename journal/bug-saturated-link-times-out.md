@@ -12,6 +12,8 @@ Found by a model testing [the service times](service-times.md). A proxy with buf
 
 **Suspected cause.** The backlog of the first second takes the link several seconds. A node now needs about half a second longer to tell a saturated link from a longer one. The runs vary too much to show what that costs.
 
+[Two survivors of a zone's loss](bug-zone-loss-leaves-pair-without-leader.md#results) behind limited links had the same timeouts, while their Raft connection drained its backlog.
+
 No fix has been tried yet.
 
 **Test.** None shows it.

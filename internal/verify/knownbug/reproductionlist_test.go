@@ -28,7 +28,7 @@ var reproductions = []reproduction{
 	{"", "user/typescript-snapshot-never-completes", modeOnRequest, "FAULT: expected one complete snapshot"},
 	{"client-link-slowdown-refuses-calls", "limits/client-link-slowdown-refuses-calls", modeExclusive, "FAULT: during the slowdowns"},
 	{"", "limits/periodic-bursts-stay-refused", modeExclusive, "FAULT: ordinary bursts"},
-	{"lock-waiters-hold-large-commit-budget", "limits/lock-waiters-hold-large-commit-budget", modeExclusive, "FAULT: expected every closure to commit"},
+	{"", "limits/lock-waiters-hold-large-commit-budget", modeExclusive, "FAULT: expected every closure to commit"},
 	{"", "limits/slow-call-fills-small-client-window", modeExclusive, "FAULT: reads that avoid the slow nodes"},
 	{"slow-syncs-refuse-load", "stress/slow-disks-refuse-load", modeExclusive, "20 to 45 s after the slowdown:"},
 	{"", "limits/cut-shard-stalls-list-writes", modeExclusive, "FAULT: healthy writes during the cut"},
