@@ -103,6 +103,13 @@ func HasCredential(table *topologypb.Table, id uint64) bool {
 	return slices.ContainsFunc(table.GetCredentials(), func(credential *topologypb.Credential) bool { return credential.Id == id })
 }
 
+// HasWriteRights reports whether table has the credential id, with a write prefix.
+func HasWriteRights(table *topologypb.Table, id uint64) bool {
+	return slices.ContainsFunc(table.GetCredentials(), func(credential *topologypb.Credential) bool {
+		return credential.Id == id && len(credential.WritePrefixes) > 0
+	})
+}
+
 // IsServiceToken reports whether token has the form of those of NewCredential.
 func IsServiceToken(token string) bool { return strings.HasPrefix(token, tokenPrefix) }
 

@@ -25,6 +25,8 @@ type reservation struct {
 	// locks is empty before the keys are loaded, and after the release.
 	locks                  []*readLock
 	requestedAt, grantedAt time.Duration
+	// expiresAt is the end of the lease.
+	expiresAt time.Duration
 	// fullKey is set if its queue has refused the reservation (Q6).
 	fullKey *keyState
 	// isInterrupted reports that the reservation ended by its lease, or by a failed read of its transaction.
@@ -211,9 +213,10 @@ func (t *lockTable) grantReservation(own *reservation) {
 		t.releaseReservation(own)
 		return
 	}
+	own.expiresAt = t.getLeaseEnd(own)
 	own.writer, own.reader, own.grantedAt = own.reader.from, nil, t.now
 	own.locks[0].updateRequestIndexes()
-	t.scheduleAfter(t.getLease(own), func() {
+	t.scheduleAfter(own.expiresAt-t.now, func() {
 		//mutation:Q4.lease false
 		if len(own.locks) > 0 {
 			t.expireLease(own)

@@ -22,6 +22,11 @@ const (
 	referenceRoundFactor = 3
 	// maxLockedRunTime is a little below the longest lease (Q4). A longer run would delay the writers of its keys, and then lose its locks.
 	maxLockedRunTime = 4 * time.Second
+	// minLockWait is the lowest interval of checkLockWait. It exceeds most waits for a commit, also on a lossy network.
+	minLockWait = 750 * time.Millisecond
+	// The locks of a closure are older than most commits that are in flight at their request, which would otherwise pass them.
+	// That age adds to the wait of a writer, so it is maxLockPriorityAge less the run time, and at least minLockPriorityAge.
+	minLockPriorityAge, maxLockPriorityAge = 100 * time.Millisecond, 2 * time.Second
 )
 
 // runMode is how a run protects what it has read from changes.
@@ -101,11 +106,38 @@ func (r *Read) selectReservations() {
 	if r.transaction != nil {
 		own = &r.transaction.reservations
 	}
-	if r.reservations = nil; r.getEscalation().mode != runLocked {
+	e, nowUs := r.getEscalation(), r.writer.getTimeUs()
+	// A closure keeps the locks and the priority of its previous run only if both runs end within one lease.
+	isTooOld := r.transaction != nil && own.startTimeUs+uint64(maxPriorityAge.Microseconds()) < nowUs+uint64(2*e.longestRunTime.Microseconds())
+	if r.reservations = nil; e.mode != runLocked || isTooOld {
 		r.writer.releaseSharedLocks(own)
-	} else if r.reservations = own; own.reservedID == (record.ID{}) {
-		own.reservedID = r.writer.NewID()
 	}
+	if e.mode != runLocked {
+		return
+	}
+	if r.reservations = own; own.reservedID == (record.ID{}) {
+		own.reservedID, own.startTimeUs = r.writer.NewID(), limitPriorityAge(1, nowUs, max(minLockPriorityAge, maxLockPriorityAge-e.longestRunTime))
+	}
+}
+
+func (r *Read) scheduleLockWaitCheck() {
+	r.sleepUntil(r.writer.now + max(minLockWait, r.transaction.longestRunTime/4))
+}
+
+// checkLockWait repeats the first read of a locked run with new locks, if it holds some and still waits for another.
+// The writers of the held keys would otherwise wait for a chain of runs.
+func (r *Read) checkLockWait() {
+	isWaiting := slices.ContainsFunc(r.requests, func(pending *request) bool { return pending.isLive && pending.lockedKey != "" })
+	//mutation:R9.lockWait true 1 of 2
+	if !isWaiting || !r.transaction.hasReservations() {
+		r.scheduleLockWaitCheck()
+		return
+	}
+	r.recordPendingReservations()
+	r.writer.releaseSharedLocks(r.reservations)
+	r.discardStates()
+	r.selectReservations()
+	r.startRound()
 }
 
 // hasExhaustedRun reports whether the run should end instead of following a further change of an index.

@@ -24,6 +24,8 @@ type Read struct {
 	reservations *reservations
 	// reservesKeys means that the caller of a one-shot read has asked for locks.
 	reservesKeys bool
+	// limitsLockWait means that the round in progress has the timer of checkLockWait.
+	limitsLockWait bool
 	// leaseExtension is the time that this caller needs after the read.
 	leaseExtension time.Duration
 	// ownEscalation is that of a one-shot read, and earlierRoundCount counts the rounds of its earlier runs (R9).
@@ -200,7 +202,13 @@ func (r *Read) sendTokenCheck() bool {
 	return r.isCheckingToken
 }
 
-func (r *Read) wakeUp() { r.startRound() }
+func (r *Read) wakeUp() {
+	if r.limitsLockWait && r.liveCount > 0 {
+		r.checkLockWait()
+	} else {
+		r.startRound()
+	}
+}
 
 // startRound sends Read for the lookups that have no state, or else for those that need a validation, or else
 // ReadAt for those whose state is not valid at the snapshot's timestamp. If there are none, the snapshot is consistent.
@@ -220,7 +228,7 @@ func (r *Read) startRound() {
 		}
 		r.hasFollowedReferences = r.hasFollowedReferences || len(s.lookups) > previousCount
 	}
-	r.isFetching, r.isCheckingToken, r.syncRound = false, false, nil
+	r.isFetching, r.isCheckingToken, r.limitsLockWait, r.syncRound = false, false, false, nil
 	//mutation:R4.readAt false predicate
 	//mutation:R5.reread replace candidate.validUntilTs < s.timestamp => !candidate.isExposed && candidate.validUntilTs < s.timestamp
 	isOutdated := func(candidate *lookup) bool { return candidate.validUntilTs < s.timestamp }
@@ -325,6 +333,9 @@ func (r *Read) sendRound(snapshotTs uint64) {
 	var reserver *message.Reserver
 	if snapshotTs == 0 && r.isFetching && r.syncRound == nil {
 		reserver = r.newReserver()
+	}
+	if r.limitsLockWait = reserver.GetIsFirstRead() && r.transaction.isReadOnly; r.limitsLockWait {
+		r.scheduleLockWaitCheck()
 	}
 	var unsynchronizedShards []uint32
 	if r.isFetching {
@@ -489,13 +500,18 @@ func (r *Read) handleFailure(request *request, failure *message.Failure) {
 		r.finishOperation(ErrRestart)
 		return
 	}
+	r.discardStates()
+	r.restartCount++
+	r.sleepUntil(r.writer.now + r.writer.drawBackoff(r.restartCount))
+}
+
+// discardStates ends the round, and makes the next one fetch every lookup. None may be exposed.
+func (r *Read) discardStates() {
 	r.retireRequests()
 	for index := range r.snapshot.lookups {
 		r.snapshot.lookups[index].state = nil
 	}
 	_ = r.setReplyBytes(0) // A decrease cannot fail.
-	r.restartCount++
-	r.sleepUntil(r.writer.now + r.writer.drawBackoff(r.restartCount))
 }
 
 // collectResult evaluates the conditions in the consistent snapshot, and sets Result if they hold.

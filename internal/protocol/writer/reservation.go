@@ -14,11 +14,16 @@ import (
 // holdTimePerKey extends the lease of a reservation, because a wide read waits for the slowest of many queues.
 const holdTimePerKey = time.Millisecond
 
+// maxPriorityAge, the longest lease, bounds how much older than its request the priority of a read without a closure's commit is (Q4).
+const maxPriorityAge = 5 * time.Second
+
 // reservations is the state of the locks that the reads of one call take (Q4).
 type reservations struct {
 	// reservedShards may have a reservation of reservedID.
 	reservedID     record.ID
 	reservedShards []int
+	// startTimeUs is the priority of the locks of a read-only closure (R9).
+	startTimeUs uint64
 	// isInterrupted means that the latest read has ended the call.
 	isInterrupted bool
 	// wasParked is that of message.Reserver, and waitedForBacklog that of message.PrepareRequest.
@@ -64,7 +69,12 @@ func (r *Read) newReserver() *message.Reserver {
 	holdTime += 2 * r.getEscalation().longestRunTime
 	if t := r.transaction; t != nil {
 		attempt = record.Attempt{ID: cmp.Or(t.id, attempt.ID), Number: uint32(max(t.restartCount, 1))} // A read-only closure has no other ID.
-		reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
+		if t.isReadOnly {
+			//mutation:R9.priority replace r.reservations.startTimeUs => t.startTimeUs
+			reserver.StartTimeUs = limitPriorityAge(max(r.reservations.startTimeUs, t.startTimeUs), reserver.StartTimeUs, maxPriorityAge)
+		} else {
+			reserver.StartTimeUs, reserver.LocksContendedKeys = t.startTimeUs, true
+		}
 		//mutation:R9.longLease false
 		if t.isReadOnly && t.hasAdvanced {
 			holdTime += maxLockedRunTime
@@ -76,9 +86,14 @@ func (r *Read) newReserver() *message.Reserver {
 	if r.leaseExtension > 0 { // The deadline of a one-shot read does not bound the time until its commit.
 		reserver.HoldMs = max(reserver.HoldMs, convertToMs(r.leaseExtension))
 		// All reads for one ID then have one priority. Otherwise two callers could wait for each other until a long lease ends.
-		reserver.StartTimeUs = min(reserver.StartTimeUs, uint64(max(1000*attempt.ID.GetTimeMs(), 1)))
+		reserver.StartTimeUs = limitPriorityAge(uint64(max(1000*attempt.ID.GetTimeMs(), 1)), reserver.StartTimeUs, maxPriorityAge)
 	}
 	return reserver
+}
+
+// limitPriorityAge clamps startTimeUs to the interval of length maxAge that ends at nowUs.
+func limitPriorityAge(startTimeUs, nowUs uint64, maxAge time.Duration) uint64 {
+	return min(max(startTimeUs, nowUs-min(uint64(maxAge.Microseconds()), nowUs)), nowUs)
 }
 
 func convertToMs(duration time.Duration) uint32 {

@@ -86,7 +86,8 @@ func NewServer(client *jubilee.Client, options Options) (*Server, error) {
 	methods.workers = workerpool.New(methods.shutdown)
 	methods.watchCapacity = semaphore.NewWeighted(int64(options.MaxWatches))
 	methods.feedScans = newFeedScanLimiter(options)
-	admission := newAdmissionHandler(options, methods.metrics, newServiceTokens((*writerhost.Handle)(client)))
+	methods.serviceTokens = newServiceTokens((*writerhost.Handle)(client))
+	admission := newAdmissionHandler(options, methods.metrics, methods.serviceTokens)
 	methods.gate = admission.gate
 	return &Server{options: options, service: methods, admission: admission}, nil
 }

@@ -22,6 +22,7 @@ import (
 type service struct {
 	isolation      isolationDetector
 	client         *jubilee.Client
+	serviceTokens  *serviceTokens
 	defaultTimeout time.Duration
 	// shutdown is closed when the server stops accepting calls.
 	shutdown chan struct{}
@@ -102,6 +103,9 @@ func (s *service) executeRead(ctx context.Context, message *jubileev1.ReadReques
 	request, err := convertReadRequest(message)
 	if err != nil {
 		return nil, convertError(err)
+	}
+	if request.ReserveDuration > 0 && s.serviceTokens.isReadOnly(ctx) { // No write of this caller can follow.
+		request.ReserveDuration = 0
 	}
 	var result jubilee.ReadResult
 	token, err := s.runInSession(header, message.GetSessionToken(), func(session *jubilee.Session) (err error) {

@@ -56,6 +56,12 @@ func (t *serviceTokens) findCredential(token string) uint64 {
 	return access.FindToken(t.handle.GetHost().GetTable(), token)
 }
 
+// isReadOnly reports whether ctx has a credential that may write no key.
+func (t *serviceTokens) isReadOnly(ctx context.Context) bool {
+	id := writerhost.GetCredentialID(ctx)
+	return id != 0 && !access.HasWriteRights(t.handle.GetHost().GetTable(), id)
+}
+
 // waitForCredential is findCredential, but asks for a newer table if it does not find a service token.
 // It fails if no node has confirmed the table meanwhile, since token may then be valid.
 func (t *serviceTokens) waitForCredential(token string) (id uint64, err error) {

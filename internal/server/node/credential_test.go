@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
@@ -214,6 +215,14 @@ func TestCoordinatorActsWithTheRightsOfItsCaller(t *testing.T) {
 	for method, body := range map[string]string{"Read": `{"keys": [{"key": "acl/7"}]}`, "ScanKeys": `{}`, "ScanChanges": `{"feed": "all"}`} {
 		require.Equal(t, http.StatusForbidden, getStatusCode(method, body), method)
 	}
+
+	// With its duration, this reservation would delay the commit for 5 s.
+	reservingRead := `{"keys": [{"key": "card/1"}], "reserveDurationMs": 5000, "reserveForTransactionId": "` + uuid.Must(uuid.NewV7()).String() + `"}`
+	require.Equal(t, http.StatusOK, getStatusCode("Read", reservingRead))
+	commitContext, cancelCommit := context.WithTimeout(ctx, 4*time.Second)
+	defer cancelCommit()
+	_, err = client.NewSession().Commit(commitContext, jubilee.CommitRequest{Writes: []jubilee.Write{jubilee.PutValue("card/1", nil)}})
+	require.NoError(t, err)
 
 	idleWatch := startCall("Watch", `{"keys": [{"key": "card/1"}]}`)
 	defer idleWatch.Body.Close()
