@@ -43,7 +43,7 @@ The locked run also waits for undecided writes of its keys, and can abort a stal
 
 ## What has no bound
 
-A closure that runs for over 4 s takes no locks, since no lease would cover it. A commit that began before the call passes its locks, and can cost one more run.
+A closure that runs for over 4 s takes no locks, since no lease would cover it. A commit that is older than [its locks](bug-read-only-closures-stall-writers.md) passes them, and can cost one more run.
 A client that makes no concurrent calls does not detect loss, and so does not hedge. In the model, some of its closures of 50 reads then exceeded 10 s at 5% loss.
 
 ## Checks of progress
