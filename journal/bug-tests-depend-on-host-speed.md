@@ -87,3 +87,9 @@ Found by CI. Both were bugs of the product, and neither test was changed.
 At a load average of 165, the second race part of `internal/storage` ended with `ThreadSanitizer: CHECK failed`, and with no result of a test. Go 1.26 has an open report of such aborts with `testing/synctest` (golang/go#78156).
 The runtime gives all timers of a bubble one context of the detector, and several threads can run them. That this was the cause here is inferred.
 `.ci/run` repeats a package once after that message, unless any test of the step has failed, panicked or raced.
+
+## Refusals when shards return
+
+`TestHealthyCallsSucceedWhenShardsReturnAtHighLoad` failed 1 of 60 runs at e9bacbbe, and 5 of 72 with [the probes of a client's window](bug-slow-call-fills-small-client-window.md).
+A model counted the messages after the return: the clients' probes of the down shards, and their copies, queued for 500 ms at the followers, which then began to shed.
+With [the backoff of those probes](bug-zone-loss-leaves-pair-without-leader.md), the unchanged test passed 160 of 160 runs.
