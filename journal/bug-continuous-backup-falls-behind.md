@@ -20,7 +20,7 @@ An agent of release 0.5.0 sends the transaction, and the same comparison applies
 
 **What failed.** With a second page of 512 KiB at once, shards with 20 KB each took a whole share of the window. Points reached 41 s in the first test below, against 27 to 28 s with the gradual growth and the new schedule.
 
-**Result.** On four busy cores, points were 4 to 9 s old when they appeared. The first was 42 s old, because it waits for its base. With `--concurrency 4`, the first mark took 9 s.
+**Result.** In two runs on four busy cores, points were 4 to 10 s old when they appeared. In one run the first was 42 s old, because it waits for its base. In the other, the latest point that the script saw was at most 26 s old. With `--concurrency 4`, the first mark took 9 and 7 s.
 
 **Cost.** A busy shard takes up to two more requests per interval, and its log has up to two more blocks. The pages in progress can have `--concurrency` times 512 KiB instead of 4 MiB, and unfinished blocks 16 MiB.
 

@@ -15,6 +15,8 @@ Each of those shards may return twice the expected keys plus 32, which bounds th
 | Do not count the pauses | A page could last for seconds, and lose its progress to the caller's deadline. |
 | 256 shards at once | That may exceed the client's window for one node, which other calls share. |
 
+**Result.** On four busy cores the script took 1.7 s on the idle cluster, and 12 s beside the reads. With 256 shards at once it took 1.3 and 6 s.
+
 **Cost.** A page can last up to 1 s longer on a slow link. A scan for few keys sends up to 128 requests at once instead of 64.
 
 **Tests.** `TestScanOfDistantBusyShardsTakesTimeInProportionToItsKeys` uses virtual time, and fails without the fix. `TestReproduction/size/key-scan-visits-one-shard-per-pause` runs the script.

@@ -13,7 +13,7 @@ Tries continue until `--timeout`, and leave the commits 2 s between two barriers
 
 A longer barrier was rejected, because commits wait for it.
 
-**Result.** With the same script, backups took 8.2 to 9.4 s. One of about 36,000 commits failed meanwhile, on four busy cores.
+**Result.** On four busy cores, seven backups in two runs of the script took 4.9 to 9.4 s. One commit failed in the first run, and none in the second.
 
 **Cost.** Up to half of the shards get copies, about ten in the first second. A cluster in which no barrier can hold, as with a round trip above 0.6 s, pauses its commits repeatedly for `--timeout` instead of eight times.
 
