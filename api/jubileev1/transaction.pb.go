@@ -879,6 +879,7 @@ type CommittedTransaction struct {
 	// The position after `writes`.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The transaction would exceed the 64 MiB of a response, so the next batch continues its writes. This one is partial.
+	// Only a call with the header `Jubilee-Transaction-Parts: 1` gets such parts.
 	HasMoreWrites bool `protobuf:"varint,5,opt,name=has_more_writes,json=hasMoreWrites,proto3" json:"has_more_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -182,7 +182,7 @@ export class FeedPool {
     options.signal.addEventListener("abort", removeWatch); // `finally` does not run for an iterator that is abandoned at a `yield`.
     try {
       connection.session.getSendTimeHeaders = () => ({ "jubilee-call-age-ms": String(Math.min(Math.ceil(performance.now() - callTimeMs), 2 ** 32 - 1)) });
-      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}` };
+      const headers = { Authorization: `Bearer ${connection.credentials.apiToken}`, "Jubilee-Transaction-Parts": "1" };
       const responses = connection.service.scanChanges({ ...message }, { headers, signal: options.signal })[Symbol.asyncIterator]();
       // The cursor stays before a transaction that has several responses, so the next stream repeats all of them.
       for (let splitWrites: api.Write[] = []; ; ) {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +22,9 @@ import (
 
 // callAgeHeader has the time since the caller's first attempt, to which START_PRESENT refers. Release 0.5.0 would refuse a new field.
 const callAgeHeader = "Jubilee-Call-Age-Ms"
+
+// transactionPartsHeader with the value 1 states that the caller joins the parts of a transaction (F16).
+const transactionPartsHeader = "Jubilee-Transaction-Parts"
 
 // changeStream is one call of ScanChanges. It counts toward Options.MaxFeedScans instead of the budget of calls.
 type changeStream struct {
@@ -130,7 +134,9 @@ func (c *changeStream) sendResponse(response *jubileev1.ScanChangesResponse) err
 
 // sendBatch holds a share of feedScanLimiter.encodings from the conversion of each part to its first write, which may wait for the consumer.
 func (c *changeStream) sendBatch(ctx context.Context, batch jubilee.ChangeBatch) error {
-	parts, err := splitBatch(batch, maxFeedResponseBytes, feedPartBytes)
+	//mutation:F16.optIn replace c.requestHeader.Get(transactionPartsHeader) == "1" => true
+	acceptsParts := c.requestHeader.Get(transactionPartsHeader) == "1"
+	parts, err := splitBatch(batch, maxFeedResponseBytes, feedPartBytes, acceptsParts)
 	for ; err == nil && len(parts) > 0; parts = parts[1:] {
 		part := parts[0]
 		parts[0] = batchPart{} // Only the encoding stays in memory during the write.
@@ -140,6 +146,14 @@ func (c *changeStream) sendBatch(ctx context.Context, batch jubilee.ChangeBatch)
 				return err
 			}
 			response := &jubileev1.ScanChangesResponse{Batch: part.convertBatch()}
+			isJSON := strings.Contains(strings.ToLower(c.requestHeader.Get("Content-Type")), "json")
+			//mutation:F16.replyLimit false 1 of 2
+			if part.sizeBytes > maxFeedResponseBytes && exceedsEncodedSize(response, isJSON, maxFeedResponseBytes) {
+				release()
+				// As for any cursor that cannot be continued, a caller of release 0.5.0 starts again from a snapshot.
+				return fmt.Errorf("%w: transaction %s exceeds the limit of %d bytes of a response; update the client or send the header `%s: 1` to receive it in parts, or start again from a snapshot",
+					jubilee.ErrCursorExpired, part.Transactions[0].ID, maxFeedResponseBytes, transactionPartsHeader)
+			}
 			part = batchPart{}
 			c.output.beforeWrite = func() {
 				response.Batch = nil

@@ -86,11 +86,11 @@ func TestStuckScanHoldsNoEncodingAndYieldsItsSlotOnlyToARefusedOne(t *testing.T)
 		release, err := limiter.admitEncoding(ctx, maxEncodingBytes)
 		require.NoError(s, err)
 		release()
-		batches, last := s.readBatches(&jubileev1.ScanChangesRequest{Feed: "cards"})
+		batches, last := s.readBatches(&jubileev1.ScanChangesRequest{Feed: "cards"}, false)
 		require.Equal(s, "resource_exhausted", last.GetCode())
 		for last != nil {
 			require.NoError(s, ctx.Err(), last)
-			batches, last = s.readBatches(&jubileev1.ScanChangesRequest{Feed: "cards"})
+			batches, last = s.readBatches(&jubileev1.ScanChangesRequest{Feed: "cards"}, false)
 		}
 		require.Len(s, listWrittenFields(batches), valueCount)
 	})

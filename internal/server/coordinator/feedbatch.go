@@ -3,9 +3,12 @@ package coordinator
 import (
 	"encoding/base64"
 
+	"google.golang.org/protobuf/proto"
+
 	"jubilee.example/jubilee"
 	"jubilee.example/jubilee/api/jubileev1"
 	"jubilee.example/jubilee/internal/protocol/feed"
+	"jubilee.example/jubilee/internal/server/coordinator/apiwire"
 )
 
 const (
@@ -24,13 +27,13 @@ type batchPart struct {
 	jubilee.ChangeBatch
 	// hasMoreWrites reports that its only transaction continues in the next part.
 	hasMoreWrites bool
-	// sizeBytes bounds its encoding in any format, without the items.
+	// sizeBytes bounds its encoding in any format, without the items, unless it exceeds the limit of a response.
 	sizeBytes int
 }
 
 // splitBatch returns batch as one part unless that could exceed maxBytes (F16). Otherwise each transaction has its own, or several
-// of partBytes if it could exceed maxBytes alone.
-func splitBatch(batch jubilee.ChangeBatch, maxBytes, partBytes int) (parts []batchPart, err error) {
+// of partBytes if it could exceed maxBytes alone and acceptsParts is true.
+func splitBatch(batch jubilee.ChangeBatch, maxBytes, partBytes int, acceptsParts bool) (parts []batchPart, err error) {
 	sizes, totalBytes := make([]int, len(batch.Transactions)), headerBytes
 	for index, transaction := range batch.Transactions {
 		_, sizes[index] = measureChanges(transaction.Changes, maxBytes)
@@ -44,7 +47,7 @@ func splitBatch(batch jubilee.ChangeBatch, maxBytes, partBytes int) (parts []bat
 		parts = append(parts, batchPart{content, hasMoreWrites, 2*headerBytes + sizeBytes})
 	}
 	for index, transaction := range batch.Transactions {
-		if 2*headerBytes+sizes[index] <= maxBytes {
+		if !acceptsParts || 2*headerBytes+sizes[index] <= maxBytes {
 			addPart(transaction, sizes[index], false)
 			continue
 		}
@@ -63,6 +66,26 @@ func splitBatch(batch jubilee.ChangeBatch, maxBytes, partBytes int) (parts []bat
 	last := &parts[len(parts)-1]
 	last.IsPartial, last.Cursor = batch.IsPartial, batch.Cursor
 	return parts, nil
+}
+
+// exceedsEncodedSize reports whether response, which has one transaction, exceeds maxBytes. It encodes only one write at a time.
+func exceedsEncodedSize(response *jubileev1.ScanChangesResponse, isJSON bool, maxBytes int) bool {
+	if !isJSON {
+		return proto.Size(response) > maxBytes
+	}
+	measureJSON := func(message proto.Message) int {
+		encoded, _ := apiwire.JSON.Marshal(message) // The encoding of the response reports any error.
+		return len(encoded)
+	}
+	transaction := response.GetBatch().GetTransactions()[0]
+	writes := transaction.Writes
+	transaction.Writes = writes[:1]
+	sizeBytes := measureJSON(response)
+	transaction.Writes = writes
+	for index := 1; index < len(writes) && sizeBytes <= maxBytes; index++ {
+		sizeBytes += len(",") + measureJSON(writes[index])
+	}
+	return sizeBytes > maxBytes
 }
 
 // measureChanges returns the number and a bound of the size of the leading changes, up to the first that reaches maxBytes.

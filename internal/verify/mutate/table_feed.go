@@ -72,6 +72,8 @@ var feedMutations = []mutation{
 	{name: "F15.oversizeShare", detector: "TestBusyShardGetsLargePagesBesideLaterTransactionsOfAllShards", testPackage: feedPackage},
 	{name: "F15.strictSize", detector: "TestStrictPageNamesTheTransactionThatExceedsIt", testPackage: agentPackage},
 	{name: "F15.traffic", detector: "TestBusyShardGetsLargePagesBesideLaterTransactionsOfAllShards", testPackage: feedPackage},
+	{name: "F16.optIn", detector: "TestTransactionAboveTheReplyLimitContinuesFromEachPart", testPackage: "./internal/server/coordinator"},
+	{name: "F16.replyLimit", detector: "TestTransactionAboveTheReplyLimitEndsAScanThatAcceptsNoParts", testPackage: "./internal/server/coordinator"},
 }
 
 const feedPackage = "./internal/protocol/feed"

@@ -482,6 +482,7 @@ export type CommittedTransaction = Message<"jubilee.v1.CommittedTransaction"> & 
 
   /**
    * The transaction would exceed the 64 MiB of a response, so the next batch continues its writes. This one is partial.
+   * Only a call with the header `Jubilee-Transaction-Parts: 1` gets such parts.
    *
    * @generated from field: bool has_more_writes = 5;
    */

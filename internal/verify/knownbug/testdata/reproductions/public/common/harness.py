@@ -89,9 +89,9 @@ class Cluster:
     def start_command(self, log_path, *arguments, **options):
         return start_process([BINARY, *arguments, "--config", self.config_path], log_path, **options)
 
-    def open_call(self, method, body, timeout_seconds, api_token=None):
+    def open_call(self, method, body, timeout_seconds, api_token=None, extra_headers=None):
         headers = {"Authorization": f"Bearer {api_token or self.api_token}", "Content-Type": "application/json", "Connect-Timeout-Ms": str(int(min(timeout_seconds, 60) * 1000))}
-        request = urllib.request.Request(f"http://127.0.0.1:{self.base_port}/jubilee.v1.TransactionService/{method}", json.dumps(body).encode(), headers)
+        request = urllib.request.Request(f"http://127.0.0.1:{self.base_port}/jubilee.v1.TransactionService/{method}", json.dumps(body).encode(), headers | (extra_headers or {}))
         return HTTP_OPENER.open(request, timeout=timeout_seconds + 2)
 
     def call_api(self, method, body, timeout_seconds=8, api_token=None):
