@@ -39,7 +39,7 @@ Another partition would have other operations, so it is refused. Release 0.5.0 r
 ## Cost
 
 A transaction that exceeds its shard's page takes one or two more round trips, and is read from the store that often. Agents of 0.5.0 ignore the strict size, so the consumer's bound holds only after their upgrade.
-A program of the API that takes each batch for whole transactions sees parts of one above 64 MiB. Before, it had to accept a response beyond the documented limit.
+A program of the API that takes each batch for whole transactions saw parts of one above 64 MiB, [until parts became optional](bug-feed-splits-transaction-within-limit.md). Before, it had to accept a response beyond the documented limit.
 
 **Not bounded by these.** A node reads the items of a feed's snapshot as it does for a backup, outside this quota. Three snapshots of the first feed, the most that a shard permits, did not raise the nodes' peak.
 `feed read` formats each transaction as one line, so its memory follows that line's length.

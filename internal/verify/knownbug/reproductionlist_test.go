@@ -53,7 +53,7 @@ var reproductions = []reproduction{
 	{"s3-rotated-credentials-file-ignored", "outside/s3-expiring-credentials-fail-export", modeOnRequest, "FAULT: expected exit code 0"},
 	{"s3-throttling-fails-export", "outside/s3-throttling-fails-export", modeOnRequest, "FAULT: expected exit code 0"},
 	{"s3-throttling-fails-export", "backups/s3-export-does-not-restart", modeOnRequest, "FAULT: expected a restart"},
-	{"feed-splits-transaction-within-limit", "changes/feed-splits-transaction-within-limit", modeOnRequest, "FAULT: expected the card and the removal"},
+	{"", "changes/feed-splits-transaction-within-limit", modeOnRequest, "FAULT: expected the card and the removal"},
 	{"stalled-scans-keep-snapshots", "changes/stalled-scans-keep-snapshots", modeOnRequest, "FAULT: expected a fourth snapshot"},
 	{"slow-link-repeats-uploads", "changes/slow-link-repeats-uploads", modeOnRequest, "FAULT: expected 1 commits within"},
 	{"s3-backup-memory", "outside/s3-backup-memory", modeOnRequest, "FAULT: expected a peak"},
