@@ -16,4 +16,4 @@ A repetition is safe, because `convert` leaves a converted card alone.
 
 **Cost.** Large cards are read several times. During an outage, the job returns its error after up to seven timeouts instead of one.
 
-**Tests.** The three cases of `TestRecipeMigrationConvertsLargeCards` failed before the fix. Also `TestRecipeMigrationReportsAnInvalidCard` and `TestReproduction/user/migration-recipe-never-finishes`.
+**Tests.** The three cases of `TestMigrationConvertsLargeCards` failed before the fix. Also `TestMigrationReportsAnInvalidCard` and `TestReproduction/user/migration-recipe-never-finishes`.

@@ -198,7 +198,7 @@ func TestRecipeMigrationResumesAndKeepsAConcurrentEdit(t *testing.T) {
 	require.Equal(t, map[string]int64{"views": 3}, card.Counters)
 }
 
-func TestRecipeMigrationConvertsLargeCards(t *testing.T) {
+func TestMigrationConvertsLargeCards(t *testing.T) {
 	for name, test := range map[string]struct{ cardCount, oldSize, newSize int }{
 		"commit exceeds 16 MiB":   {110, 180_000, 180_000},
 		"read exceeds 64 MiB":     {70, 1 << 20, 10},
@@ -219,7 +219,7 @@ func TestRecipeMigrationConvertsLargeCards(t *testing.T) {
 	}
 }
 
-func TestRecipeMigrationReportsAnInvalidCard(t *testing.T) {
+func TestMigrationReportsAnInvalidCard(t *testing.T) {
 	client := newCluster(t).Client
 	createBoard(t, client.NewSession(), "migration", "v1:", 5)
 	err := migrateCards(t.Context(), client, "migration/v2", func(value []byte) ([]byte, bool) {
