@@ -8,7 +8,7 @@ Commits of 100 KB to other keys had a p95 of 4.7 s, and at 30 puts per second so
 **Cause.** A commit kept its share of the client's budget for large commits while its Prepare waited for a lock. The closure's commit, which would release the lock, waited for that budget until its lease expired. A coordinator's budget for large calls had the same fault.
 
 **Fix.** A commit releases its share when a shard reports a lock wait, and its duration does not lower the budget. A coordinator then counts it as parked, if those calls hold less than half of its memory budget.
-7 of 7 closures committed in one run, and the other keys had a p95 of 76 ms. The holder's commit does not pass the budget, since that would leave the uploads of many closures unbounded.
+All 20 closures of three runs committed, and the other keys had a p95 of 76, 696 and 113 ms. The holder's commit does not pass the budget, since that would leave the uploads of many closures unbounded.
 
 **Cost.** The further attempts of a commit that has waited for a lock are outside the client's budget. Beyond half of a coordinator's memory budget, waiters keep their shares.
 

@@ -37,9 +37,9 @@ With a limit of 60%, only one of three runs before the fix stayed without leader
 |---|---|---|
 | Before | 15; 0 for 6 s; 0 at the end | 4,172; 16,485; 35,289 |
 | All rules but `leaders.singleLink` | 14 | 2,602 |
-| All rules | 15; 14 | 2,440; 4,630 |
+| All rules; the last run followed later | 15; 14; 15 | 2,440; 4,630; 560 |
 
-Almost no call succeeds for 8 s even then, while the accepted writes drain: that is [the saturated link](bug-saturated-link-times-out.md). In a cluster without cells, the pings of 400 clients also reached 8,000/s per node during that time, and have no backoff.
+In most runs almost no call succeeds for 8 s even then, while the accepted writes drain: that is [the saturated link](bug-saturated-link-times-out.md). In a cluster without cells, the pings of 400 clients also reached 8,000/s per node during that time, and have no backoff.
 The fix has not run on 400 VMs, nor with a survivor that is starved of CPU time, as in [zone-failover](zone-failover.md).
 
 **Cost.** A leader that loses its followers over 1 s apart steps down 3 s later than before. After an outage of over 2 s, a client with few waiting calls notices its end up to 1.25 s later.
