@@ -22,6 +22,8 @@ const (
 	referenceRoundFactor = 3
 	// maxLockedRunTime is a little below the longest lease (Q4). A longer run would delay the writers of its keys, and then lose its locks.
 	maxLockedRunTime = 4 * time.Second
+	// maxLossyRoundShardCount is the number of shards up to which a one-shot read tries synchronized runs on a lossy network.
+	maxLossyRoundShardCount = 64
 	// minLockWait is the lowest interval of checkLockWait. It exceeds most waits for a commit, also on a lossy network.
 	minLockWait = 750 * time.Millisecond
 	// The locks of a closure are older than most commits that are in flight at their request, which would otherwise pass them.
@@ -72,8 +74,12 @@ func (r *Read) isForUpdate() bool {
 func (r *Read) selectRunMode() {
 	w, e := r.writer, r.getEscalation()
 	// Each step of a round of all shards waits for its slowest message. That leaves time for the writes that then restart the run.
-	//mutation:R9.lateShards true 2 of 3
-	maySynchronize := w.nextRefreshAt < w.now+maxRefreshBacklog && w.now >= w.hasLateShardsUntil && !w.config.LossDetector.isLossy(w.now)
+	//mutation:R9.lateShards true 1 of 2
+	areShardsTimely := w.now >= w.hasLateShardsUntil && !w.config.LossDetector.isLossy(w.now)
+	// A one-shot read of few shards mostly ends despite that, and its locks would stall the writers of its index for each retransmission.
+	//mutation:R9.fewShards false 1 of 2
+	toleratesLateShards := r.transaction == nil && w.config.ShardCount <= maxLossyRoundShardCount
+	maySynchronize := w.nextRefreshAt < w.now+maxRefreshBacklog && (areShardsTimely || toleratesLateShards)
 	//mutation:R9.locks false 1 of 2
 	//mutation:R9.rateLimit false 2 of 2
 	needsLocks := e.conflictCount >= w.config.MaxOrdinaryRounds+synchronizedRunCount || !maySynchronize

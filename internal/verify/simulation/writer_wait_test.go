@@ -138,3 +138,25 @@ func TestReservationOfAnOldIDHasABoundedPriority(t *testing.T) {
 	l.runUntil(l.now + 21*time.Second)
 	require.InDelta(t, 15e6, int64(startTimeUs)-1000*id.GetTimeMs(), 1e5)
 }
+
+func TestReferencedReadsUnderLossRarelyTakeLocks(t *testing.T) {
+	t.Parallel()
+	l := newDependentReadLoad(t, newLatencyModel(12, 3))
+	l.sharePeers(3)
+	l.dropProbability, l.storeRetryDelay, l.reader.extraLatency = 0.03, 10*time.Millisecond, 25*time.Millisecond
+	l.startActivity(200)
+	readCount := 0
+	l.repeatStep(100, func(int) {
+		read, err := writer.NewRead(len(l.agents), &writer.Session{}, []*message.KeyRead{{Key: activityKey, Selection: message.KeyRead_RANGE, Limit: 1, IsDescending: true}}, nil)
+		require.NoError(t, err)
+		require.NoError(t, read.FollowReferences(0, writer.Reference{Prefix: eventPrefix}))
+		l.reader.scheduleStep(0, func() {
+			l.reader.writer.Start(read, writer.Call{Deadline: l.now + l.timeout, Done: func() {
+				require.NoError(t, read.Err)
+				readCount++
+			}})
+		})
+	})
+	l.runUntil(l.now + 10*time.Second)
+	require.Less(t, int(l.reader.countLockedRuns()), readCount/20)
+}
