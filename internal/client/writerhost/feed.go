@@ -184,6 +184,13 @@ func AttachFeedBuffer(ctx context.Context, bufferBytes int) context.Context {
 	return context.WithValue(ctx, feedBufferKey{}, bufferBytes)
 }
 
+type feedStallTimeoutKey struct{}
+
+// AttachFeedStallTimeout sets feed.ReaderConfig.StallTimeout for a scan of a feed with the returned context.
+func AttachFeedStallTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, feedStallTimeoutKey{}, timeout)
+}
+
 // ReadFeed sends the results of request to results, and returns after the last, or when ctx ends. It keeps reading
 // ahead, and renews the lease of a snapshot, while the receiver is busy. callTime replaces request.CallAge.
 func (h *Host) ReadFeed(ctx context.Context, request feed.Request, callTime time.Time, results chan<- FeedResult) error {
@@ -204,6 +211,7 @@ func (h *Host) ReadFeed(ctx context.Context, request feed.Request, callTime time
 	if bufferBytes, isAttached := ctx.Value(feedBufferKey{}).(int); isAttached {
 		config.BufferBytes = min(config.BufferBytes, bufferBytes)
 	}
+	config.StallTimeout, _ = ctx.Value(feedStallTimeoutKey{}).(time.Duration)
 	consumer.reader = feed.StartReader(config, request, loop)
 	defer consumer.reader.Close()
 	return consumer.sendResults(ctx, results)

@@ -37,6 +37,8 @@ type pinSet struct {
 	// sendProbe causes a message from another agent, if that is reachable.
 	sendProbe     func()
 	lastMessageAt time.Duration
+	// stalledSince has the time from which all renewals of a pin have reported a stall, by its SnapshotTs. It is not stored.
+	stalledSince map[hlc.Timestamp]time.Duration
 }
 
 func hasPin(shard *record.Shard, snapshotTs hlc.Timestamp) bool {
@@ -69,7 +71,8 @@ func (p *pinSet) checkPinLimit(body *message.SnapshotRequest) *message.Failure {
 	var detail string
 	switch {
 	case body.FeedId != 0 && pinCount >= maxFeedPins:
-		detail = fmt.Sprintf("%d snapshots of feeds are pinned, which is the limit; that of a stopped consumer expires within %s", pinCount, feed.SnapshotLease)
+		detail = fmt.Sprintf("%d snapshots of feeds are pinned, which is the limit; that of a stopped consumer expires within %s, and a stalled caller of the API yields its own within two minutes",
+			pinCount, feed.SnapshotLease)
 	case pinCount > maxSnapshotPins || pinCount == maxSnapshotPins && !body.IsTransient:
 		detail = fmt.Sprintf("%d snapshots are already pinned, which is the limit, until one is copied, its lease expires or `jubilee release-snapshot` releases it", maxSnapshotPins)
 	default:
@@ -95,11 +98,35 @@ func (p *pinSet) permitEviction(body *message.SnapshotRequest) {
 	}
 }
 
-// evictPin releases the evictable pin with the oldest snapshot if body would otherwise exceed the limit of feeds.
+// recordStall follows each renewal. One without a stall resets the time, since a consumer may have continued on another coordinator.
+func (p *pinSet) recordStall(body *message.SnapshotRequest) {
+	if !body.IsStalled {
+		//mutation:F9.stallReset skip
+		delete(p.stalledSince, body.SnapshotTs)
+	} else if _, isRecorded := p.stalledSince[body.SnapshotTs]; !isRecorded {
+		if p.stalledSince == nil {
+			p.stalledSince = map[hlc.Timestamp]time.Duration{}
+		}
+		p.stalledSince[body.SnapshotTs] = p.now
+	}
+}
+
+func (p *pinSet) isStalled(pin *record.SnapshotPin) bool {
+	stalledSince, isRecorded := p.stalledSince[pin.SnapshotTs]
+	return isRecorded && pin.FeedId != 0 && p.now-stalledSince >= feed.SnapshotLease
+}
+
+// evictPin releases the oldest evictable pin, or else the oldest stalled one, if body would otherwise exceed the limit of feeds.
 func (p *pinSet) evictPin(body *message.SnapshotRequest) {
 	pins := p.shard.proposedShard.SnapshotPins
+	index := slices.IndexFunc(pins, (*record.SnapshotPin).GetIsEvictable)
+	//mutation:F9.evictStalled false
+	//mutation:F9.evictCompleteFirst true
+	if index < 0 {
+		index = slices.IndexFunc(pins, p.isStalled)
+	}
 	//mutation:F9.evict false 1 of 3
-	if index := slices.IndexFunc(pins, (*record.SnapshotPin).GetIsEvictable); index >= 0 && body.FeedId != 0 && p.checkPinLimit(body) != nil {
+	if index >= 0 && body.FeedId != 0 && p.checkPinLimit(body) != nil {
 		p.releasePin(pins[index].SnapshotTs)
 	}
 }
@@ -120,6 +147,7 @@ func (p *pinSet) replacePin(pin *record.SnapshotPin) {
 
 // releasePin implements S6. A key that waits for a pre-image folds at its next change.
 func (p *pinSet) releasePin(snapshotTs hlc.Timestamp) {
+	delete(p.stalledSince, snapshotTs)
 	if hasPin(p.shard.proposedShard, snapshotTs) {
 		p.shard.proposedShard.SnapshotPins, p.shard.isShardDirty = p.copyPinsWithout(snapshotTs), true
 	}

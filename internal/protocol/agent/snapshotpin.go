@@ -162,6 +162,7 @@ func (r *pinRequest) proposeChange() bool {
 			return false
 		}
 		a.pins.proposePin(body, findPin(a.proposedShard, body.SnapshotTs).BarrierTimeoutMs) // The next write of the shard record stores the lease.
+		a.pins.recordStall(body)
 	case body.Action == message.SnapshotRequest_RENEW:
 	//mutation:S1.clock false
 	case a.clock.Read() >= body.SnapshotTs: // S1

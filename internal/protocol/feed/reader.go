@@ -50,6 +50,8 @@ type ReaderConfig struct {
 	// SnapshotLookahead is how far above the clocks the first try pins a snapshot (S1).
 	SnapshotLookahead, SnapshotLease time.Duration
 	SnapshotPageSize                 int
+	// StallTimeout is the time without a taken page after which the renewals of a snapshot report a stall (F9). 0 means never.
+	StallTimeout time.Duration
 	// MinPauseTimeout is the least pause timeout of a barrier that has one (F11).
 	MinPauseTimeout time.Duration
 	// StatusTimeout is the first wait for the shards that the consumer may not need.

@@ -34,6 +34,8 @@ type snapshotReader struct {
 	scans []*shardScan
 	// maxPageBytes is the memory of the largest page so far, or 0 before the first. pageCount is the number of those pages.
 	maxPageBytes, pageCount int
+	// progressAt is the latest time at which a page arrived or was taken.
+	progressAt time.Duration
 }
 
 type shardScan struct {
@@ -147,12 +149,21 @@ func (s *snapshotReader) renewLease(shard int) {
 	if s.pinnedTs == 0 {
 		return
 	}
-	request := wrapSnapshotRequest(s.newRequest(message.SnapshotRequest_RENEW))()
+	renewal := s.newRequest(message.SnapshotRequest_RENEW)
+	renewal.IsStalled = s.isStalled()
+	request := wrapSnapshotRequest(renewal)()
 	request.Shard = uint32(shard)
 	renewLater := s.bindCallback(func() {
 		s.environment.ScheduleAfter(s.config.SnapshotLease/renewalsPerLease, s.bindCallback(func() { s.renewLease(shard) }))
 	})
 	s.environment.CallShard(request, func(*message.Message) { renewLater() })
+}
+
+// isStalled reports whether the next page has waited StallTimeout for the consumer. A wait for a shard is no stall.
+func (s *snapshotReader) isStalled() bool {
+	isPageReady := len(s.scans) > 0 && s.scans[0].page != nil
+	//mutation:F9.stallOptIn true 1 of 3
+	return s.config.StallTimeout > 0 && isPageReady && s.environment.GetElapsed()-s.progressAt >= s.config.StallTimeout
 }
 
 // requestScans prefetches as many pages as fit the buffer, if they are no larger than the earlier ones. It starts with one.
@@ -172,7 +183,7 @@ func (s *snapshotReader) requestScans() {
 		}
 		request := &message.Message{Shard: uint32(scan.shard), Body: &message.Message_Snapshot{Snapshot: body}}
 		s.callShard(request, func(reply *message.Message) {
-			scan.page = reply.GetSnapshotReply()
+			scan.page, s.progressAt = reply.GetSnapshotReply(), s.environment.GetElapsed()
 			sizeBytes := max(scan.page.SizeVT(), 1)
 			for _, item := range scan.page.GetItems() {
 				sizeBytes += entryOverheadBytes * len(item.Entries)
@@ -189,6 +200,7 @@ func (s *snapshotReader) takePage() (Batch, bool) {
 	if page == nil {
 		return Batch{}, false
 	}
+	s.progressAt = s.environment.GetElapsed()
 	scan.page, scan.isRequested, position.SnapshotKey = nil, false, page.NextStartAfter
 	if page.NextStartAfter == "" {
 		s.scans = slices.Delete(s.scans, 0, 1)

@@ -4424,6 +4424,8 @@ type SnapshotRequest struct {
 	KeyPrefix string `protobuf:"bytes,30,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// For RELEASE with feed_id: the pin lasts for lease_ms unless a new one needs its slot, or it is renewed (F9).
 	IsEvictable bool `protobuf:"varint,31,opt,name=is_evictable,json=isEvictable,proto3" json:"is_evictable,omitempty"`
+	// For RENEW with feed_id: the consumer has stopped taking its pages (F9).
+	IsStalled bool `protobuf:"varint,47,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// For OPEN_AFTER_LOSS.
 	LossId        uint64 `protobuf:"varint,40,opt,name=loss_id,json=lossId,proto3" json:"loss_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4561,6 +4563,13 @@ func (x *SnapshotRequest) GetKeyPrefix() string {
 func (x *SnapshotRequest) GetIsEvictable() bool {
 	if x != nil {
 		return x.IsEvictable
+	}
+	return false
+}
+
+func (x *SnapshotRequest) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
 	}
 	return false
 }
@@ -5240,7 +5249,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fKeyScanReply\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12%\n" +
 	"\x0euncertain_keys\x18\x02 \x03(\tR\runcertainKeys\x12(\n" +
-	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xbc\a\n" +
+	"\x10next_start_after\x18\x03 \x01(\tR\x0enextStartAfter\"\xdb\a\n" +
 	"\x0fSnapshotRequest\x12B\n" +
 	"\x06action\x18\x01 \x01(\x0e2*.jubilee.message.v1.SnapshotRequest.ActionR\x06action\x12\x1f\n" +
 	"\vsnapshot_ts\x18\x02 \x01(\x06R\n" +
@@ -5260,7 +5269,9 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\x18previous_catalog_version\x18\x16 \x01(\x04R\x16previousCatalogVersion\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x1e \x01(\tR\tkeyPrefix\x12!\n" +
-	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\x12\x17\n" +
+	"\fis_evictable\x18\x1f \x01(\bR\visEvictable\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18/ \x01(\bR\tisStalled\x12\x17\n" +
 	"\aloss_id\x18( \x01(\x04R\x06lossId\"\x9d\x02\n" +
 	"\x06Action\x12\t\n" +
 	"\x05PROBE\x10\x00\x12\a\n" +

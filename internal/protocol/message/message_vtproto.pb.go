@@ -4081,6 +4081,18 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStalled {
+		i--
+		if m.IsStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.LossId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossId))
 		i--
@@ -6298,6 +6310,9 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 	}
 	if m.LossId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LossId))
+	}
+	if m.IsStalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15184,6 +15199,26 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,6 +86,7 @@ func (c *changeStream) sendChanges(ctx context.Context, encoded *encodedRequest)
 		return newAPIError(connect.CodeInvalidArgument, fmt.Errorf("header %s must be an integer from 0 to %d", callAgeHeader, uint32(math.MaxUint32)))
 	}
 	ctx = writerhost.AttachFeedBuffer(writerhost.AttachCallAge(ctx, time.Duration(callAgeMs)*time.Millisecond), s.feedScans.bufferBytes)
+	ctx = writerhost.AttachFeedStallTimeout(ctx, s.feedScans.stallTimeout)
 	if !s.feedScans.tryAcquireSlot() {
 		s.metrics.feedLimit.Inc()
 		return newAPIError(connect.CodeResourceExhausted,
