@@ -11,7 +11,7 @@ Scans hold nothing of the budget of calls, so they also no longer end after 2 s 
 
 A smaller window in the client was rejected: it only lowers the rate at which the snapshot fails, and not for other clients.
 
-**Cost.** A stuck consumer of the API keeps its snapshot while it stays connected, as one of the library does. [The feed's retention and a purge end that](bug-stuck-snapshot-consumer-keeps-deleted-data.md).
+**Cost.** A stuck consumer of the API keeps its snapshot while it stays connected, as one of the library does, [unless another needs its pin](bug-stalled-scans-keep-snapshots.md). [The feed's retention and a purge end that](bug-stuck-snapshot-consumer-keeps-deleted-data.md).
 An HTTP/2 connection without any input, not even a ping, still ends after 10 minutes. A proxy can have timeouts of its own.
 
 **Tests.** `TestOnlyItsOwnPolicyEndsAReplyWithoutTransferTimeout`, `TestStuckScanHoldsNoEncodingAndYieldsItsSlotOnlyToARefusedOne` and `TestReproduction/user/typescript-snapshot-never-completes`.

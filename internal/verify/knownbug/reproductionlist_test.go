@@ -54,7 +54,7 @@ var reproductions = []reproduction{
 	{"s3-throttling-fails-export", "outside/s3-throttling-fails-export", modeOnRequest, "FAULT: expected exit code 0"},
 	{"s3-throttling-fails-export", "backups/s3-export-does-not-restart", modeOnRequest, "FAULT: expected a restart"},
 	{"", "changes/feed-splits-transaction-within-limit", modeOnRequest, "FAULT: expected the card and the removal"},
-	{"stalled-scans-keep-snapshots", "changes/stalled-scans-keep-snapshots", modeOnRequest, "FAULT: expected a fourth snapshot"},
+	{"", "changes/stalled-scans-keep-snapshots", modeOnRequest, "FAULT: expected a fourth snapshot"},
 	{"slow-link-repeats-uploads", "changes/slow-link-repeats-uploads", modeOnRequest, "FAULT: expected 1 commits within"},
 	{"s3-backup-memory", "outside/s3-backup-memory", modeOnRequest, "FAULT: expected a peak"},
 	{"", "connectors/typescript-new-call-ends-shared-stream", modeOnRequest, "expected reads that succeed or are refused"},
