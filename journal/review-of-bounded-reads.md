@@ -10,6 +10,13 @@ It found no wrong answer and no lost commit. It found three regressions in the p
 | Under 3% loss, 300 reads/s with references from 50 ms away delayed the writes of their list. | 2 of 2: a p90 of 2.3 and 3.1 s | 0.3 s with the client of 0.5.0 |
 | Behind a load balancer with a coordinator of 0.5.0, [TypeScript closures failed](bug-slow-typescript-closure-starves.md). | 2 of 2 | None with one release, or after the fix |
 
+The same model then reviewed the fixes, c9ed138e and 0f98558f. They change only locks and the choice of a run's mode, and `checkLockWait` discards only states that the closure has not seen.
+
+- [The closures](bug-read-only-closures-stall-writers.md) delayed the writes of the shared key by at most 2.4 s, and 6 of 239 closures timed out.
+- [The reserving read](bug-reserving-read-starves-writers.md) failed no write. With a credential that may write any other prefix, it still delayed them by up to 5.1 s.
+- [The reads with references](bug-referenced-reads-stall-writers-under-loss.md) left a p90 of 0.44 s on 24 shards. [On 128 shards the delay remains](bug-referenced-reads-stall-writers-on-many-shards.md).
+- Four more runs of the checker below had 4,171 answers and no violation.
+
 ## Rule R9: safe
 
 | Clause | Verdict |

@@ -30,6 +30,7 @@ var reproductions = []reproduction{
 	{"", "limits/periodic-bursts-stay-refused", modeExclusive, "FAULT: ordinary bursts"},
 	{"", "limits/lock-waiters-hold-large-commit-budget", modeExclusive, "FAULT: expected every closure to commit"},
 	{"", "limits/slow-call-fills-small-client-window", modeExclusive, "FAULT: reads that avoid the slow nodes"},
+	{"referenced-reads-stall-writers-on-many-shards", "limits/referenced-reads-stall-writers-on-many-shards", modeExclusive, "FAULT: posts: a median of"},
 	{"slow-syncs-refuse-load", "stress/slow-disks-refuse-load", modeExclusive, "20 to 45 s after the slowdown:"},
 	{"", "limits/cut-shard-stalls-list-writes", modeExclusive, "FAULT: healthy writes during the cut"},
 	{"", "changes/slow-watch-client-blocks-coordinator", modeOnRequest, "FAULT: expected no refusal"},
