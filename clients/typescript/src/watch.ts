@@ -11,6 +11,8 @@ import { ReconnectionQueue } from "./reconnections.js";
 const pingIntervalMs = 2000;
 /** A connection is closed after this many intervals without an answer. A pause of this process counts as one. */
 const maxSilentIntervals = 4;
+/** After this many, new streams prefer other URLs. */
+const suspicionIntervalCount = 2;
 
 export interface WatchOptions {
   /** Ends the watch with `canceled`. */
@@ -36,7 +38,8 @@ export class WatchConnection {
   readonly #watches = new Set<{ readonly onRetirement: () => void }>();
   #isClosed = false;
 
-  constructor(url: string, readonly credentials: Credentials) {
+  /** `onLiveness` gets true at each answer to a PING, and false while those are late. */
+  constructor(url: string, readonly credentials: Credentials, private readonly onLiveness?: (isAnswering: boolean) => void) {
     this.session = new HeartbeatSessionManager(url, credentials.caCertificate);
     this.service = createClient(api.TransactionService, createConnectTransport({ baseUrl: url, httpVersion: "2", sessionManager: this.session }));
   }
@@ -73,7 +76,10 @@ export class WatchConnection {
     this.session.hasReceivedData = false;
     if (++this.#silentIntervalCount > maxSilentIntervals) this.session.close();
     else if (this.session.isDraining) for (const { onRetirement } of this.#watches) onRetirement();
-    else this.session.sendPing(() => (this.#silentIntervalCount = 0));
+    else {
+      if (this.#silentIntervalCount > suspicionIntervalCount) this.onLiveness?.(false);
+      this.session.sendPing(() => ((this.#silentIntervalCount = 0), this.onLiveness?.(true)));
+    }
   }
 }
 
@@ -82,8 +88,14 @@ class WatchEndpoint {
   readonly #connections = new Set<WatchConnection>();
   /** The limit of the latest connection that has reported one. */
   #streamLimit: number | undefined;
+  #isAnswering = true;
 
   constructor(readonly url: string) {}
+
+  /** True while PINGs are unanswered and a watch is waiting here. Further attempts would hold all permits of `ReconnectionQueue`. */
+  get isBeingProbed(): boolean {
+    return !this.#isAnswering && [...this.#connections].some((connection) => connection.isUsable && connection.watchCount > 0);
+  }
 
   /** Adds a watch to a connection with room. Until the peer's limit is known, only the first watch proceeds. */
   async addWatch(credentials: Credentials, { signal, onRetirement }: StreamListener): Promise<[WatchConnection, removeWatch: () => void]> {
@@ -101,7 +113,7 @@ class WatchEndpoint {
       if (!connection.isUsable || connection.credentials !== credentials) this.#connections.delete(connection);
       else if (connection.watchCount < (this.#streamLimit ?? Infinity)) return connection;
     }
-    const connection = new WatchConnection(this.url, credentials);
+    const connection = new WatchConnection(this.url, credentials, (isAnswering) => (this.#isAnswering = isAnswering));
     void connection.session.streamLimit.then((limit) => (this.#streamLimit = limit || this.#streamLimit));
     this.#connections.add(connection);
     return connection;
@@ -139,9 +151,16 @@ export class WatchPool {
     return Math.floor(Math.random() * this.#endpoints.length);
   }
 
-  /** Makes one call of `Watch`. It throws the error that has ended the stream. `urlIndex` wraps around. */
+  /** `urlIndex` wraps around among the endpoints that are not being probed, or among all if there is none. */
+  #chooseEndpoint(urlIndex: number): WatchEndpoint {
+    const preferred = this.#endpoints.filter((endpoint) => !endpoint.isBeingProbed);
+    const candidates = preferred.length > 0 ? preferred : this.#endpoints;
+    return candidates[urlIndex % candidates.length]!;
+  }
+
+  /** Makes one call of `Watch`. It throws the error that has ended the stream. */
   async receiveStream(urlIndex: number, request: api.ReadRequest, listener: StreamListener): Promise<never> {
-    const endpoint = this.#endpoints[urlIndex % this.#endpoints.length]!;
+    const endpoint = this.#chooseEndpoint(urlIndex);
     const credentials = this.credentialSource.getCredentials();
     const [connection, removeWatch] = await endpoint.addWatch(credentials, listener);
     let failure: api.CallError | undefined;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { Socket } from "node:net";
+import { once } from "node:events";
+import { type AddressInfo, createServer, Socket } from "node:net";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { addCounter, Client, deleteField, type Item, type JubileeError, putValue, requireFieldExists, setField } from "../src/index.js";
@@ -88,6 +89,24 @@ for (const cause of ["retired", "lost"]) {
     assert.ok(durationMs >= 3 * 1900, `4 groups of streams started within ${durationMs} ms`);
   });
 }
+
+test("watches that reconnect leave a silent coordinator to one of them", { timeout: 120_000 }, async (t) => {
+  const [proxy, watchCount] = [await startStreamProxy(t, cluster.urls[0]), 200];
+  const silentServer = createServer((socket) => socket.on("error", () => undefined).resume()).listen(0, "127.0.0.1");
+  t.after(() => silentServer.close());
+  await once(silentServer, "listening");
+  const silentUrl = `http://127.0.0.1:${(silentServer.address() as AddressInfo).port}`;
+  const client = newClient(t, [proxy.url, silentUrl]);
+  const delayedIndexes = new Set<number>();
+  const watches = Array.from({ length: watchCount }, (_, index) =>
+    client.newSession().watchItems({ keys: ["silence"] }, { onInterruption: ({ message }) => message.includes(`${silentUrl}:`) && delayedIndexes.add(index) }));
+  await Promise.all(watches.map((watch) => watch.next()));
+  assert.ok(delayedIndexes.size > 1, "no watch has tried the silent coordinator");
+  delayedIndexes.clear();
+  proxy.switchTarget(cluster.urls[0]);
+  await Promise.all(watches.map((watch) => watch.next()));
+  assert.ok(delayedIndexes.size < watchCount / 10, `${delayedIndexes.size} watches have waited for the silent coordinator`);
+});
 
 test("watches beyond the stream limit of a connection get their snapshots", { timeout: 120_000 }, async (t) => {
   const proxy = await startStreamProxy(t, cluster.urls[0], { maxConcurrentStreams: 10 });
