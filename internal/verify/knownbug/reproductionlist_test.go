@@ -17,6 +17,7 @@ var reproductions = []reproduction{
 	{"", "outside/etcd-drained-member-stops-cluster", modeOnRequest, "FAULT: expected that commits succeed"},
 	{"", "upgrades/lone-agent-cannot-accept-loss", modeOnRequest, "from accept-loss, get, settle and three puts"},
 	{"", "upgrades/wrong-clock-prevents-accepted-loss", modeOnRequest, "from accept-loss, get, settle and three puts"},
+	{"slow-clock-misses-lost-ids", "upgrades/slow-clock-misses-lost-ids", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
 	{"", "upgrades/agent-finalize-never-ends", modeOnRequest, "FAULT: expected exit code 0"},
 	{"", "upgrades/finalize-waits-for-rebuilt-dead-node", modeOnRequest, "FAULT: expected exit code 0"},
 	{"", "history/referenced-read-never-ends", modeOnRequest, "FAULT: expected every read to end"},
