@@ -37,3 +37,17 @@ The same method, with `--coordinators 0 --warmup 2s --duration 4s`, after one un
 
 At 40,000/s the median run does 5% less per core, and its p99 falls from 66 to 51 ms. [overlapping-cycles.md](overlapping-cycles.md) has that trade-off and the peak.
 Other costs are in [takeover-wait.md](takeover-wait.md), [tickets-under-latency.md](tickets-under-latency.md) and [admission-by-age.md](admission-by-age.md).
+
+## After the fixes of memory, reads and isolation
+
+The same method, four times each. No timed run had a failed call; the untimed one of 398f0573 failed 2,909 at 40,000/s.
+
+| Load | Figure | 398f0573 | 33ee3aae |
+|---|---|---|---|
+| 4,500/s | Transactions per core-second | 1,036; 1,121; 1,103; 1,032 | 1,062; 1,019; 1,075; 1,048 |
+| | Commit p50/p99 | 7.3/14; 6.8/13; 6.9/13; 7.5/15 | 7.1/14; 7.5/15; 7.1/14; 7.5/14 |
+| 40,000/s | Transactions per core-second | 2,696; 2,880; 2,760; 2,828 | **2,587; 2,743; 2,631; 2,547** |
+| | Commit p50/p99 | 25/74; 23/60; 27/76; 26/69 | 22/49; 21/49; 22/54; 23/52 |
+| 2,048 callers | Transactions per second | 58,722; 62,207; 61,830; 62,043 | 67,231; 65,783; 66,882; 62,873 |
+
+At 40,000/s the median does 7% less per core, against 5% before these fixes, and its p99 is 51 ms against 72. The peak is 7% higher.
