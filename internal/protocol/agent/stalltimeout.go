@@ -8,6 +8,7 @@ import (
 
 // This file shortens the stall timeout (Q7) where a wait stops a whole key with a high write rate. An abort repeats one attempt,
 // whereas the wait delays every write. journal/bug-read-modify-write-stalls-hot-key.md has the measurements.
+// A retry keeps the usual timeout. A distant writer would otherwise spend its deadline on the attempts that double the short one.
 const (
 	// maxDelayedWrites is the number of writes that may arrive during one stall timeout.
 	maxDelayedWrites = 200
@@ -30,18 +31,23 @@ func (t *lockTable) getHolderTimeout(l *lock, holder *attemptState, heldPart *it
 	//mutation:Q7.hotKey true
 	case heldPart.HasOnlyNames() && l.readPart.HasOnlyNames():
 		return t.getStallTimeout()
+	//mutation:Q7.hotKeyRetry false
+	case holder.Number > 1:
+		return t.getStallTimeout()
 	case len(holder.guards) > 0:
 		return t.getKeyStallTimeout(l.key, minUpdateLatencies)
 	}
 	return t.getKeyStallTimeout(l.key, minBlindWriteLatencies)
 }
 
-// getReservationTimeout returns the least stall timeout of the locks of granted.
+// getReservationTimeout returns the least stall timeout of the locks of granted. Only those of a first run (Q5) have a short one,
+// since the reservation of a one-shot read does not show whether it is a retry.
 func (t *lockTable) getReservationTimeout(granted *reservation) time.Duration {
 	timeout := t.getStallTimeout()
 	for _, l := range granted.locks {
 		//mutation:Q4.hotKeyLease false
-		if !l.readPart.HasOnlyNames() {
+		//mutation:Q4.hotKeyLaterRun true 1 of 2
+		if l.isOptional && !l.readPart.HasOnlyNames() {
 			timeout = min(timeout, t.getKeyStallTimeout(l.key, minLeaseLatencies))
 		}
 	}

@@ -67,6 +67,8 @@ var commitMutations = []mutation{
 	{name: "C17.creatorOrigin", detector: "TestExistenceConditionReportsOriginOfCreatingWrite", testPackage: agentPackage},
 	{name: "Q7.hotKey", detector: "TestUpdatesPauseHotListBriefly"},
 	{name: "Q4.hotKeyLease", detector: "TestUpdatesPauseHotListBriefly"},
+	{name: "Q7.hotKeyRetry", detector: "TestDistantWritersOfHotListCommit"},
+	{name: "Q4.hotKeyLaterRun", detector: "TestDistantWritersOfHotListCommit"},
 	{name: "C16.anyKey", detector: "TestNewWritersOfCutOffShardDoNotDelayList"},
 	{name: "C16.confirmsBegin", detector: "TestNewWritersOfCutOffShardDoNotDelayList"},
 	{name: "C16.confirmed", detector: "TestWriterConfirmsStatusShardThatOnlyTheAgentCannotReach"},

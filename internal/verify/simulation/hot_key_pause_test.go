@@ -134,3 +134,45 @@ func TestOutdatedVersionFailsWithoutWaitingForWrites(t *testing.T) {
 		require.ErrorIs(t, err, writer.ErrConditionFailed)
 	}
 }
+
+// measureDistantCall returns the latency of the call of startCall, from a writer with roundTrip. The load lasts until that call has ended.
+func (l *hotListLoad) measureDistantCall(roundTrip time.Duration, startCall func()) time.Duration {
+	const interval, warmUp = 200 * time.Microsecond, time.Second
+	l.isDropped = nil
+	l.takeDistantWriter(roundTrip)
+	for elapsed := time.Duration(0); elapsed <= warmUp || l.updates.runningCount > 0; elapsed += interval {
+		if l.startCommit(l.generateWrite()); elapsed == warmUp {
+			writers := l.writers
+			l.writers, l.idleWriterCount = writers[:1], 0
+			startCall()
+			l.writers, l.idleWriterCount = writers, 1
+		}
+		l.runUntil(l.now + interval)
+	}
+	require.Empty(l.t, l.updates.otherErrors)
+	require.Len(l.t, l.updates.commitLatencies, 1)
+	l.t.Logf("%v in %d runs", l.updates.commitLatencies[0], l.updates.runCount)
+	return l.updates.commitLatencies[0]
+}
+
+func TestDistantWritersOfHotListCommit(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 700 * time.Millisecond
+	t.Run("closure", func(t *testing.T) {
+		l := newHotListLoad(t)
+		l.measureDistantCall(roundTrip, l.startWholeUpdate)
+		require.LessOrEqual(t, l.updates.runCount, 3)
+	})
+	t.Run("blind write among closures", func(t *testing.T) {
+		l := newHotListLoad(t)
+		for delay := time.Second; delay < l.timeout; delay += roundTrip / 2 {
+			l.schedule(delay, func() {
+				l.startClosure(modelClosure{reads: [][]*message.KeyRead{selectAll(hotListKey)}, getWrites: func([]*message.KeyState) []writer.Write {
+					return []writer.Write{setField(hotListKey, "owner")}
+				}}, func() {})
+			})
+		}
+		latency := l.measureDistantCall(roundTrip, func() { l.updates.startCommit(l.generateWrite()) })
+		require.Less(t, latency, 5*roundTrip)
+	})
+}
