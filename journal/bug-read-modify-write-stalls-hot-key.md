@@ -48,6 +48,7 @@ The oracle counted a true condition on existence as seeing every write of the ke
 Four tests of the lock queue and of overload used that condition with field writes to make all Prepares conflict. Their Prepares now also put the item.
 
 **Cost.** A slow blind write is aborted and repeated if such a waiter meets it: 3 to 11 of 20,000 without faults, and 3% at 1% loss. A closure that is slow for the first time loses its lock sooner.
+Retries and one-shot reads keep the usual timeouts, since [the short ones starved distant closures](bug-short-lease-starves-distant-closure.md).
 
 **What remains.** A closure on the whole item still stops it for two to three commit latencies, for a retransmission after a lost message, and in a later run for as long as it computes.
 By calculation that is about 1 s at the 350 ms of 400 busy machines; this was not measured. Without that pause, later writes would have to be stored and acknowledged above a commitTs that is not chosen yet.
