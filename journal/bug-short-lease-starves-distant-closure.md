@@ -6,11 +6,12 @@ Found by a model [reviewing the commit protocol](review-of-monotonic-conditions.
 
 | Nodes | Closures that committed within 10 s | Their latency |
 |---|---|---|
+| 0.5.0 | 5 of 5 | Up to 6.9 s |
 | Before [the short timeouts](bug-read-modify-write-stalls-hot-key.md) | 11 of 11 | Up to 8.0 s |
-| With them | 2 of 6 | 9.3 and 9.5 s |
-| With the fix | 3 of 3 | Up to 8.8 s |
+| With them | 3 of 9 | 9.3 to 9.9 s |
+| With the fix | 10 of 10 | Up to 8.8 s |
 
-The host was busy, so the median of the blind writes varied from 54 to 264 ms between the runs. The row with the fix is one run, and the others are two.
+The host was busy, so the median of the blind writes varied from 54 to 264 ms between the runs. The rows have one, two, three and three runs.
 
 **Cause.** A run's time excludes its first read, so a lease covers the client's round trip only by doubling with each run. From 3 commit latencies instead of 16, that took two or three more runs.
 The stall timeout of a distant blind write doubled likewise. The lease of a one-shot read never doubles.
