@@ -92,3 +92,14 @@ func TestInvalidCardIsReturnedOnItsBoardOnlyToAMember(t *testing.T) {
 		require.Equal(t, user == ana, strings.Contains(page, "<h1>Launch</h1>"))
 	}
 }
+
+func TestPageNamesTheFormOfACardOnlyAfterItIsConfirmed(t *testing.T) {
+	cluster, ana, _, path := startBoard(t)
+	form := ana.loadForm("text", "agenda")
+	attribute := `data-saved-form-id="` + form.Get("form_id") + `"`
+	cluster.InjectUnknownOutcome(false)
+	ana.sendRequest(http.StatusServiceUnavailable, newFormRequest(path+"/cards", form))
+	require.NotContains(t, ana.getPage(http.StatusOK, path), attribute)
+	ana.sendRequest(http.StatusSeeOther, newFormRequest(path+"/cards", form))
+	require.Contains(t, ana.getPage(http.StatusOK, path), attribute)
+}

@@ -107,7 +107,8 @@ func TestPostCompletesARemovalThatOnlyTheBrowserHasRecorded(t *testing.T) {
 	carl.getPage(http.StatusOK, path)
 	ana.cookies[userCookie] = "ana"
 	requirePostAfterRemoval(ana, carl, path)
-	require.Len(t, ana.cookies, 2, "only the user and the token remain")
+	require.Len(t, ana.cookies, 3, "only the user, the token and the saved form remain")
+	require.Contains(t, ana.cookies, savedFormCookie)
 }
 
 // A browser that restarts keeps only the cookies that have a lifetime.
@@ -164,7 +165,8 @@ func TestPostCommitsAfterARemovalThatCommittedWithAnUnknownOutcome(t *testing.T)
 	ana.postForm(http.StatusServiceUnavailable, path+"/cards", "text", "confidential")
 	require.NotRegexp(t, "carl|confidential", ana.getPage(http.StatusOK, path))
 	requirePostAfterRemoval(ana, carl, path)
-	require.Len(t, ana.cookies, 2, "only the user and the token remain")
+	require.Len(t, ana.cookies, 3, "only the user, the token and the saved form remain")
+	require.Contains(t, ana.cookies, savedFormCookie)
 }
 
 func TestPostFailsWhileAnyShardOfARemovalIsUnreachable(t *testing.T) {

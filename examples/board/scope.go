@@ -18,6 +18,8 @@ const (
 	userCookie = "board_user"
 	// tokenCookiePrefix starts the names of the cookies that order the user's commits across application servers.
 	tokenCookiePrefix = "board_token_"
+	// savedFormCookie has the form ID of the last saved card, so that draft.js discards that draft.
+	savedFormCookie = "board_saved_form"
 	// nameRule describes userPattern.
 	nameRule = "1 to 32 letters (a-z), digits, hyphens or underscores"
 )

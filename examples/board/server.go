@@ -69,6 +69,8 @@ func newHandler(client *jubilee.Client) http.Handler {
 	}
 	mux.Handle("GET /assets/style.css", http.FileServerFS(assets))
 	mux.Handle("GET /assets/live.js", http.FileServerFS(assets))
+	mux.Handle("GET /assets/draft.js", http.FileServerFS(assets))
+	mux.HandleFunc("GET /user", sendUser)
 	protected := http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), maxFormBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isLoopback(request.Host) { // Otherwise DNS rebinding would open the demo sign-in to other sites.
@@ -88,10 +90,22 @@ func isLoopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-func serveAction(scope *requestScope, run action) {
-	if user := scope.getCookie(userCookie); userPattern.MatchString(user) {
-		scope.user = user
+// getSignedInUser returns "" if request has no valid userCookie.
+func getSignedInUser(request *http.Request) string {
+	if cookie, err := request.Cookie(userCookie); err == nil && userPattern.MatchString(cookie.Value) {
+		return cookie.Value
 	}
+	return ""
+}
+
+// sendUser lets an open board detect a sign-out. It does not call the cluster, so it also replies during an outage.
+func sendUser(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	fmt.Fprint(writer, getSignedInUser(request))
+}
+
+func serveAction(scope *requestScope, run action) {
+	scope.user = getSignedInUser(scope.request)
 	result, err := response{}, scope.loadTokens()
 	if scope.isRemoval() { // A refusal would leave it unrecorded, and a removal that precedes its causes reveals nothing.
 		err = nil
@@ -120,7 +134,7 @@ func sendPage(scope *requestScope, result response, actionError error) {
 	scope.writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	page := map[string]any{
 		"User": scope.user, "Form": scope.newFormState(), "Draft": scope.getDraft(),
-		"ReturnPath": scope.returnPath, "Limits": limits, "Data": result.data,
+		"ReturnPath": scope.returnPath, "Limits": limits, "Data": result.data, "SavedFormID": scope.getCookie(savedFormCookie),
 	}
 	if actionError != nil {
 		status, message := describeError(actionError, scope.request.Method)
@@ -269,7 +283,11 @@ func createCard(scope *requestScope) (response, error) {
 	if err := observeAccessList(scope.request.Context(), scope.session, boardID); err != nil {
 		return response{}, err
 	}
-	return scope.commitSubmission(buildCardCreation(scope.user, boardID, text), scope.getBoardPagePath())
+	result, err := scope.commitSubmission(buildCardCreation(scope.user, boardID, text), scope.getBoardPagePath())
+	if err == nil {
+		scope.setCookie(savedFormCookie, scope.getSubmittedFormState().ID)
+	}
+	return result, err
 }
 
 func deleteCard(scope *requestScope) (response, error) {

@@ -1,24 +1,27 @@
 // Keeps the elements with data-live current. No form with text is inside one, so a draft and its focus stay.
-const retryDelayMs = 3000;
-const { eventsPath, user } = document.querySelector("main").dataset;
+import "./draft.js";
+
+const pollIntervalMs = 3000;
+// A browser has six HTTP/1.1 connections per server. Further windows poll, so that pages and forms can still load.
+const maxStreamCount = 3;
+const getUser = (page) => page.querySelector("header").dataset.user;
+const user = getUser(document);
+const { eventsPath } = document.querySelector("main").dataset;
 const status = document.querySelector("[role=status]");
-let events;
-let [isOutdated, isRefreshing, hasEnded] = [false, false, false];
+let streamController, loadController;
+let [isOutdated, isRefreshing, isCleared] = [false, false, false];
 
 function reportInterruption() {
   status.textContent = "Live updates are interrupted, so this page may be out of date.";
+  streamController?.abort();
 }
 
-// A browser has six HTTP/1.1 connections per server, so a hidden tab releases its own.
-function updateConnection() {
-  events?.close();
-  if (document.hidden || hasEnded) return;
-  events = new EventSource(eventsPath);
-  events.onmessage = ({ data }) => (data === "changed" ? refreshBoard() : reportInterruption());
-  events.onerror = () => {
-    reportInterruption();
-    if (events.readyState === EventSource.CLOSED) setTimeout(updateConnection, retryDelayMs);
-  };
+function clearBoard(reason) {
+  isCleared = true;
+  for (const region of document.querySelectorAll("[data-live]")) region.replaceChildren();
+  status.textContent = `Live updates have stopped, because ${user} ${reason}.`;
+  streamController?.abort();
+  loadController?.abort(); // An earlier load would show the board again.
 }
 
 // Keeps the children that are unchanged, and with them an open confirmation.
@@ -32,35 +35,65 @@ function mergeChildren(region, nextChildren) {
   });
 }
 
-async function loadBoard() {
-  const response = await fetch(eventsPath.replace("/events", ""), { signal: AbortSignal.timeout(30_000) });
-  if (!response.ok && response.status !== 403) throw new Error(`the page has the status ${response.status}`);
+async function loadBoard(signal) {
+  const response = await fetch(eventsPath.replace("/events", ""), { signal: AbortSignal.any([signal, AbortSignal.timeout(30_000)]) });
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  hasEnded = page.querySelector("main").dataset.user !== user;
+  // The status refers to the user who is signed in now, so it means a removal only if that is this page's user.
+  if (getUser(page) !== user) return clearBoard("has signed out");
+  if (response.status === 403) return clearBoard("was removed from this board");
+  if (!response.ok) return reportInterruption();
   const nextRegions = page.querySelectorAll("[data-live]");
-  document.querySelectorAll("[data-live]").forEach((region, index) => mergeChildren(region, hasEnded ? [] : [...nextRegions[index].children]));
+  document.querySelectorAll("[data-live]").forEach((region, index) => mergeChildren(region, [...nextRegions[index].children]));
+  isCleared = false;
   status.textContent = "";
-  if (!hasEnded) return;
-  status.textContent = `Live updates have stopped, because ${user} ${response.ok ? "has signed out" : "was removed from this board"}.`;
-  updateConnection();
 }
 
 async function refreshBoard() {
   isOutdated = true;
   if (isRefreshing) return;
   isRefreshing = true;
-  while (isOutdated && !hasEnded) {
+  while (isOutdated) {
     isOutdated = false;
-    try {
-      await loadBoard();
-    } catch {
-      reportInterruption();
-      isOutdated = true;
-      await new Promise((resolve) => setTimeout(resolve, retryDelayMs));
-    }
+    loadController = new AbortController();
+    await loadBoard(loadController.signal).catch(() => loadController.signal.aborted || reportInterruption());
   }
   isRefreshing = false;
 }
 
-document.addEventListener("visibilitychange", updateConnection);
-updateConnection();
+// Returns true when the stream has ended or controller is aborted.
+async function readEvents(controller) {
+  if (controller.signal.aborted) return true;
+  const events = new EventSource(eventsPath);
+  events.onmessage = ({ data }) => (data === "changed" ? refreshBoard() : reportInterruption());
+  events.onerror = () => controller.abort();
+  await new Promise((resolve) => controller.signal.addEventListener("abort", resolve));
+  events.close();
+  return true;
+}
+
+// Reads a stream, if one of the locks is free. It then loads the page, whose reply tells why the stream has ended.
+async function updateBoard() {
+  streamController = new AbortController();
+  for (let index = 0; index < maxStreamCount && !isCleared; index++) {
+    if (await navigator.locks.request(`stream-${index}`, { ifAvailable: true }, (lock) => lock && readEvents(streamController))) break;
+  }
+  streamController = undefined;
+  if (!document.hidden) await refreshBoard();
+}
+
+// A stream keeps the cookies of its request, so it cannot report a sign-out.
+async function pollServer() {
+  try {
+    const response = await fetch("/user", { signal: AbortSignal.timeout(10_000) });
+    if (!response.ok) return reportInterruption();
+    if ((await response.text()) !== user) return clearBoard("has signed out");
+  } catch {
+    return reportInterruption();
+  }
+  if (!document.hidden && !streamController) await updateBoard();
+}
+
+// A hidden tab releases its connection and its lock.
+document.addEventListener("visibilitychange", () => (document.hidden ? streamController?.abort() : pollServer()));
+setInterval(pollServer, pollIntervalMs);
+pollServer();

@@ -462,6 +462,104 @@ for (const [cacheState, userBrowser] of [["off", browser], ["on", cachingBrowser
   });
 }
 
+const getCardTexts = (page: Page): Promise<string[]> => page.locator("article p").allTextContents();
+const getCardDraft = (page: Page): Promise<string> => page.getByLabel("Card text", { exact: true }).inputValue();
+
+async function openTab(page: Page, url: string): Promise<Page> {
+  const tab = await page.context().newPage();
+  await tab.goto(url);
+  return tab;
+}
+
+// Every page of a headless browser is visible.
+async function setHidden(page: Page, isHidden: boolean): Promise<void> {
+  await page.evaluate(`Object.defineProperty(document, "hidden", { value: ${isHidden}, configurable: true }); document.dispatchEvent(new Event("visibilitychange"))`);
+}
+
+for (const isHidden of [true, false]) {
+  test(`live updates: a sign-out clears an unchanged ${isHidden ? "hidden" : "visible"} board, and a sign-in restores it`, async () => {
+    const { manager, path } = await createBoard("Launch plan");
+    await setHidden(manager, isHidden);
+    const otherTab = await openTab(manager, secondUrl + path);
+    await clickAndLoad(otherTab, "Sign out");
+    await setHidden(manager, false);
+    await manager.getByText("ana has signed out").waitFor();
+    assert.doesNotMatch(await manager.content(), /Launch plan|Welcome, Carl|carl/);
+    await submitForm(otherTab, "Name", "ana", "Sign in");
+    await manager.getByText("Welcome, Carl").waitFor();
+    assert.deepEqual(await manager.locator("h1, [role=status]").allTextContents(), ["Launch plan", ""]);
+  });
+}
+
+test("live updates: the sign-in of a user who is no member is not reported as a removal", async () => {
+  const { manager, contractor, path } = await createBoard("Launch plan");
+  await contractor.route("**/user", (route) => route.fulfill({ body: "carl" })); // The load of the board is then the first to see the new user.
+  await Promise.all([contractor.waitForResponse((response) => response.request().resourceType() === "eventsource"), contractor.goto(secondUrl + path)]);
+  await contractor.context().addCookies([{ name: "board_user", value: "eve", url: firstUrl }]);
+  await submitForm(manager, "Card text", confidentialText, "Post card");
+  assert.match(await contractor.getByText("Live updates have stopped").innerText(), /carl has signed out/);
+  assert.deepEqual(await getCardTexts(contractor), []);
+});
+
+test("live updates: a member who is added back gets the board again", async () => {
+  const { manager, contractor, path } = await createBoard("Launch plan");
+  await contractor.goto(secondUrl + path);
+  await removeMember(manager, "carl");
+  await contractor.getByText("carl was removed from this board").waitFor();
+  await submitForm(manager, "New member", "carl", "Add");
+  await contractor.getByText("Welcome, Carl").waitFor();
+  assert.equal(await contractor.locator("[role=status]").textContent(), "");
+  await submitForm(manager, "Card text", "Second", "Post card");
+  await contractor.getByText("Second").waitFor();
+});
+
+test("live updates: eight visible windows on one server load, post and update", async () => {
+  const { manager, path } = await createBoard("Launch plan");
+  const windows = [manager];
+  while (windows.length < 8) windows.push(await openTab(manager, firstUrl + path));
+  await submitForm(manager, "Card text", "Second", "Post card");
+  for (const page of windows) await page.getByText("Second").waitFor();
+});
+
+test("draft: other forms keep it, for its board and user only, until it is posted", async () => {
+  const { manager, path } = await createBoard("Launch plan");
+  const text = "\n</textarea><img src=x> Half a thought";
+  await manager.getByLabel("Card text").fill(text);
+  await submitForm(manager, "New member", "dan", "Add");
+  assert.equal(await getCardDraft(manager), text);
+  await removeMember(manager, "dan");
+  await manager.getByText("Delete", { exact: true }).click();
+  await clickAndLoad(manager, "Delete this card");
+  assert.deepEqual([await getCardDraft(manager), await manager.locator("img").count()], [text, 0]);
+  await manager.goto(firstUrl);
+  await submitForm(manager, "Title", "Other", "Create board");
+  assert.equal(await getCardDraft(manager), "");
+  for (const [name, expected] of [["carl", ""], ["ana", text]] as const) {
+    await clickAndLoad(manager, "Sign out");
+    await submitForm(manager, "Name", name, "Sign in");
+    await manager.goto(firstUrl + path);
+    assert.equal(await getCardDraft(manager), expected);
+  }
+  await clickAndLoad(manager, "Post card");
+  assert.deepEqual([await getCardDraft(manager), await getCardTexts(manager)], ["", [text.trim()]]);
+});
+
+for (const isSaved of [false, true]) {
+  test(`draft: Back from an error page restores it, and it applies once if the post was ${isSaved ? "saved" : "not saved"}`, async () => {
+    const { manager } = await createBoard("Launch plan");
+    await manager.route("**/cards", async (route) => {
+      const headers = { "Content-Type": "application/x-www-form-urlencoded", Cookie: "board_user=ana" };
+      if (isSaved) await fetch(route.request().url(), { method: "POST", headers, body: route.request().postData(), redirect: "manual" });
+      await route.fulfill({ status: 503, contentType: "text/html", body: "Unavailable" });
+    }, { times: 1 });
+    await submitForm(manager, "Card text", "Once", "Post card");
+    await goBack(manager);
+    assert.equal(await getCardDraft(manager), "Once");
+    await clickAndLoad(manager, "Post card");
+    assert.deepEqual([await getCardDraft(manager), await getCardTexts(manager)], ["", ["Once", "Welcome, Carl"]]);
+  });
+}
+
 test("pages with the longest names fit a phone", async () => {
   const page = await signIn("w".repeat(32));
   await page.setViewportSize({ width: 320, height: 700 });
