@@ -72,13 +72,24 @@ func (a *Agent) getLossTimeMs() (timeMs int64, isEstimate bool) {
 	return a.estimateIDTimeMs(), true
 }
 
+// getMinTimeMs returns the cluster time that last advanced idHorizon, plus the time that has certainly elapsed since.
+// It returns 0 if idHorizon is unset, or if a restore has set it, since it then does not trail the cluster time.
+func (a *Agent) getMinTimeMs() int64 {
+	shard := a.proposedShard
+	//mutation:S14.restoredHorizon replace shard.RestoreTimeMs => 0
+	if shard.IdHorizonMs <= shard.RestoreTimeMs {
+		return 0
+	}
+	return shard.IdHorizonMs + (a.config.IDRetention + a.now - max(a.horizonAdvancedAt, a.takeoverAt)).Milliseconds()
+}
+
 // describeLoss limits UsedIdBoundMs to what correct clocks can produce, because the expiry waits until that time.
 func (a *Agent) describeLoss() *message.SnapshotReply {
 	timeMs, isEstimate := a.getLossTimeMs()
 	boundMs := min(a.proposedShard.FutureIdBoundMs, timeMs+a.config.IDFutureTolerance.Milliseconds()+1)
 	reply := &message.SnapshotReply{UsedIdBoundMs: max(boundMs, timeMs+maxUnrecordedIDLeadMs+1)}
 	if isEstimate {
-		reply.EstimatedTimeMs = timeMs
+		reply.EstimatedTimeMs, reply.MinTimeMs = timeMs, a.getMinTimeMs()
 	}
 	if a.awaitsIDExpiry() {
 		reply.LossId = a.lossID

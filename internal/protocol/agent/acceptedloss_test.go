@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,4 +18,14 @@ func TestAcceptedLossClosesOnlyEmptyShardWithoutLossID(t *testing.T) {
 	}
 	require.True(t, isClosed(&record.Shard{}))
 	require.False(t, isClosed(&record.Shard{Epoch: 3}), "an earlier release has accepted the loss")
+}
+
+func TestMinTimeFollowsOnlyAHorizonFromTheClusterTime(t *testing.T) {
+	const horizonMs = 1_800_000_000_000
+	a := newHarness(nil).agent
+	a.horizonAdvancedAt, a.takeoverAt, a.now = 0, 20*time.Second, 25*time.Second
+	a.proposedShard.IdHorizonMs = horizonMs
+	require.Equal(t, horizonMs+a.config.IDRetention.Milliseconds()+5000, a.getMinTimeMs(), "the earlier owner may have advanced idHorizon until the takeover")
+	a.proposedShard.RestoreTimeMs = horizonMs
+	require.Zero(t, a.getMinTimeMs())
 }

@@ -4289,6 +4289,13 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.EstimatedTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedTimeMs))
 		i--
@@ -6394,6 +6401,9 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	}
 	if m.EstimatedTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EstimatedTimeMs))
+	}
+	if m.MinTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15592,6 +15602,25 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EstimatedTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTimeMs", wireType)
+			}
+			m.MinTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

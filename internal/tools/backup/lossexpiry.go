@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
+	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
@@ -31,7 +32,11 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 		states[shard], err = c.callShard(ctx, timeout, shard, &message.SnapshotRequest{Action: action})
 		return err
 	})
-	plan := planExpiry(states, errs, time.Now().UnixMilli())
+	localTimeMs := time.Now().UnixMilli()
+	if err := checkLocalClock(states, localTimeMs, logger); err != nil {
+		return err
+	}
+	plan := planExpiry(states, errs, localTimeMs)
 	if plan.delay > maxSilentDelay {
 		logger.Warn("waiting until the cluster time, or without it every clock, has passed the earlier transaction IDs", "delay", plan.delay)
 	}
@@ -52,6 +57,29 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 	failedShards := slices.DeleteFunc(listShards(0, c.shardCount), func(shard int) bool { return errs[shard] == nil })
 	if len(failedShards) > 0 {
 		return fmt.Errorf("%d of %d shards have not confirmed it, first shard %d: %w", len(failedShards), c.shardCount, failedShards[0], errs[failedShards[0]])
+	}
+	return nil
+}
+
+// checkLocalClock fails if localTimeMs would replace the cluster time although a shard record shows that it is behind.
+// That record gives only a lower bound of the time, so no lossHorizon is known to cover the lost IDs.
+func checkLocalClock(states []*message.SnapshotReply, localTimeMs int64, logger *slog.Logger) error {
+	const maxClockLag = 2 * time.Second
+	var minTimeMs int64
+	for _, state := range states {
+		if state.GetClusterTimeMs() != 0 {
+			return nil
+		}
+		minTimeMs = max(minTimeMs, state.GetMinTimeMs())
+	}
+	//mutation:S14.slowClock false
+	if lag := time.UnixMilli(minTimeMs).Sub(time.UnixMilli(localTimeMs)); lag > maxClockLag {
+		return fmt.Errorf("the nodes have no cluster time, and this host's clock is at least %s behind the time in their shard records: "+
+			"correct this clock, use another host, or start enough nodes for a cluster time", lag.Truncate(time.Second))
+	}
+	if slices.ContainsFunc(states, func(state *message.SnapshotReply) bool { return state.GetEstimatedTimeMs() != 0 }) {
+		logger.Warn("the nodes have no cluster time; if local_time is behind, correct this host's clock and run "+admin.ExpireIDsCommand,
+			"local_time", time.UnixMilli(localTimeMs))
 	}
 	return nil
 }

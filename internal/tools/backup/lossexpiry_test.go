@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -35,4 +36,14 @@ func TestExpiryCoversEveryClockWithoutAClusterTime(t *testing.T) {
 			require.Equal(t, testCase.failsSecond, errs[1] != nil)
 		})
 	}
+}
+
+func TestExpiryRefusesALocalClockBehindTheShardRecords(t *testing.T) {
+	const nowMs = 1_800_000_000_000
+	logger := slog.New(slog.DiscardHandler)
+	states := []*message.SnapshotReply{nil, {EstimatedTimeMs: nowMs, MinTimeMs: nowMs}, {EstimatedTimeMs: nowMs - 95_000}}
+	require.ErrorContains(t, checkLocalClock(states, nowMs-95_000, logger), "at least 1m35s behind")
+	require.Error(t, checkLocalClock(states, nowMs-2001, logger))
+	require.NoError(t, checkLocalClock(states, nowMs-2000, logger))
+	require.NoError(t, checkLocalClock(append(states, &message.SnapshotReply{ClusterTimeMs: nowMs}), nowMs-95_000, logger))
 }

@@ -67,6 +67,8 @@ var snapshotMutations = []mutation{
 	{name: "S8.commit", detector: "TestRaceClosedShardAbortsPreparedTransaction"},
 	{name: "S10.commit", detector: "TestRaceImportHorizonAbortsPreparedTransaction"},
 	{name: "S14.estimate", detector: "TestAcceptedLossExpiresIDsWithoutAClusterTime"},
+	{name: "S14.slowClock", detector: "TestExpiryRefusesALocalClockBehindTheShardRecords", testPackage: backupPackage},
+	{name: "S14.restoredHorizon", detector: "TestMinTimeFollowsOnlyAHorizonFromTheClusterTime", testPackage: agentPackage},
 	{name: "S14.idTime", detector: "TestAcceptedLossExpiresEarlierOutcomes"},
 	{name: "S14.commitTs", detector: "TestAcceptedLossExpiresEarlierOutcomes"},
 	{name: "S14.query", detector: "TestAcceptedLossExpiresEarlierOutcomes"},

@@ -152,6 +152,7 @@ func TestAcceptedLossExpiresIDsWithoutAClusterTime(t *testing.T) {
 		s.Zero(state.GetClusterTimeMs())
 		s.InDelta(s.getWallTimeMs(), state.GetEstimatedTimeMs(), 1000)
 		s.Greater(state.GetUsedIdBoundMs(), state.GetEstimatedTimeMs())
+		s.InDelta(s.getWallTimeMs(), state.GetMinTimeMs(), 1000)
 		s.runFor(2 * time.Second)
 		s.sendLossRequest(0, &message.SnapshotRequest{Action: action, IdHorizonMs: state.GetUsedIdBoundMs(), SnapshotTs: state.GetClockTs()})
 		s.Equal(state.GetUsedIdBoundMs(), s.loadShardRecord(0).LossHorizonMs)
