@@ -34,6 +34,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-regression-fixes.md](review-of-regression-fixes.md) | Review of the fixes for what those reviews found |
 | [review-of-tokens-and-retention.md](review-of-tokens-and-retention.md) | Review of tokens with unknown commits, full stores and the service time |
 | [review-of-watch-and-session-fixes.md](review-of-watch-and-session-fixes.md) | Review of the fixes of watches, sessions and closures |
+| [review-of-watch-queues-and-large-backups.md](review-of-watch-queues-and-large-backups.md) | Review of snapshot queues, reconnections, the expiry without a cluster time and large backups |
 | [service-times.md](service-times.md) | Queueing without a guessed normal latency |
 | [slow-round-trips.md](slow-round-trips.md) | Slow status shards counted as unreachable |
 | [takeover-wait.md](takeover-wait.md) | Takeovers moved all clocks, and now wait for them in a large cluster |
