@@ -35,6 +35,7 @@ var reproductions = []reproduction{
 	{"referenced-reads-stall-writers-on-many-shards", "limits/referenced-reads-stall-writers-on-many-shards", modeExclusive, "FAULT: posts: a median of"},
 	{"slow-syncs-refuse-load", "stress/slow-disks-refuse-load", modeExclusive, "20 to 45 s after the slowdown:"},
 	{"", "limits/cut-shard-stalls-list-writes", modeExclusive, "FAULT: healthy writes during the cut"},
+	{"deposed-leader-holds-clients", "limits/deposed-leader-holds-clients", modeExclusive, "FAULT: expected commits on all shards"},
 	{"", "changes/slow-watch-client-blocks-coordinator", modeOnRequest, "FAULT: expected no refusal"},
 	{"", "changes/typescript-watches-restart-together", modeOnRequest, "FAULT: expected idle watches to continue"},
 	{"", "connectors/restarted-node-drops-service-requests", modeOnRequest, "expected the service token to read"},
