@@ -15,7 +15,7 @@ A model read commits 6790dcf9, b6e2f571, b5913878, 0a904994, 28140e1d, d27d1351,
 | Connections without an expiry | The same runs, with a maximum age of 2 s | A revocation ended all 1,000 remaining watches within 3 s. Certificates have no expiry. |
 | Calls that are repeated on their own streams | Coordinators of 0.4.0 rejected 1,131 reads, and were killed repeatedly | Each of 8,493 commits applied once, in its session's order. |
 | Key scans | 30,000 keys, whole and in three partitions: 2,000 shards with 5% loss, and 60 with 15% | Each key came once. |
-| Backups | The same clusters under writes, with duplicated and delayed messages. Each restore was killed twice and resumed. | Three backups, and the last restore point of the 60 shards, matched the writers' record. |
+| Backups | The same clusters under writes, with duplicated and delayed messages. Each restore was killed twice and resumed. | Four backups, and the last restore point of each cluster, matched the writers' record. |
 | Operator's commands | Concurrent `credential add`, `node add` and rotation steps, then a growth to five replicas | Each acknowledged credential worked after the rotation, and the revoked one did not. |
 | Parts of a transaction, and stalled scans | The scripts `public/feed-response-exceeds-reply-limit` and `changes/stalled-scans-keep-snapshots` | Both pass. |
 
@@ -26,6 +26,6 @@ A model read commits 6790dcf9, b6e2f571, b5913878, 0a904994, 28140e1d, d27d1351,
 
 ## Not established
 
-- On 2,000 shards with 5% loss, a killed node and `--point-interval=3s`, a continuous backup had no restore point after about 100 s, in two runs. A single backup beside it took about 50 s. So no point of that size was checked.
-- One import into 2,000 shards timed out, while the host's load average was about 160. Four others succeeded.
+- On 2,000 shards with 5% loss, a killed node and `--point-interval=3s`, a continuous backup had no restore point after about 100 s, in two runs. A single backup beside it took about 50 s. In a third run it logged nothing for its first 74 s, and completed a base 23 s after the faults had ended. The cause is unknown.
+- One import into 2,000 shards timed out, while the host's load average was about 160. Five others succeeded.
 - By the code, watches of an unavailable shard also hold a reconnection permit for 2 s, and so delay the others after a coordinator's restart.
