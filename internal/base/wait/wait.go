@@ -11,6 +11,9 @@ import (
 
 // ForDuration returns nil after duration, or the cause of the end of ctx.
 func ForDuration(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 { // Under testing/synctest, timers that are already due run concurrently, which can abort the race detector.
+		return context.Cause(ctx)
+	}
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
