@@ -29,3 +29,5 @@ The predecessor is cached, so the run does not wake itself again. A Prepare that
 
 **Tests.** `TestConflictsNeedNoTimeout` runs seeds 1, 8, 19, 22, 47 and 87, with unchanged limits. All but the first fail without the fix, as does
 "a waiter learns of an older reservation that arrives later" in `TestPrepareLocks`. The mutation is `Q2.laterPredecessor`.
+
+Later changes to the locks shifted the schedules, and those seeds no longer detected the mutation. Of seeds 0 to 199, all pass with the fix and 38 fail without it, so the test also runs 5, 14, 15 and 18.

@@ -27,7 +27,7 @@ func formatKeys(indexes []int) (keys []string) {
 // The seeds after 1 have shown deadlocks (journal/bug-unreported-lock-wait.md).
 func TestConflictsNeedNoTimeout(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1, 8, 19, 22, 47, 87} {
+	for _, seed := range []uint64{1, 5, 8, 14, 15, 18, 19, 22, 47, 87} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			requireConflictsNeedNoTimeout(t, seed)
