@@ -29,6 +29,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-expiry-takeovers-and-tickets.md](review-of-expiry-takeovers-and-tickets.md) | Review of expired requests, the takeover wait and tickets |
 | [review-of-feed-order.md](review-of-feed-order.md) | Review of the feeds' atomic units |
 | [review-of-id-expiry-after-a-loss.md](review-of-id-expiry-after-a-loss.md) | Review of the expiry of IDs after an accepted loss |
+| [review-of-late-fixes.md](review-of-late-fixes.md) | Review of the refusal of a slow clock, the leases of retries, silent coordinators and late credentials |
 | [review-of-liveness-and-admission.md](review-of-liveness-and-admission.md) | Review of liveness, service times and the admission of calls |
 | [review-of-feeds-under-flow-control.md](review-of-feeds-under-flow-control.md) | Review of feeds, watches and backups under the new flow control |
 | [review-of-recovery-fixes.md](review-of-recovery-fixes.md) | Review of durable sync records, disk claims and the chunk log |

@@ -21,6 +21,7 @@ Otherwise it logs the time that it uses.
 With correct clocks, idHorizon trails the cluster time by at least the retention, so the bound refuses none. A restore sets idHorizon without that distance, so such a shard reports no bound.
 
 **Cost.** The resumed shards stay closed until the operator applies a remedy. If clocks that were ahead have advanced idHorizon, a correct clock is refused too, and the nodes need a cluster time.
+The same holds [after an increase of `id_retention`](review-of-late-fixes.md), until that increase has elapsed; the argument above assumes an unchanged retention.
 
 **What remains.** The bound is only as recent as the remaining data. An ID is still missed if the clocks' error is below the age of that data, and above the age of the ID when the command runs.
 With a copy that was over 65 s old and a clock that was 1 minute behind, the command exited with 0, and an ID committed again.

@@ -81,3 +81,25 @@ The two overloads had 1,285 and 4,540 refusals of calls that waited long for oth
 **Not examined.** With 9,000 sessions, one client process had no successful probe of one shard for about 50 s. The overload lasted all that time, and no control was run.
 
 **Not covered.** TypeScript, watches, feeds, backups, outside stores, disk faults and longer runs.
+
+## After the late fixes
+
+At commit 77b43323, by a model testing code that it had not written. **No run lost an acknowledged commit or gave a wrong answer.**
+
+An earlier tester's four scenarios ran once each, with seed 11869 and no exemption for open bugs. Unchanged programs ran as separate processes on the bundled store, on four cores of a busy machine.
+Each scenario had 20 to 42 s of load and 0 violations. The last column counts the snapshots of Go, TypeScript and JSON watches.
+
+| Scenario | Faults | Calls | Commits | Feed units | Snapshots |
+|---|---|---|---|---|---|
+| Overload of 6 nodes in 3 zones | A zone down or cut off, message faults, a paused client, a kill of shard 0's leader | 17,694 | 1,575 | 132 | 1,135 |
+| 204 shards with hot lists | Shard 0 slow, cut off and handed over | 22,572 | 2,700 | 100 | 706 |
+| All kinds of request and client | Kills of one or all nodes, pauses, cuts, resets and reloads; killed and paused coordinators; a killed client | 39,065 | 8,728 | 363 | 10,261 |
+| Staged races of real-time order | Takeovers of shard 0, slow peers | 1,674 | 759 | None | None |
+
+The counters showed that the throttle, relays, tickets and required orders were active. The checker reported all 27 kinds of planted anomaly. Recovery took at most 8.3 s after a fault.
+Only the two overloaded scenarios had failed calls between their faults, and nearly all of those were refusals for overload.
+
+**Not explained.** In the first scenario, one read with a timeout of 400 ms failed only after 2.2 s. That scenario pauses a client, but the call was not matched to the pause.
+
+**Not covered.** Other seeds, longer runs, a paused zone (the seed chose none), latency, backups, `accept-loss`, outside stores, disk faults, power loss, wrong wall clocks and mixed releases.
+Nor does it cover later commits, of which fa108bd2 changes `wait.ForDuration` for durations of 0 or less.
