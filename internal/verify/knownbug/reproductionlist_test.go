@@ -18,6 +18,7 @@ var reproductions = []reproduction{
 	{"", "upgrades/lone-agent-cannot-accept-loss", modeOnRequest, "from accept-loss, get, settle and three puts"},
 	{"", "upgrades/wrong-clock-prevents-accepted-loss", modeOnRequest, "from accept-loss, get, settle and three puts"},
 	{"", "upgrades/slow-clock-misses-lost-ids", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
+	{"raised-retention-refuses-correct-clock", "upgrades/raised-retention-refuses-correct-clock", modeOnRequest, "FAULT: expected accept-loss to accept a correct clock"},
 	{"slow-clock-misses-lost-ids", "upgrades/slow-clock-with-old-copy", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
 	{"", "upgrades/agent-finalize-never-ends", modeOnRequest, "FAULT: expected exit code 0"},
 	{"", "upgrades/finalize-waits-for-rebuilt-dead-node", modeOnRequest, "FAULT: expected exit code 0"},
