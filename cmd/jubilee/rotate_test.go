@@ -113,6 +113,11 @@ func TestEveryCredentialRotatesUnderLoad(t *testing.T) {
 
 	_, err = client.ResumeSession(oldToken)
 	require.ErrorIs(t, err, jubilee.ErrInvalidToken)
+	newToken := client.NewSession().GetToken()
+	_, err = client.ResumeSession(newToken + "." + oldToken) // As a TypeScript session exports them.
+	require.NoError(t, err)
+	_, err = load.apiClient.Load().Read(t.Context(), connect.NewRequest(&jubileev1.ReadRequest{SessionToken: string(newToken + "." + oldToken)}))
+	require.NoError(t, err)
 	_, err = oldAPIClient.NewTransactionId(t.Context(), connect.NewRequest(&jubileev1.NewTransactionIdRequest{}))
 	require.ErrorContains(t, err, "API token", "the stream was open before the rotation")
 }

@@ -39,10 +39,15 @@ func describeCluster(config *topology.Config, routers *router.Factory, logger *s
 	if err != nil {
 		return Cluster{}, err
 	}
+	retiredKeys, err := credentials.LoadRetiredSessionTokenKeys(config)
+	if err != nil {
+		return Cluster{}, err
+	}
 	installedKeys := keys.GetCurrent()
 	tokens := token.NewCodec((*installedKeys)[0], config.ClusterID)
 	tokens.SetSecrets(*installedKeys)
 	tokens.ReadLatestSecrets = func() [][]byte { return *keys.ReadLatest() }
+	tokens.ReadRetiredSecrets = func() [][]byte { return *retiredKeys.ReadLatest() }
 	return Cluster{
 		StoreServerCount: len(cmp.Or(config.Store, &topology.Store{}).Servers),
 

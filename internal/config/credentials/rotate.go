@@ -46,7 +46,7 @@ func RotateSessionTokenKey(config *topology.Config, step Step) ([]string, error)
 	return rotateSecret(config.CredentialsDirectory, sessionTokenKeyFile, step)
 }
 
-// rotateSecret lists the old and the new secret as accepted throughout, so each step changes one file.
+// rotateSecret lists the old and the new secret as accepted throughout, so each step takes effect through one file.
 func rotateSecret(directory, name string, step Step) ([]string, error) {
 	current, accepted, err := readSecretFiles(filepath.Join(directory, name))
 	if err != nil {
@@ -67,17 +67,37 @@ func rotateSecret(directory, name string, step Step) ([]string, error) {
 		return replaceFile(directory, name, []byte(accepted[len(accepted)-1]+"\n"))
 	case !isSwitched:
 		return nil, newStepOrderError(step, StepSwitch)
+	case name == sessionTokenKeyFile:
+		if err := appendRetiredKey(directory, accepted[0]); err != nil {
+			return nil, err
+		}
+		return finishRotation(directory, name, name+acceptedSuffix, nil, retiredKeysFile)
 	default: // An empty file reaches other hosts by the same copy command as every other change.
 		return finishRotation(directory, name, name+acceptedSuffix, nil)
 	}
 }
 
-// finishRotation replaces the one file that StepFinish changes.
-func finishRotation(directory, credential, name string, content []byte) ([]string, error) {
-	if err := recordUnreportedFiles(directory, credential, StepFinish, name); err != nil {
+// appendRetiredKey adds key to retiredKeysFile, unless an interrupted StepFinish has added it.
+func appendRetiredKey(directory, key string) error {
+	keys, err := readSecretList(filepath.Join(directory, retiredKeysFile))
+	if err != nil {
+		return err
+	}
+	keys = slices.Compact(append(keys, key))
+	_, err = replaceFile(directory, retiredKeysFile, []byte(strings.Join(keys[max(len(keys)-maxRetiredKeyCount, 0):], "\n")+"\n"))
+	return err
+}
+
+// finishRotation replaces name, the file that completes StepFinish. Its result lists changedNames before it.
+func finishRotation(directory, credential, name string, content []byte, changedNames ...string) ([]string, error) {
+	changedNames = append(changedNames, name)
+	if err := recordUnreportedFiles(directory, credential, StepFinish, changedNames...); err != nil {
 		return nil, err
 	}
-	return replaceFile(directory, name, content)
+	if _, err := replaceFile(directory, name, content); err != nil {
+		return nil, err
+	}
+	return changedNames, nil
 }
 
 // RotateCertificates takes one step of replacing the CA and every certificate, and returns the names of

@@ -62,6 +62,25 @@ func TestStepsOutOfOrderChangeNothing(t *testing.T) {
 	}
 }
 
+func TestFinishListsTheLastRetiredKeys(t *testing.T) {
+	config := initializeTestCluster(t)
+	retiredKeys, err := LoadRetiredSessionTokenKeys(config)
+	require.NoError(t, err)
+	var expected Secrets
+	for range maxRetiredKeyCount + 1 {
+		keys, err := LoadSessionTokenKeys(config)
+		require.NoError(t, err)
+		expected = append(expected, (*keys.GetCurrent())[0])
+		var changed []string
+		for _, step := range allSteps {
+			changed, err = RotateSessionTokenKey(config, step)
+			require.NoError(t, err)
+		}
+		require.Equal(t, []string{"session-token.key.retired", "session-token.key.accepted"}, changed)
+	}
+	require.Equal(t, expected[1:], *retiredKeys.ReadLatest())
+}
+
 func TestFailedClusterCheckKeepsTheCertificates(t *testing.T) {
 	config := initializeTestCluster(t)
 	before := loadIdentity(t, config, clientIdentity).GetCurrent()

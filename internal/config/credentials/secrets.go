@@ -18,6 +18,9 @@ const (
 	sessionTokenKeyFile = "session-token.key"
 	// acceptedSuffix names the optional file with further accepted secrets, one per line.
 	acceptedSuffix = ".accepted"
+	// retiredKeysFile is optional, and lists the last maxRetiredKeyCount keys of session tokens, one per line.
+	retiredKeysFile    = sessionTokenKeyFile + ".retired"
+	maxRetiredKeyCount = 8
 
 	secretBytes       = 32
 	minAPITokenLength = 16
@@ -57,13 +60,33 @@ func LoadAPIToken(config *topology.Config) (string, error) {
 
 // LoadSessionTokenKeys reads the 32-byte HMAC keys that authenticate session tokens.
 func LoadSessionTokenKeys(config *topology.Config) (*Source[Secrets], error) {
-	return loadSecrets(config, sessionTokenKeyFile, func(text, path string) ([]byte, error) {
-		key, err := hex.DecodeString(text)
-		if err != nil || len(key) != secretBytes {
-			return nil, fmt.Errorf("session token key in %s is not %d hexadecimal digits", path, 2*secretBytes)
+	return loadSecrets(config, sessionTokenKeyFile, parseSessionTokenKey)
+}
+
+// LoadRetiredSessionTokenKeys reads the keys that rotations have retired. They authenticate nothing, and only identify their tokens.
+func LoadRetiredSessionTokenKeys(config *topology.Config) (*Source[Secrets], error) {
+	path := filepath.Join(config.CredentialsDirectory, retiredKeysFile)
+	return newSource(func() (*Secrets, error) {
+		lines, err := readSecretList(path)
+		if err != nil {
+			return nil, err
 		}
-		return key, nil
-	})
+		keys := make(Secrets, len(lines))
+		for index, text := range lines {
+			if keys[index], err = parseSessionTokenKey(text, path); err != nil {
+				return nil, err
+			}
+		}
+		return &keys, nil
+	}, path)
+}
+
+func parseSessionTokenKey(text, path string) ([]byte, error) {
+	key, err := hex.DecodeString(text)
+	if err != nil || len(key) != secretBytes {
+		return nil, fmt.Errorf("session token key in %s is not %d hexadecimal digits", path, 2*secretBytes)
+	}
+	return key, nil
 }
 
 func loadSecrets(config *topology.Config, name string, parse func(text, path string) ([]byte, error)) (*Source[Secrets], error) {
@@ -93,16 +116,22 @@ func readSecretFiles(path string) (current string, accepted []string, err error)
 	if err != nil {
 		return "", nil, fmt.Errorf("load credentials: %w", err)
 	}
-	list, err := os.ReadFile(path + acceptedSuffix)
+	accepted, err = readSecretList(path + acceptedSuffix)
+	return strings.TrimSpace(string(content)), accepted, err
+}
+
+// readSecretList returns the non-empty lines of an optional file.
+func readSecretList(path string) (secrets []string, _ error) {
+	list, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", nil, fmt.Errorf("load credentials: %w", err)
+		return nil, fmt.Errorf("load credentials: %w", err)
 	}
 	for line := range strings.Lines(string(list)) {
 		if line = strings.TrimSpace(line); line != "" {
-			accepted = append(accepted, line)
+			secrets = append(secrets, line)
 		}
 	}
-	return strings.TrimSpace(string(content)), accepted, nil
+	return secrets, nil
 }
 
 // NewFixedSecrets returns a Source that holds secret and has no files.

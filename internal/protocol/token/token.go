@@ -52,6 +52,8 @@ var errNotAuthentic = fmt.Errorf("%w: it was altered, or issued by another clust
 type Codec struct {
 	// ReadLatestSecrets, if set before the first use, supplies further secrets for a token that those of SetSecrets refuse.
 	ReadLatestSecrets func() [][]byte
+	// ReadRetiredSecrets, if set before the first use, supplies the secrets that distinguish an element of a retired key from a modified one.
+	ReadRetiredSecrets func() [][]byte
 
 	clusterID string
 	signers   atomic.Pointer[[]*signer]
@@ -181,7 +183,7 @@ func (s *signer) appendMAC(payload []byte) []byte {
 }
 
 // Parse merges the tokens in text, which commas or ElementSeparator join: it returns their highest timestamp. It skips
-// empty elements and the spaces around them. Its errors do not contain text.
+// empty elements, the spaces around them, and those of a retired key that a valid one supersedes. Its errors do not contain text.
 func (c *Codec) Parse(text string) (hlc.Timestamp, error) {
 	merged, _, err := c.ParseWithEvidence(nil, text)
 	return merged, err
@@ -199,6 +201,8 @@ func (c *Codec) ParseHistory(evidence []SignedEvidence, text string) (History, e
 	if len(text) > MaxJoinedBytes {
 		return History{}, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
+	var retired retiredElements
+	hasValidTimestamp := false
 	for element := range strings.SplitSeq(strings.ReplaceAll(text, ElementSeparator, ","), ",") {
 		if element = strings.Trim(element, " "); element == "" {
 			continue
@@ -207,23 +211,32 @@ func (c *Codec) ParseHistory(evidence []SignedEvidence, text string) (History, e
 		if err != nil {
 			return History{}, err
 		}
-		if isUnknownCommit(decoded) {
-			id, err := c.verifyUnknownCommit(decoded)
-			if err != nil {
-				return History{}, err
-			}
-			merged.UnknownIDs = append(merged.UnknownIDs, id)
-			continue
-		}
-		payload, key, err := c.verifyMAC(decoded)
-		if err != nil {
+		if err := c.mergeElement(&merged, decoded); err == nil {
+			hasValidTimestamp = hasValidTimestamp || !isUnknownCommit(decoded)
+		} else if retired.addElement(c, element) != nil {
 			return History{}, err
 		}
-		if merged.Timestamp = max(merged.Timestamp, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
-			merged.Evidence = c.appendDecodedEvidence(merged.Evidence, payload[headerBytes:], key)
-		}
 	}
-	return merged, nil
+	return retired.mergeInto(merged, hasValidTimestamp)
+}
+
+// mergeElement adds a result of decodeElement to merged, unless it is not authentic.
+func (c *Codec) mergeElement(merged *History, decoded []byte) error {
+	if isUnknownCommit(decoded) {
+		id, err := c.verifyUnknownCommit(decoded)
+		if err == nil {
+			merged.UnknownIDs = append(merged.UnknownIDs, id)
+		}
+		return err
+	}
+	payload, key, err := c.verifyMAC(decoded)
+	if err != nil {
+		return err
+	}
+	if merged.Timestamp = max(merged.Timestamp, binary.BigEndian.Uint64(payload[1:])); len(payload) > headerBytes {
+		merged.Evidence = c.appendDecodedEvidence(merged.Evidence, payload[headerBytes:], key)
+	}
+	return nil
 }
 
 // decodeElement returns the bytes of one token, with the capacity for appendMAC.
