@@ -1,6 +1,6 @@
 # A TypeScript session exports an element of a retired key
 
-State: open after an attempt.
+State: fixed.
 
 Found by a model testing key rotations on real processes. Calls fail, and no data is wrong.
 
@@ -14,9 +14,17 @@ Each skipped element would also read the key file. Exporting only the newest tok
 
 **Second attempt.** The client marked an unverified export by a doubled period, and `Parse` skipped invalid elements only there. That [accepted modified exports](bug-marked-token-accepts-modification.md), and was reverted.
 
-**Left to try.** Keep retired keys in the credentials, only to recognize their elements.
+**Fix.** `rotate session-token-key finish` keeps the last 8 retired keys in `session-token.key.retired`. `Parse` omits an element that one of them has signed, if a valid element has at least its timestamp. That is the rule of the TypeScript client.
+An unknown commit of a retired key counts as one expired ID, so the next commit fails, as it does in TypeScript. [The safety argument](../docs/internals/protocol/tokens.md) is that the holder could have omitted the element itself.
+The keys are in a new file, because 0.5.0 would refuse a marked line in `session-token.key.accepted`, and then keep accepting the old key.
 
-**Fixed part.** A read after `switch` signs a token with the new key, and need not raise its timestamp. If the retired copy was merged first, every call of the session failed.
+**Cost.** One more file to copy. A process without it, or of an earlier release, refuses such a token as before. So does every process for a key that an earlier release has retired.
+Each retired element reads the key files once. A token that no key has signed fails at its first such element.
+
+**On real processes,** with the TypeScript client and a rotation: the export got HTTP 400 and exit code 2 before, and 200 and 0 after. The retired token alone and a modified export are still refused.
+
+**An earlier part.** A read after `switch` signs a token with the new key, and need not raise its timestamp. If the retired copy was merged first, every call of the session failed.
 The client now verifies all tokens after a refusal, and continues if a valid one has the highest timestamp.
 
-**Tests.** `TestTypeScriptExportWithARetiredElementIsAccepted` is expected to fail. For the fixed part: "a valid token supersedes an invalid one with an equal timestamp, in both orders" in `clients/typescript/test/token.test.ts`.
+**Tests.** `TestTypeScriptExportWithARetiredElementIsAccepted`, `TestRetiredElementThatNoValidOneSupersedesIsRefused`, `TestUnknownCommitOfARetiredKeyCountsAsOmitted` and `TestEveryModificationOfJoinedElementsIsRefused`.
+The first failed without the fix, and the others without the clause that each concerns. `TestFinishListsTheLastRetiredKeys` covers the file, and `TestEveryCredentialRotatesUnderLoad` a running client and coordinator. For the earlier part: "a valid token supersedes an invalid one with an equal timestamp, in both orders" in `clients/typescript/test/token.test.ts`.
