@@ -67,12 +67,12 @@ func (g *GuardedStore) RecreateMissingShards(ctx context.Context, expectedNumber
 		}
 		initial := leaseRecord{
 			FormatVersion: selectFormatVersion(g.VersionGate.GetState()), ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(len(isMissing)),
-		}.newRelease(expectedNumber, true)
+		}
 		if err := g.recordHalt(ctx, expectedNumber, &initial); err != nil {
 			return err
 		}
 		g.logger.Warn("an administrator has given up a missing shard, which starts empty", "shard_id", shard)
-		return createShard(ctx, g.store, g.cluster, initial, 0)
+		return createShard(ctx, g.store, g.cluster, initial.newRelease(expectedNumber, true), 0)
 	})
 }
 
@@ -128,6 +128,11 @@ func (g *GuardedStore) raiseStoredNumbers(ctx context.Context, nextNumber uint64
 			}
 			if number > nextNumber {
 				return fmt.Errorf("acceptance %d was superseded: the lease of shard %d has number %d", nextNumber, shard, number)
+			}
+			// The request can precede every poll that would mark this lease.
+			//mutation:history.haltBeforeAcceptance replace g.recordHalt(ctx, nextNumber-1, &current) => error(nil)
+			if err := g.recordHalt(ctx, nextNumber-1, &current); err != nil {
+				return err
 			}
 			result, err := executeOperation(ctx, g.store, shard, current.newRelease(nextNumber, isHalted).newSwap(version))
 			if err != nil || !result.Mismatch {

@@ -55,14 +55,12 @@ func (g *GuardedStore) markHalt(ctx context.Context, shard int) (hasLaterAccepta
 		if getAcceptanceNumber(current.HistoryID) > number {
 			return true
 		}
-		// The mark of an earlier acceptance says nothing about the terms that another copy has had since.
-		wasHalted := current.IsHalted && getAcceptanceNumber(current.HistoryID) == number
-		//mutation:history.halt false
-		if !wasHalted && g.recordHalt(ctx, number, &current) != nil {
+		//mutation:history.halt replace g.recordHalt(ctx, number, &current) => error(nil)
+		if g.recordHalt(ctx, number, &current) != nil {
 			return false
 		}
 		result, err := executeOperation(ctx, g.store, shard, current.newRelease(number, true).newSwap(version))
-		if err != nil || !result.Mismatch || wasHalted {
+		if err != nil || !result.Mismatch || current.hasMark(number) {
 			return false
 		}
 	}
@@ -77,6 +75,10 @@ func GetHaltKey(firstTerm uint64) string {
 // That is the previous one, since the holder states a count only once it has the result of that renewal.
 // It also stores the last term, since the counts of a later one are from another copy, and so not comparable.
 func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, current *leaseRecord) error {
+	// The mark of an earlier acceptance says nothing about the terms that another copy has had since.
+	if current.hasMark(acceptanceNumber) {
+		return nil
+	}
 	halt := continuity.Leader{
 		Term: getFirstHistoryID(acceptanceNumber + 1), StartIndex: max(current.WriteCount, 1) - 1, PreviousTerm: current.HistoryID + current.Term,
 	}
@@ -84,6 +86,10 @@ func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, 
 	defer cancel()
 	_, err := executeOperation(ctx, g.store, int(current.Shard), kv.Operation{Kind: kv.CompareAndSwap, Key: GetHaltKey(halt.Term), Value: continuity.EncodeValue(halt)})
 	return err // After a mismatch, the key has an earlier count.
+}
+
+func (r leaseRecord) hasMark(acceptanceNumber uint64) bool {
+	return r.IsHalted && getAcceptanceNumber(r.HistoryID) == acceptanceNumber
 }
 
 // newRelease returns the successor of r that has no holder, and at least acceptanceNumber.

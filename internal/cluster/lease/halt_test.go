@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee/internal/base/continuity"
+	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
 )
@@ -335,4 +338,26 @@ func TestHaltContradictsThePositionsOfAShorterCopy(t *testing.T) {
 			require.False(t, halt.Contradicts(intact))
 		})
 	}
+}
+
+// The request precedes the first poll after the halt, so no lease has a mark.
+func TestAcceptanceRecordsTheHaltOfAnUnmarkedLease(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		older := copyStore(t, nodes[0])
+		stored, _, err := readRecord(t.Context(), older, nodes[0].cluster, 0)
+		require.NoError(t, err)
+		guard := NewGuardedStore(older, nodes[0].cluster, slog.New(slog.DiscardHandler))
+		guard.haltService(errors.New("a write is missing"))
+		require.NoError(t, guard.PrepareAcceptance(t.Context(), 0))
+		require.NoError(t, guard.CommitAcceptance(t.Context(), 1))
+
+		request := kv.ScanRequest{Start: GetHaltKey(stored.Term), End: GetHaltKey(getFirstHistoryID(3)), Limit: 2}
+		page, err := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { older.Scan(0, request, done) })
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 1)
+		halt, err := continuity.DecodeValue[continuity.Leader](page.Entries[0].Value)
+		require.NoError(t, err)
+		require.False(t, halt.Contradicts(continuity.Position{Term: stored.Term, CommitIndex: stored.WriteCount - 2}))
+		require.True(t, halt.Contradicts(continuity.Position{Term: stored.Term, CommitIndex: stored.WriteCount - 1}))
+	})
 }

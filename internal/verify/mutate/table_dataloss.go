@@ -37,6 +37,7 @@ var dataLossMutations = []mutation{
 	{name: "history.freshReply", detector: "TestLaterHistoryMustContinueAPosition", testPackage: "./internal/client/router"},
 	{name: "history.compare", detector: "TestLaterHistoryMustContinueAPosition", testPackage: "./internal/client/router"},
 	{name: "history.refusal", detector: "TestLaterHistoryRefusesARequestWithALimit", testPackage: "./internal/server/agenthost"},
+	{name: "history.haltBeforeAcceptance", detector: "TestAcceptanceRecordsTheHaltOfAnUnmarkedLease", testPackage: leasePackage},
 	{name: "history.halt", detector: "TestHaltRecordsTheWriteCountBeforeItsMarks", testPackage: leasePackage},
 	{name: "history.merge", detector: "TestRestoreUnderTheSameClusterIDRefusesEarlierSessions", testPackage: "./internal/cluster/placement/placementtest"},
 	{name: "history.call", detector: "TestRestoreUnderTheSameClusterIDRefusesEarlierSessions", testPackage: "./internal/cluster/placement/placementtest"},
