@@ -84,10 +84,7 @@ Found by CI. Both were bugs of the product, and neither test was changed.
 
 ## An abort of the race detector
 
-At a load average of 165, the second race part of `internal/storage` ended with `ThreadSanitizer: CHECK failed`, and with no result of a test. Go 1.26 has an open report of such aborts with `testing/synctest` (golang/go#78156).
-The runtime gives all timers of a bubble one context of the detector, and several threads can run them. That needs a timer that is due when a goroutine sets or reads it. The next run aborted in the first part.
-In a patched runtime, every sampled such timer of that package came from `wait.ForDuration` without a delay, and 94% from the merger's new pause. That function now returns at once. That this was the cause of the aborts is inferred.
-`.ci/run` repeats a package once after that message, unless any test of the step has failed, panicked or raced.
+It did not depend on the host's speed, and has [its own entry](bug-race-detector-aborts.md).
 
 ## Refusals when shards return
 
