@@ -19,7 +19,7 @@ A copy from before that ceiling lists its own last owner below the mark, and not
 
 **Cost.** A number per shard in a mark, and one request per mark and moved shard. A shard with over 32 takeovers between a mark and its check starts a new base, without any rollback.
 
-**Limits.** Marks of 0.5.0 have no witness, and agents of 0.5.0 drop the list. Only the positions check those. A session token on an outside store still needs the key rotation that the manual prescribes after a return to a copy.
+**Limits.** Marks of 0.5.0 have no witness, and agents of 0.5.0 drop the list. [Both now cause a gap](bug-old-mark-misses-rollback.md). A session token on an outside store still needs the key rotation that the manual prescribes after a return to a copy.
 
 **Measured.** The earlier build lost the removal in 1 of 3 runs on a loaded machine; a position can also expose the return. The fixed one kept it in 6 of 6.
 

@@ -77,6 +77,7 @@ func (c *backupCommand) runContinuously(
 	}
 	defer stopMonitor()
 	defer memlimit.AllocateBallast(loadBallastBytes)()
+	cluster.HasLeaderRecords = config.Store == nil
 	process, err := cluster.OpenContinuousBackup(ctx, c.Directory, shards, backup.ContinuousOptions{
 		SnapshotOptions: options, CreateFeed: func(ctx context.Context) error { return c.createFeed(ctx, config) },
 		PointInterval: c.PointInterval, BaseInterval: c.BaseInterval, Retention: c.Retention,

@@ -37,6 +37,9 @@ var (
 
 // Cluster sends snapshot requests to the agents of one cluster. It is safe for concurrent use.
 type Cluster struct {
+	// HasLeaderRecords may be set before the first use if the shards store their past leaders, as the bundled store does (B10).
+	HasLeaderRecords bool
+
 	id         string
 	shardCount int
 	router     router.Router

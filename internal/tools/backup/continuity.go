@@ -56,8 +56,12 @@ func (c *Cluster) checkContinuity(ctx context.Context, timeout time.Duration, ma
 				if reply.HistoryId != m.HistoryIDs[shard] {
 					return fmt.Errorf("%w: an operator has accepted a loss of writes on shard %d", errGap, shard)
 				}
-				//mutation:B10.witness false 2 of 2
-				if shard < len(m.Witnesses) && m.Witnesses[shard] != uint32(reply.Owner) {
+				if shard >= len(m.Witnesses) {
+					//mutation:B10.earlierMark before continue
+					return fmt.Errorf("%w: mark %d is of release 0.5.0, which could hide a return to an older state", errGap, m.number)
+				}
+				//mutation:B10.witness false
+				if m.Witnesses[shard] != uint32(reply.Owner) {
 					if witnessErr := c.checkWitness(ctx, timeout, m, shard); witnessErr != nil {
 						return witnessErr
 					}
@@ -92,6 +96,10 @@ func (c *Cluster) checkWitness(ctx context.Context, timeout time.Duration, m *ma
 		return fmt.Errorf("%w: shard %d has had over %d owners since mark %d, which could hide a return to an older state",
 			errGap, shard, message.MaxPastOwners, m.number)
 	}
+	//mutation:B10.droppedOwners false 1 of 2
+	if state == message.WitnessUnrecorded && !c.HasLeaderRecords {
+		return fmt.Errorf("%w: an agent of release 0.5.0 has taken over shard %d since mark %d, which could hide a return to an older state", errGap, shard, m.number)
+	}
 	return nil
 }
 
@@ -102,7 +110,7 @@ func listOwners(replies []*message.Message) (owners []uint32) {
 	return owners
 }
 
-// verifyPosition accepts a mark of release 0.5.0, which has no positions.
+// verifyPosition accepts a mark without positions, which a router that is no positionTracker creates.
 func (c *Cluster) verifyPosition(m *mark, shard int) error {
 	tracker, isTracker := c.getUnmarkedRouter().(positionTracker)
 	//mutation:B10.position true 1 of 2

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
-	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -79,7 +77,7 @@ func TestReturnToCopiesWithoutALostCommitIsAGap(t *testing.T) {
 }
 
 // copyShardRecords returns a function that restarts the agents on the present shard records, as after a return to a copy.
-func (c *testCluster) copyShardRecords() (restoreCopy func()) {
+func (c *testCluster) copyShardRecords(editCopy func(*record.Shard)) (restoreCopy func()) {
 	submitOperation := func(shard int, operation kv.Operation) kv.Result {
 		results := make(chan kv.Result, 1)
 		c.store.Submit(shard, kv.Batch{Operations: []kv.Operation{operation}}, func(batchResults []kv.Result, err error) {
@@ -91,7 +89,10 @@ func (c *testCluster) copyShardRecords() (restoreCopy func()) {
 	read := kv.Operation{Kind: kv.Get, Key: record.ShardKey}
 	var values [][]byte
 	for shard := range c.shardCount {
-		values = append(values, slices.Clone(submitOperation(shard, read).Value))
+		copied := &record.Shard{}
+		require.NoError(c.t, record.Decode(submitOperation(shard, read).Value, copied))
+		editCopy(copied)
+		values = append(values, record.Encode(copied))
 	}
 	return func() {
 		for shard, value := range values {
@@ -112,7 +113,7 @@ func TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers(t *testing.T) {
 			runWithRig(t, func(_ *testing.T, r *continuousRig) {
 				s := r.startSteps()
 				s.copyBase()
-				restoreCopy := r.copyShardRecords()
+				restoreCopy := r.copyShardRecords(func(*record.Shard) {})
 				time.Sleep(10 * time.Second)
 				s.addInterval()
 				expected := []string{"2/2", "3/2", "4/2", "5/2"}
@@ -143,18 +144,27 @@ func TestReturnToACopyIsAGapAfterAMarkWithoutWitnesses(t *testing.T) {
 	runWithRig(t, func(t *testing.T, r *continuousRig) {
 		s := r.startSteps()
 		s.copyBase()
-		restoreCopy := r.copyShardRecords()
+		restoreCopy := r.copyShardRecords(func(*record.Shard) {})
 		time.Sleep(10 * time.Second)
 		s.addInterval()
 		restoreCopy()
 		r.commitWrites(jubilee.PutValue("removal", nil))
 		latest := s.readMark(3)
-		require.ErrorIs(t, s.leader.cluster.checkContinuity(t.Context(), time.Minute, latest), errGap)
 		latest.Witnesses = nil
-		knownbug.ExpectFailure(t, "old-mark-misses-rollback", func(t require.TestingT) {
-			if err := s.leader.cluster.checkContinuity(r.t.Context(), time.Minute, latest); err == nil {
-				require.Fail(t, "checkContinuity accepted the mark")
-			}
-		})
+		for _, s.leader.cluster.HasLeaderRecords = range []bool{false, true} {
+			require.ErrorIs(t, s.leader.cluster.checkContinuity(t.Context(), time.Minute, latest), errGap)
+		}
+	})
+}
+
+// The edited records are those after a takeover by an agent of release 0.5.0, which can follow a return to a copy.
+func TestDroppedPastOwnersAreAGapWithoutLeaderRecords(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		s := r.startSteps()
+		s.copyBase()
+		r.copyShardRecords(func(shard *record.Shard) { shard.Owner, shard.PastOwners = shard.Owner+1, nil })()
+		require.ErrorIs(t, s.leader.cluster.checkContinuity(t.Context(), time.Minute, s.readMark(2)), errGap)
+		s.leader.cluster.HasLeaderRecords = true
+		require.NoError(t, s.leader.cluster.checkContinuity(t.Context(), time.Minute, s.readMark(2)))
 	})
 }

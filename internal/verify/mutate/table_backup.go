@@ -44,6 +44,8 @@ var continuousBackupMutations = []mutation{
 	{name: "B10.position", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
 	{name: "B10.witness", detector: "TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers", testPackage: backupPackage},
 	{name: "B10.truncatedOwners", detector: "TestReturnToACopyIsAGapAfterAnyNumberOfTakeovers", testPackage: backupPackage},
+	{name: "B10.earlierMark", detector: "TestReturnToACopyIsAGapAfterAMarkWithoutWitnesses", testPackage: backupPackage},
+	{name: "B10.droppedOwners", detector: "TestDroppedPastOwnersAreAGapWithoutLeaderRecords", testPackage: backupPackage},
 	{name: "B10.previousMark", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
 	{name: "B10.currentMark", detector: "TestReturnToCopiesWithoutALostCommitIsAGap", testPackage: backupPackage},
 	{name: "import.truncatedExport", detector: "TestExportThatEndsBetweenTwoLinesIsRefused", testPackage: backupPackage},
