@@ -68,5 +68,10 @@ var reproductions = []reproduction{
 	{"", "user/migration-recipe-never-finishes", modeOnRequest, "exceeds the limit 16777216"},
 	{"", "sessions/token-omits-commit-behind-unsettled-one", modeOnRequest, "carl reads: b'confidential'"},
 	{"", "sessions/typescript-watch-warns-late-after-discard", modeOnRequest, "FAULT"},
+	{"typescript-session-outlasts-restore", "connectors/typescript-session-outlasts-restore", modeOnRequest, "'post': 'ok', 'card': 'confidential'"},
+	{"stale-node-refuses-service-token", "connectors/stale-node-refuses-service-token", modeOnRequest, "'unauthenticated'"},
+	{"stale-node-refuses-service-token", "connectors/older-table-revokes-service-watch", modeOnRequest, "the credential is revoked"},
+	{"cut-zone-refuses-service-token", "connectors/cut-zone-refuses-service-token", modeOnRequest, "'unauthenticated'"},
+	{"typescript-watch-ends-at-credential-change", "connectors/typescript-watch-ends-at-credential-change", modeOnRequest, "watch throws permission_denied"},
 	{"", "connectors/close-does-not-end-closure", modeDefault, "expected ErrClosed within 2 s of Close"},
 }
