@@ -244,4 +244,7 @@ func TestStatusNamesTheBlockerOfAKey(t *testing.T) {
 	require.Contains(t, up.runClient(t, exitSuccess, "", "status", "--json", "--key", key).stdout, `"transaction_id":"`+id.String())
 	require.Contains(t, up.runClient(t, exitSuccess, "", "status", "--key", homeKey).stdout, "which is unavailable")
 	require.Contains(t, up.runClient(t, exitUsage, "", "status", "--key=").stderr, "--key")
+
+	up.runClient(t, exitSuccess, "", "set-faults", "--node-ids=1,2,3", "{}")
+	require.Equal(t, "text", up.runClient(t, exitSuccess, "", "get", key, "--raw").stdout, "the repair of the status shard releases the key")
 }

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -217,6 +218,49 @@ func TestMigrationConvertsLargeCards(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCallsAndJobsFailDuringAnOutageAndSucceedAfterIt(t *testing.T) {
+	cluster := newCluster(t)
+	session, largeText := cluster.Client.NewSession(), strings.Repeat("1", 1<<20-3)
+	cards := createBoard(t, session, "7", largeText, 8)
+	for range 51 {
+		commitWrites(t, session, newActivityWrites("7", largeText)...)
+	}
+	shortTimeoutClient, err := cluster.NewClient(jubilee.Options{DefaultTimeout: 50 * time.Millisecond})
+	require.NoError(t, err)
+	defer shortTimeoutClient.Close()
+	// runTwice calls runRecipe while the shard of key is unreachable, and again afterwards.
+	runTwice := func(key string, runRecipe func(*jubilee.Client) error) {
+		cluster.SetShardReachable(cluster.GetKeyShard(key), false)
+		require.Error(t, runRecipe(shortTimeoutClient))
+		cluster.SetShardReachable(cluster.GetKeyShard(key), true)
+		require.NoError(t, runRecipe(cluster.Client))
+	}
+	var items []jubilee.Item
+	readCards := func(client *jubilee.Client) (err error) {
+		items, _, err = readBoard(t.Context(), client.NewSession(), "ana", "7", nil)
+		return err
+	}
+	readEvents := func(client *jubilee.Client) (err error) {
+		items, _, err = readActivity(t.Context(), client.NewSession(), "ana", "7", "")
+		return err
+	}
+	runTwice("card/7-0", readCards)
+	require.True(t, slices.Equal(cards, getValues(items)))
+	runTwice("activity/7", readEvents)
+	require.True(t, slices.Equal(slices.Repeat([]string{largeText}, 50), getValues(items)))
+
+	runTwice("activity/7", func(client *jubilee.Client) error {
+		return deleteActivityBefore(t.Context(), client.NewSession(), "7", "")
+	})
+	require.NoError(t, readEvents(cluster.Client))
+	require.Empty(t, items)
+	runTwice("card/7-0", func(client *jubilee.Client) error {
+		return migrateCards(t.Context(), client, "migration/v2", func(value []byte) ([]byte, bool) { return []byte("2"), value[0] == '1' })
+	})
+	require.NoError(t, readCards(cluster.Client))
+	require.Equal(t, slices.Repeat([]string{"2"}, 8), getValues(items))
 }
 
 func TestMigrationReportsAnInvalidCard(t *testing.T) {

@@ -1,6 +1,7 @@
 package externalstore_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -118,6 +119,31 @@ func TestHaltLastsUntilTheLossIsAccepted(t *testing.T) {
 			require.Contains(t, runOnCluster(3, "settle", lostID, "--timeout=1m"), "expired")
 		}
 	})
+}
+
+// It follows "A lost majority" of docs/runbook.md for storage nodes with --external-agents.
+func TestLossOfTheBundledStoreIsAcceptedOnBothClusters(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	store := startCluster(t, localcluster.Options{StorageArguments: []string{"--external-agents"}})
+	agents := startCluster(t, localcluster.Options{}, store.ConfigPath)
+	runOnCluster := func(c testCluster, arguments ...string) string {
+		return runCommand(t, 0, append(arguments, "--config", c.ConfigPath, "--timeout=1m")...)
+	}
+	runOnCluster(agents, "put", "card/1", "kept")
+	runOnCluster(store, "node", "wait-stoppable", "1")
+	require.NoError(t, store.StorageNodes[2].Stop())
+	runOnCluster(agents, "put", "card/1", "lost")
+	require.NoError(t, errors.Join(store.StorageNodes[0].Wipe(), store.StorageNodes[1].Wipe()))
+	for _, node := range store.StorageNodes {
+		require.NoError(t, node.Start())
+	}
+	store.waitForStatus("status names the command", func(status *admin.ClusterStatus) bool {
+		return strings.Contains(status.Format(false), "jubilee node accept-loss 1 2")
+	})
+	runOnCluster(store, "node", "accept-loss", "1", "2", "--discard-writes")
+	runOnCluster(agents, "node", "accept-loss", "--store")
+	require.Contains(t, runOnCluster(agents, "get", "card/1"), "kept")
 }
 
 func TestAcceptedLossExpiresFeedCursors(t *testing.T) {
