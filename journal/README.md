@@ -15,6 +15,8 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [bounded-reads.md](bounded-reads.md) | A bound on the runs of closures and of reads that follow references |
 | [busy-peers.md](busy-peers.md) | Liveness, handshakes, relays and slow nodes under overload |
 | [caveats-of-0.5.md](caveats-of-0.5.md) | Which caveats of the manual are bugs |
+| [contradictions-of-the-manual.md](contradictions-of-the-manual.md) | The verdict on each pair of statements that disagreed |
+| [tests-of-the-manual.md](tests-of-the-manual.md) | The test of each recipe and runbook procedure |
 | [cost-of-a-general-slowdown.md](cost-of-a-general-slowdown.md) | Expired work, copies and timeouts when all requests are slow |
 | [costs-of-0.5.1.md](costs-of-0.5.1.md) | What the fixes cost the main job |
 | [cpu-at-full-size.md](cpu-at-full-size.md) | What stands in the way of a lower CPU cost |

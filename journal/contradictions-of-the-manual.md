@@ -13,8 +13,8 @@ It ran only the tests and commands that the last column names.
 | Only the excess of a key or node is refused. | A hot key's node refuses nearly all calls, or they time out. | [Fixed in the product](bug-throttle-refuses-nearly-all.md). Timeouts remain with [a saturated client process](bug-thousand-clients-collapse.md) or [link](bug-saturated-link-times-out.md), and the library's page now says so. |
 | Slower syncs are not overload. | Near the capacity, calls stay refused. | [Open](bug-slow-syncs-refuse-load.md). The library's page now states the exception. |
 | A cluster upgrades while it serves, with clients of either release. | 19% failed on 400 nodes; 0.4.0 refuses `placement_version: 2`. | The failures [are open](bug-brief-peak-not-held.md). The upgrade page now states both, and what to do. |
-| Any zone's loss is survived at any node count. | Not if a zone has under a sixth of the nodes. | The promise now has that condition. It limits the load of a small zone's nodes, and `status --check` reports such a cluster. |
-| A node that has been down for 10 s delays no restart. | Its demotion can take longer under overload. | The timeout counts ticks, which an overloaded host skips. A fix would change Raft's timing, for a case that was seen once. It stays listed, and the recovery page now states it. |
+| Any zone's loss is survived at any node count. | Not if a zone has under a sixth of the nodes. | The promise now has that condition. [The limit is deliberate](zone-placement.md), since a small zone's nodes would otherwise hold every shard, and `status --check` reports such a cluster. |
+| A node that has been down for 10 s delays no restart. | Its demotion can take longer under overload. | The timeout counts ticks, which are late on an overloaded host. A fix would change Raft's timing, for a case that was seen once. It stays listed, and the recovery page now states it. |
 | Any moment can be restored. | No point lies within an outage. | The promise now has that condition, and the shortfall is [a new open bug](bug-no-restore-point-within-outage.md) with a test. |
 | Exit code 3 concerns a transaction. | It also means an incomplete export. | Scripts of 0.5.0 rely on both. The table and `--help` now name both. |
 | Tokens of Go and TypeScript are interchangeable. | Go refuses one with a retired element. | [Fixed in the product](bug-typescript-exports-retired-element.md), and checked on real processes. |

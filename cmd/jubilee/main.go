@@ -21,7 +21,7 @@ const (
 	variablePrefix = "JUBILEE"
 	description    = `Atomic multi-key transactions in causal order over a sharded key-value store.
 
-Exit codes: 0 success, 1 operation failed, 2 invalid usage or configuration, 3 transaction outcome unknown, 4 consistency violation found.`
+Exit codes: 0 success, 1 operation failed, 2 invalid usage or configuration, 3 transaction outcome unknown or offline export incomplete, 4 consistency violation found.`
 )
 
 // command is a subcommand: a struct whose fields are kong flags and arguments.
