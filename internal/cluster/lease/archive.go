@@ -51,14 +51,34 @@ func (g *GuardedStore) verifyArchivedTerm(ctx context.Context, shard int, known 
 	if !isArchived(known, current) {
 		return nil
 	}
-	archived := leaseRecord{Term: (known.Term/endedTermCount + 1) * endedTermCount}
+	archived, err := g.readArchive(ctx, shard, known.Term)
+	if err == nil {
+		g.verifyEndedTerm(shard, known, &archived)
+	}
+	return err
+}
+
+// readArchive returns a record whose EndedTerms describe term. They are zero if an earlier build has stored no copy.
+func (g *GuardedStore) readArchive(ctx context.Context, shard int, term uint64) (leaseRecord, error) {
+	archived := leaseRecord{Term: (term/endedTermCount + 1) * endedTermCount}
 	result, err := executeOperation(ctx, g.store, shard, kv.Operation{Kind: kv.Get, Key: getArchiveKey(archived.Term)})
-	if err != nil || result.Version == 0 { // Earlier builds stored no copy.
-		return err
+	if err != nil || result.Version == 0 {
+		return archived, err
 	}
 	if _, err := binary.Decode(result.Value, binary.BigEndian, &archived.EndedTerms); err != nil {
-		return fmt.Errorf("%w: key %q of shard %d: %w", ErrWrongStore, getArchiveKey(archived.Term), shard, err)
+		return archived, fmt.Errorf("%w: key %q of shard %d: %w", ErrWrongStore, getArchiveKey(archived.Term), shard, err)
 	}
-	g.verifyEndedTerm(shard, known, &archived)
-	return nil
+	return archived, nil
+}
+
+// readEndedTerm returns zero if term has not ended, or the store does not describe it.
+func (g *GuardedStore) readEndedTerm(ctx context.Context, shard int, term uint64) (endedTerm, error) {
+	current, _, err := readRecord(ctx, g.store, g.cluster, shard)
+	if err == nil && isArchived(position{Term: term}, &current) {
+		current, err = g.readArchive(ctx, shard, term)
+	}
+	if err != nil || term == 0 || term >= current.Term {
+		return endedTerm{}, err
+	}
+	return current.EndedTerms[current.Term-1-term], nil
 }

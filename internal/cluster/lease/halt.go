@@ -88,6 +88,23 @@ func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, 
 	return err // After a mismatch, the key has an earlier count.
 }
 
+// AddEndedTerm extends halts, the first two leaders after term, by the process and the last write count of that term.
+// An agent that knew of no loss may have served a copy until its counts exceeded the lost ones. After an error, the result is halts.
+func (g *GuardedStore) AddEndedTerm(shard int, term uint64, halts [2]continuity.Leader) [2]continuity.Leader {
+	ctx, cancel := renewTimeout(context.Background())
+	defer cancel()
+	ended, err := g.readEndedTerm(ctx, shard, term-getFirstHistoryID(getAcceptanceNumber(term)))
+	if err != nil || ended == (endedTerm{}) {
+		return halts
+	}
+	halt := halts[0]
+	//mutation:history.endedCount replace ended.WriteCount-1 => halt.StartIndex
+	halt.StartIndex = min(halt.StartIndex, halts[1].StartIndex, ended.WriteCount-1) // As in recordHalt, since the copy may be from that term.
+	//mutation:history.endedProcess replace term => 0
+	holder := continuity.Leader{Term: term, ID: ended.Incarnation}
+	return [2]continuity.Leader{holder, halt}
+}
+
 func (r leaseRecord) hasMark(acceptanceNumber uint64) bool {
 	return r.IsHalted && getAcceptanceNumber(r.HistoryID) == acceptanceNumber
 }

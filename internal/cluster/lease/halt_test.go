@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -360,4 +361,47 @@ func TestAcceptanceRecordsTheHaltOfAnUnmarkedLease(t *testing.T) {
 		require.False(t, halt.Contradicts(continuity.Position{Term: stored.Term, CommitIndex: stored.WriteCount - 2}))
 		require.True(t, halt.Contradicts(continuity.Position{Term: stored.Term, CommitIndex: stored.WriteCount - 1}))
 	})
+}
+
+// One node runs without a state file, so it serves the copy until the adapter reports the loss.
+func TestEndedTermsContradictPositionsThatAServedCopyHasOvertaken(t *testing.T) {
+	for _, termCount := range []int{1, endedTermCount + 1} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			getPosition := func() continuity.Position {
+				requireHolders(t, nodes, 15*time.Second+pollInterval/4, 1)
+				held := nodes[0].getGuard().GetHeldTerm(0)
+				return continuity.Position{Term: held.HistoryID + held.Term, LeaderID: uint32(held.Incarnation), CommitIndex: held.WriteCount}
+			}
+			stopNodes(nodes[1:])
+			intact := getPosition()
+			lostInSameTerm := getPosition()
+			older := copyStore(t, nodes[0])
+			restartNode(nodes, 0)
+			lostInNextTerm := getPosition()
+			var served continuity.Position
+			for range termCount {
+				stopNodes(nodes[:1])
+				nodes[0].store.Store(older)
+				nodes[0].startProcess(nodes, 0)
+				time.Sleep(5 * time.Second)
+				served = getPosition()
+			}
+			time.Sleep(time.Second)
+			nodes[0].hasLoss.Store(true)
+			time.Sleep(time.Second)
+			nodes[0].hasLoss.Store(false)
+			acceptLoss(t, nodes)
+			current := getPosition()
+
+			result, err := executeOperation(t.Context(), older, 0, kv.Operation{Kind: kv.Get, Key: GetHaltKey(getFirstHistoryID(1))})
+			require.NoError(t, err)
+			halt, err := continuity.DecodeValue[continuity.Leader](result.Value)
+			require.NoError(t, err)
+			for position, isLost := range map[continuity.Position]bool{intact: false, lostInSameTerm: true, lostInNextTerm: true, served: false} {
+				require.False(t, halt.Contradicts(position))
+				leaders := nodes[0].getGuard().AddEndedTerm(0, position.Term, [2]continuity.Leader{halt, {Term: current.Term, StartIndex: current.CommitIndex}})
+				require.Equal(t, isLost, slices.ContainsFunc(leaders[:], func(leader continuity.Leader) bool { return leader.Contradicts(position) }), "%+v", position)
+			}
+		})
+	}
 }
