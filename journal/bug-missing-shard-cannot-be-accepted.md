@@ -1,6 +1,6 @@
 # The loss of a whole shard of an outside store cannot be accepted
 
-State: open for agents that have not halted.
+State: open for custom stores whose agents have not halted.
 
 Found by a model that followed the manual. Storage nodes with `--external-agents` lost all disks, and `node bootstrap --discard-writes` started their shards empty.
 The agents halted and named `accept-loss --store`, which failed with "shard 2 is missing from its server". After a restart they exited with that error.
@@ -13,8 +13,18 @@ The agents halted and named `accept-loss --store`, which failed with "shard 2 is
 
 The reported case passed on real processes, with and without a restart of the halted agents. The command without the flag was refused, and so was the earlier session afterwards.
 
-**What remains.** An agent halts only if it sees its shard vanish. It does not if it was down, or if an emptied etcd looks like a reinstalled member. It then exits at its next start, as an emptied etcd showed.
-Nor does it halt if its PostgreSQL table is dropped: the other servers' shards keep serving, and the command is refused.
-Halting there would turn a mistyped prefix into an outage that outlasts its correction. A fix needs a consent at the agent's start.
+**Fix for other agents.** An agent halts only if it sees its shard vanish. It does not if it was down, if an emptied etcd looks like a reinstalled member, or if its PostgreSQL table is dropped.
+Halting there would turn a mistyped prefix into an outage that outlasts its correction. So if the agents refuse the command with `--discard-writes`, it opens the store itself, and creates the table and the missing shards in the same halted state.
+Running agents then halt, and the command continues. Stopped ones start halted, and the command is repeated.
 
-**Tests.** `TestLossOfAWholeShardCanBeAccepted` and `TestNoShardIsRecreatedBesideOneOfAnotherCluster`. `TestShardThatWasLostWhileNoAgentRanCanBeAccepted` is an expected failure.
+**Safety.** The command creates no lease without the mark and the halt record, and accepts nothing itself. It creates no shard if an agent serves one that it finds missing, since their stores then differ.
+The leases have acceptance number 0, which is a rollback like any other.
+
+**Cost.** That run needs the store's password files and a route to the store. The leases also hold the finalization, so a cluster that has lost all of them can need `upgrade finalize` again.
+
+Four cases passed on real processes, each twice in a row in one cluster: a dropped table and an emptied etcd, with running and with stopped agents. The earlier session was refused each time.
+
+**What remains.** The command cannot open a custom store. Its agents would need a consent at their start, which is a new option of `jubileeagent`.
+
+**Tests.** `TestLossOfAWholeShardCanBeAccepted`, `TestNoShardIsRecreatedBesideOneOfAnotherCluster` and `TestAgentsHaltOnTheShardThatAnAdministratorRecreates`. `TestShardsThatWereLostWhileNoAgentRanCanBeAccepted` runs the command on PostgreSQL, and failed without the fix.
+`TestShardThatWasLostWhileNoAgentRanCanBeAccepted` is an expected failure.

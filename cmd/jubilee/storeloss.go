@@ -19,7 +19,7 @@ func (c *nodeAcceptLossCommand) acceptStoreLoss(ctx context.Context, env *enviro
 		return withExitCode(exitUsage, errors.New("--new-address does not apply to --store: change an agent's address in cluster.yaml"))
 	}
 	return c.runAdministration(ctx, c.Timeout, func(waitContext context.Context, client *admin.Client) error {
-		if err := client.AcceptStoreLoss(waitContext, c.IDs, admin.LossPolicy(c.DiscardWrites)); err != nil {
+		if err := c.requestStoreAcceptance(waitContext, env, client, cluster); err != nil {
 			return fmt.Errorf("accept the loss of the store: %w", err)
 		}
 		isServing, text := cluster.Store.Kind != topology.StoreCustom, "The loss was accepted. Restart the agents, in any order, and then run "+admin.ExpireIDsCommand+".\n"

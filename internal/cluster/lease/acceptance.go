@@ -1,14 +1,18 @@
 package lease
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/google/uuid"
+
+	"jubilee.example/jubilee/internal/config/topology"
+	"jubilee.example/jubilee/kv"
 )
 
 // A node's halt and positions belong to its acceptance number. It discards them only when every lease has a higher
@@ -46,33 +50,52 @@ func (g *GuardedStore) verifyAcceptance(shard int, current *leaseRecord) {
 // RecreateMissingShards gives each shard without a lease the state after its initialization, but halted. That is a rollback like any other.
 // It writes nothing unless every other shard is reachable and belongs to the cluster.
 func (g *GuardedStore) RecreateMissingShards(ctx context.Context, expectedNumber uint64) error {
-	clusterID, err := uuid.Parse(g.cluster.ClusterID)
-	if err := cmp.Or(err, g.checkHaltState(expectedNumber)); err != nil {
+	if err := g.checkHaltState(expectedNumber); err != nil {
 		return err
+	}
+	_, err := g.recreateShards(ctx, expectedNumber, func(int) bool { return false })
+	return err
+}
+
+// RecreateUnservedShards is RecreateMissingShards for an administrator's own connection, since an agent that has not halted refuses a missing shard.
+// It writes nothing if isServed holds for a missing one: the agents then use another store. It reports whether any shard was missing.
+func RecreateUnservedShards(ctx context.Context, store kv.Store, cluster *topology.Config, logger *slog.Logger, isServed func(shard int) bool) (bool, error) {
+	// Number 0 claims no acceptance. Each agent that knows a higher one records its own halt.
+	return NewGuardedStore(store, cluster, logger).recreateShards(ctx, 0, isServed)
+}
+
+func (g *GuardedStore) recreateShards(ctx context.Context, acceptanceNumber uint64, isServed func(shard int) bool) (hasMissingShard bool, _ error) {
+	clusterID, err := uuid.Parse(g.cluster.ClusterID)
+	if err != nil {
+		return false, err
 	}
 	isMissing := make([]bool, g.cluster.ShardCount)
 	if err := visitShards(len(isMissing), func(shard int) error {
 		_, _, err := readRecord(ctx, g.store, g.cluster, shard)
-		if isMissing[shard] = errors.Is(err, ErrMissingShard); isMissing[shard] {
-			return nil
+		if isMissing[shard] = errors.Is(err, ErrMissingShard); !isMissing[shard] {
+			//mutation:lease.recreateOnlyInOwnStore replace err => nil
+			return err
 		}
-		//mutation:lease.recreateOnlyInOwnStore replace err => nil
-		return err
+		//mutation:lease.recreateNoServedShard false
+		if isServed(shard) {
+			return fmt.Errorf("an agent serves shard %d, but for this command: %w", shard, err)
+		}
+		return nil
 	}); err != nil {
-		return err
+		return false, err
 	}
-	return visitShards(len(isMissing), func(shard int) error {
+	return slices.Contains(isMissing, true), visitShards(len(isMissing), func(shard int) error {
 		if !isMissing[shard] {
 			return nil
 		}
 		initial := leaseRecord{
 			FormatVersion: selectFormatVersion(g.VersionGate.GetState()), ClusterID: clusterID, Shard: uint32(shard), ShardCount: uint32(len(isMissing)),
 		}
-		if err := g.recordHalt(ctx, expectedNumber, &initial); err != nil {
+		if err := g.recordHalt(ctx, acceptanceNumber, &initial); err != nil {
 			return err
 		}
 		g.logger.Warn("an administrator has given up a missing shard, which starts empty", "shard_id", shard)
-		return createShard(ctx, g.store, g.cluster, initial.newRelease(expectedNumber, true), 0)
+		return createShard(ctx, g.store, g.cluster, initial.newRelease(acceptanceNumber, true), 0)
 	})
 }
 

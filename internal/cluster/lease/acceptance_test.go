@@ -336,6 +336,24 @@ func TestLossOfAWholeShardCanBeAccepted(t *testing.T) {
 	})
 }
 
+func TestAgentsHaltOnTheShardThatAnAdministratorRecreates(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		store, logger := memory.NewStore(1), slog.New(slog.DiscardHandler)
+		restartNodes(nodes, store, t.TempDir())
+		_, err := RecreateUnservedShards(t.Context(), store, nodes[0].cluster, logger, func(int) bool { return true })
+		require.ErrorContains(t, err, "an agent serves shard 0")
+		for _, isMissing := range []bool{true, false} {
+			hasMissingShard, err := RecreateUnservedShards(t.Context(), store, nodes[0].cluster, logger, func(int) bool { return false })
+			require.NoError(t, err)
+			require.Equal(t, isMissing, hasMissingShard)
+		}
+		requireHalt(t, nodes...)
+		acceptLoss(t, nodes)
+		requireNoHalt(t, nodes)
+	})
+}
+
+// Only the agents can reach a custom store.
 func TestShardThatWasLostWhileNoAgentRanCanBeAccepted(t *testing.T) {
 	var err error
 	runWithNodes(t, func(t *testing.T, nodes []*testNode) {

@@ -102,6 +102,20 @@ func (d *Definition) CreateCluster(ctx context.Context, directory string, config
 
 // Open opens the store of cluster, with the passwords in its credentials directory.
 func Open(ctx context.Context, cluster *topology.Config, logger *slog.Logger) (Store, error) {
+	return openWithStoredPasswords(ctx, cluster, false, logger)
+}
+
+// RecreateUnservedShards runs lease.RecreateUnservedShards on the store of cluster. It first creates a missing table.
+func RecreateUnservedShards(ctx context.Context, cluster *topology.Config, logger *slog.Logger, isServed func(shard int) bool) (bool, error) {
+	store, err := openWithStoredPasswords(ctx, cluster, true, logger)
+	if err != nil {
+		return false, err
+	}
+	defer store.Close()
+	return lease.RecreateUnservedShards(ctx, store, cluster, logger, isServed)
+}
+
+func openWithStoredPasswords(ctx context.Context, cluster *topology.Config, createsTable bool, logger *slog.Logger) (Store, error) {
 	if cluster.Store == nil {
 		return nil, fmt.Errorf("%w: cluster.yaml has no store section: create the cluster with `jubilee init --store`", kv.ErrMisconfigured)
 	}
@@ -113,7 +127,7 @@ func Open(ctx context.Context, cluster *topology.Config, logger *slog.Logger) (S
 		}
 		passwords[index] = strings.TrimRight(string(content), "\r\n")
 	}
-	return openStore(ctx, cluster, passwords, false, logger)
+	return openStore(ctx, cluster, passwords, createsTable, logger)
 }
 
 // countCandidates returns the number of agent nodes that can hold a shard of the server with serverIndex.
