@@ -45,6 +45,7 @@ func parseShardRange(text string, shardCount int) (backup.ShardRange, error) {
 }
 
 func (c *backupCommand) Run(ctx context.Context, env *environment) error {
+	ctx = c.withRetryPolicy(ctx, env)
 	for _, name := range c.ignoredVariables {
 		env.Logger.Warn("ignored environment variable; its flag needs --continuous", "name", name)
 	}
@@ -96,6 +97,7 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context, env *environment) error {
+	ctx = c.withRetryPolicy(ctx, env)
 	source, err := c.openBackup(ctx, env, c.Directory)
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ type importCommand struct {
 }
 
 func (c *importCommand) Run(ctx context.Context, env *environment) error {
+	ctx = c.withRetryPolicy(ctx, env)
 	defer memlimit.AllocateBallast(loadBallastBytes)()
 	routers := &router.Factory{ServiceName: c.Credential}
 	cluster, config, err := c.connectCluster(routers.NewClient)
@@ -65,6 +66,7 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context, env *environment) error {
+	ctx = c.withRetryPolicy(ctx, env)
 	switch hasDirectories, hasBackup := len(c.FromDataDir) > 0, c.FromBackup != nil; {
 	case hasDirectories && hasBackup:
 		return withExitCode(exitUsage, errors.New("--from-data-dir and --from-backup exclude each other"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/config/topology"
 	"jubilee.example/jubilee/internal/tools/backup"
+	"jubilee.example/jubilee/internal/tools/objectstore"
 )
 
 const (
@@ -26,9 +28,14 @@ type transferFlags struct {
 	RatePerShard *int          `placeholder:"N" help:"Items per second and shard, counting each KiB of larger items as one. 0 removes the limit (default: 1000, but no limit while no other client uses the bundled store)."`
 	Concurrency  int           `default:"64" help:"Pages or batches in progress."`
 	BatchSize    int           `default:"999" help:"Most items in a page or batch, up to 999."`
-	Timeout      time.Duration `default:"2m" help:"Longest wait for one shard."`
+	Timeout      time.Duration `default:"2m" help:"Longest wait for one shard, and how long a failing request to S3 is repeated."`
 
 	traffic backup.Traffic
+}
+
+// withRetryPolicy applies --timeout to the buckets that are opened with the result.
+func (f *transferFlags) withRetryPolicy(ctx context.Context, env *environment) context.Context {
+	return objectstore.WithRetryPolicy(ctx, objectstore.RetryPolicy{Timeout: f.Timeout, Logger: env.Logger})
 }
 
 // getOptions returns the options of a run on shardCount of the shards of config.

@@ -52,29 +52,34 @@ type exporter struct {
 
 // ExportToStream writes one snapshot to output as JSON Lines. It cannot be resumed.
 func (c *Cluster) ExportToStream(ctx context.Context, output io.Writer, options SnapshotOptions) (Result, error) {
-	options.Lease = min(options.Lease, maxStreamLease)
 	e := c.newExporter(options)
-	e.output = output
-	err := e.startSnapshot(ctx)
-	if err == nil {
-		if err = e.copyRemainingShards(ctx); err == nil {
-			err = e.finishLastLine()
-		} else {
-			e.releaseSnapshot(ctx)
-		}
-	}
+	err := e.writeStream(ctx, output)
 	return e.meter.finishRun(), err
+}
+
+// writeStream writes a new snapshot to output, which must be empty.
+func (e *exporter) writeStream(ctx context.Context, output io.Writer) error {
+	e.output, e.writeErr, e.options.Lease = output, nil, min(e.options.Lease, maxStreamLease)
+	if err := e.startSnapshot(ctx); err != nil {
+		return err
+	}
+	if err := e.copyRemainingShards(ctx); err != nil {
+		e.releaseSnapshot(ctx)
+		return err
+	}
+	return e.finishLastLine()
 }
 
 // ExportToFile writes one snapshot as JSON Lines to a new file, which appears at path when it is complete.
 // The export to a URL cannot be resumed.
 func (c *Cluster) ExportToFile(ctx context.Context, path string, options SnapshotOptions) (Result, error) {
-	if objectstore.IsURL(path) {
-		return uploadExport(ctx, path, func(output io.Writer) (Result, error) { return c.ExportToStream(ctx, output, options) })
-	}
 	e := c.newExporter(options)
 	var err error
 	switch {
+	case objectstore.IsURL(path): // Each snapshot has its own upload, and a failed one leaves no object.
+		err = e.repeatAfterLoss(func() error {
+			return uploadExport(ctx, path, func(output io.Writer) error { return e.writeStream(ctx, output) })
+		}, nil)
 	case mayExist(path):
 		err = newExistsError(path)
 	case options.Resume:
@@ -88,19 +93,15 @@ func (c *Cluster) ExportToFile(ctx context.Context, path string, options Snapsho
 }
 
 // uploadExport creates the object at url from the output of write.
-func uploadExport(ctx context.Context, url string, write func(io.Writer) (Result, error)) (result Result, err error) {
+func uploadExport(ctx context.Context, url string, write func(io.Writer) error) error {
 	store, name, err := objectstore.OpenParent(ctx, url)
 	if err != nil {
-		return result, markInvalidInput(err)
+		return markInvalidInput(err)
 	}
 	if _, err := store.GetSize(ctx, name); !errors.Is(err, fs.ErrNotExist) {
-		return result, cmp.Or(err, newExistsError(url))
+		return cmp.Or(err, newExistsError(url))
 	}
-	err = store.CreateObject(ctx, name, func(output io.Writer) (err error) {
-		result, err = write(output)
-		return err
-	})
-	return result, classifyOutputError(err)
+	return classifyOutputError(store.CreateObject(ctx, name, write))
 }
 
 func newExistsError(path string) error {

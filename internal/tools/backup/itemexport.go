@@ -89,7 +89,12 @@ func (w *lineWriter) finishOutput(finalIDHorizon time.Time) error {
 // WriteFile writes the items to a new file, which appears at path when it is complete.
 func (e ItemExport) WriteFile(ctx context.Context, path string) (Result, error) {
 	if objectstore.IsURL(path) {
-		return uploadExport(ctx, path, e.WriteStream)
+		var result Result
+		err := uploadExport(ctx, path, func(output io.Writer) (err error) {
+			result, err = e.WriteStream(output)
+			return err
+		})
+		return result, err
 	}
 	for _, usedPath := range []string{path, path + checkpointSuffix} {
 		if mayExist(usedPath) {

@@ -62,7 +62,7 @@ func (f shardFiles) writeShardFile(ctx context.Context, reader *snapshotReader, 
 	if f.hasShardFile(ctx, shard) {
 		return false, nil
 	}
-	err = f.store.CreateObject(ctx, f.getName(shard), func(output io.Writer) error {
+	err = reader.uploads.createObject(ctx, f.store, f.getName(shard), func(output io.Writer) error {
 		chain := f.startChain(shard)
 		appendBlock := func(block *record.ItemBlock) error {
 			if block.SizeVT() == 0 {

@@ -68,12 +68,16 @@ type snapshotReader struct {
 	witnesses []uint32
 	// pageWindow counts each page of items as maxBatchBytes.
 	pageWindow *byteWindow
+	uploads    *uploadBudget
 	// estimator is nil outside copyShards.
 	estimator *progressEstimator
 }
 
 func (c *Cluster) newSnapshotReader(operation string, options SnapshotOptions) snapshotReader {
-	return snapshotReader{Cluster: c, options: options, meter: startMeter(operation, options.Options), pageWindow: newByteWindow(options.Concurrency)}
+	return snapshotReader{
+		Cluster: c, options: options, meter: startMeter(operation, options.Options),
+		pageWindow: newByteWindow(options.Concurrency), uploads: newUploadBudget(options.Concurrency),
+	}
 }
 
 // pinSnapshot implements S1. The snapshot has every commit that was acknowledged before the call.

@@ -15,10 +15,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/feature/s3/transfermanager"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -28,14 +26,11 @@ import (
 
 const (
 	// partBytes limits an object to 10,000 times that size. An upload buffers up to three parts.
-	partBytes = 8 << 20
-	// readTimeout ends a connection that has received nothing. It includes the time for sending one part.
-	readTimeout        = 2 * time.Minute
-	abortTimeout       = 10 * time.Second
-	maxAttemptCount    = 10
-	maxRetryDelay      = 2 * time.Second
-	maxIdleConnections = 256
-	deleteConcurrency  = 16
+	partBytes    = 8 << 20
+	abortTimeout = 10 * time.Second
+	// maxReadAttemptCount bounds the consecutive responses that break before their first byte.
+	maxReadAttemptCount = 10
+	deleteConcurrency   = 16
 	// uploadIDKey names the metadata by which an upload recognizes its own object after a lost response.
 	uploadIDKey = "jubilee-upload"
 )
@@ -46,24 +41,26 @@ var bucketPattern = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
 
 // bucketStore gets its endpoint, region and credentials from the usual AWS variables and files.
 type bucketStore struct {
-	client   *s3.Client
-	uploader *transfermanager.Client
-	bucket   string
+	client     *s3.Client
+	httpClient *progressClient
+	uploader   *transfermanager.Client
+	bucket     string
 	// prefix is empty, or ends with a slash.
 	prefix string
 }
 
 func openBucket(ctx context.Context, bucket, prefix string) (Store, error) {
-	httpClient := awshttp.NewBuildableClient().WithReadTimeout(readTimeout).WithTransportOptions(func(transport *http.Transport) {
-		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
-	})
-	settings, err := config.LoadDefaultConfig(ctx,
-		config.WithHTTPClient(httpClient), config.WithRetryer(newRetryer), config.WithDefaultRegion("us-east-1"))
+	settings, err := loadSettings(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	s := &bucketStore{bucket: bucket, prefix: strings.TrimPrefix(strings.Trim(prefix, "/")+"/", "/")}
+	s.httpClient = newProgressClient(settings.HTTPClient.(*awshttp.BuildableClient)) // The SDK has added AWS_CA_BUNDLE to it.
+	retries := &retryController{policy: getRetryPolicy(ctx), retryer: retry.AddWithMaxAttempts(newRetryer(), 0), credentials: &reloadingCredentials{}}
+	retries.credentials.provider.Store(&settings.Credentials)
 	s.client = s3.NewFromConfig(settings, func(options *s3.Options) {
+		options.HTTPClient, options.Credentials, options.Retryer = s.httpClient, retries.credentials, retries.retryer
+		options.APIOptions = append(options.APIOptions, retries.addMiddleware)
 		options.UsePathStyle = options.BaseEndpoint != nil // Other servers seldom have a host name per bucket.
 		options.DisableLogOutputChecksumValidationSkipped = true
 	})
@@ -72,13 +69,6 @@ func openBucket(ctx context.Context, bucket, prefix string) (Store, error) {
 		options.FailTimeout, options.RequestChecksumCalculation = abortTimeout, settings.RequestChecksumCalculation
 	})
 	return s, nil
-}
-
-// newRetryer has no quota of retries, which the concurrent requests of a throttled run would exhaust.
-func newRetryer() aws.Retryer {
-	return retry.AddWithErrorCodes(retry.NewStandard(func(options *retry.StandardOptions) {
-		options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxAttemptCount, maxRetryDelay, ratelimit.None
-	}), "ConditionalRequestConflict")
 }
 
 func (s *bucketStore) GetLocation(name string) string {
@@ -147,7 +137,8 @@ func (s *bucketStore) readMetadata(ctx context.Context, name string) (*s3.HeadOb
 
 func (s *bucketStore) GetSize(ctx context.Context, name string) (int64, error) {
 	head, err := s.readMetadata(ctx, name)
-	if getErrorCode(err) == "NotFound" { // The response to HEAD has no body, so only GET tells who has sent it.
+	// The response to HEAD has no body, so only GET tells who has sent it, and why.
+	if code := getErrorCode(err); code == "NotFound" || slices.Contains(ambiguousCodes, code) {
 		input, openErr := s.OpenRange(ctx, name, 0, 1)
 		if openErr != nil {
 			return 0, openErr
@@ -208,7 +199,7 @@ func (r *rangeReader) Read(buffer []byte) (int, error) {
 		byteCount, err := r.body.Read(buffer)
 		r.offset, r.remainingBytes = r.offset+int64(byteCount), r.remainingBytes-int64(byteCount)
 		switch {
-		case r.remainingBytes == 0 && err != nil && !errors.Is(err, io.EOF), attemptCount == maxAttemptCount && err != nil:
+		case r.remainingBytes == 0 && err != nil && !errors.Is(err, io.EOF), attemptCount == maxReadAttemptCount && err != nil:
 			return byteCount, r.store.wrapError(r.ctx, "read", r.name, err)
 		case byteCount > 0 || err == nil: // The next call of body.Read repeats an error.
 			return byteCount, nil
