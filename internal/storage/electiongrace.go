@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -51,6 +52,14 @@ func (peer *replicaPeer) isAwaitedForLastQuorum(leader *replica) bool {
 	return !leader.configuration.HasQuorum(func(id NodeID) bool {
 		other := leader.findPeer(id)
 		return other == nil || other != peer && other.receiveTick+absenceTicks > peer.responseTick
+	})
+}
+
+// isQuorumSilent reports whether only isAwaitedForLastQuorum has kept leader from stepping down. The other voters may have elected a successor.
+func isQuorumSilent(leader *replica) bool {
+	return slices.ContainsFunc(leader.peers, func(peer *replicaPeer) bool {
+		//mutation:electionGrace.silentQuorum false 1 of 2
+		return leader.incarnation.tickCount > peer.receiveTick+peer.session.grace.tickCount+absenceTicks && peer.isAwaitedForLastQuorum(leader)
 	})
 }
 

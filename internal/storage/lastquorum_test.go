@@ -65,6 +65,24 @@ func TestLeaderOutlastsASilenceOfItsLastFollower(t *testing.T) {
 	})
 }
 
+func TestLeaderReportsTheSilenceOfItsLastFollower(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.waitUntilBalanced()
+		c.isolateNode(nodeC)
+		advanceClock(t, 3*electionTimeout)
+		require.False(t, c.getNode(nodeA).IsQuorumSilent(0))
+		c.isolateNode(nodeB)
+		advanceClock(t, electionTimeout)
+		require.False(t, c.getNode(nodeA).IsQuorumSilent(0))
+		advanceClock(t, 2*electionTimeout)
+		require.True(t, c.getNode(nodeA).IsQuorumSilent(0))
+		c.reconnectNode(nodeB)
+		advanceClock(t, electionTimeout)
+		require.False(t, c.getNode(nodeA).IsQuorumSilent(0))
+	})
+}
+
 func TestLeaderThatLosesBothFollowersAtOnceStepsDownWithoutDelay(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startCluster(t, 1)

@@ -79,6 +79,8 @@ type hostedShard struct {
 	confirmedHistoryID uint64
 
 	servedPosition servedPositionCell
+	// isQuorumSilent is that of status. Each request reads it.
+	isQuorumSilent atomic.Bool
 	// quorumPeers is nil until the node has led the shard.
 	quorumPeers atomic.Pointer[quorumPeers]
 	// damagedHistoryID is a lower bound of the history of the replica that was last quarantined.

@@ -78,6 +78,8 @@ type ShardStatus struct {
 	SupersedingConfiguration *Configuration
 	// Progress describes the other replicas. It is nil unless this replica is the leader.
 	Progress []ReplicaProgress
+
+	isQuorumSilent bool
 }
 
 func newFailedStatus(previous ShardStatus) ShardStatus {
@@ -118,6 +120,9 @@ func (n *Node) GetLeader(shard int) NodeID {
 func (n *Node) GetHistoryID(shard int) uint64 {
 	return n.shards[shard].getStatus().Configuration.HistoryID
 }
+
+// IsQuorumSilent reports whether the node still leads shard, although it has not heard a quorum for two election timeouts.
+func (n *Node) IsQuorumSilent(shard int) bool { return n.shards[shard].isQuorumSilent.Load() }
 
 // GetStatus returns the state of the node and its replicas.
 func (n *Node) GetStatus() Status {
@@ -186,6 +191,9 @@ func (s *hostedShard) publishStatus(status ShardStatus, config *Config) {
 	previous := s.status
 	if status.IsReadyLeader != previous.IsReadyLeader {
 		s.requests.setAccepting(status.IsReadyLeader)
+	}
+	if status.isQuorumSilent != previous.isQuorumSilent {
+		s.isQuorumSilent.Store(status.isQuorumSilent)
 	}
 	s.status = status
 	s.statusMutex.Unlock()

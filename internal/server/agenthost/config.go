@@ -69,6 +69,9 @@ type Config struct {
 	GetClusterTimeMs func() int64
 	// GetLeaderHint returns the node to name in a NOT_OWNER reply. The default returns 0.
 	GetLeaderHint func(shard int) uint32
+	// IsQuorumSilent reports whether another node may lead shard by now. Requests then get NOT_OWNER without a hint, so that
+	// their senders try the other replicas. The agent keeps running. The default returns false.
+	IsQuorumSilent func(shard int) bool
 	// GetHistoryID returns the history of a shard that has an agent, and AddPosition completes a reply with its position. Both or neither are nil.
 	GetHistoryID func(shard int) uint64
 	AddPosition  func(reply *message.Message)
@@ -96,6 +99,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.GetLeaderHint == nil {
 		c.GetLeaderHint = func(int) uint32 { return 0 }
+	}
+	if c.IsQuorumSilent == nil {
+		c.IsQuorumSilent = func(int) bool { return false }
 	}
 	if c.GetServiceTimes == nil {
 		c.GetServiceTimes = func(int) delay.ServiceTimes { return delay.ServiceTimes{} }

@@ -154,6 +154,9 @@ func (h *Host) postEvent(posted event) *message.Message {
 	if h.config.IsShardCutOff(shard) || h.holdEvent(posted) {
 		return nil
 	}
+	if h.config.IsQuorumSilent(shard) && message.ExpectsReply(request) {
+		return newRefusal(request, &message.Failure{Reason: message.Failure_NOT_OWNER})
+	}
 	sizeBytes, queue := request.SizeVT(), h.getBulkQueue(request.Shard)
 	switch isPrepare := request.GetPrepare() != nil; {
 	case h.supervisors[shard].Load() == nil:

@@ -47,6 +47,11 @@ func (n *Node) getHistoryID(shard int) uint64 {
 	return n.getServedPosition(shard).HistoryID
 }
 
+func (n *Node) isQuorumSilent(shard int) bool {
+	store := n.store.Load()
+	return store != nil && store.IsQuorumSilent(shard)
+}
+
 // publishPredecessor ignores a missing record.
 func (n *Node) publishPredecessor(shard int, successorTerm uint64, record []byte) {
 	if previous, err := continuity.DecodeValue[continuity.Leader](record); err == nil {

@@ -239,6 +239,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		HoldTimeout:     holdTimeout,
 		GetServiceTimes: n.getServiceTimes,
 		GetLeaderHint:   func(shard int) uint32 { return n.leaders[shard].Load() },
+		IsQuorumSilent:  n.isQuorumSilent,
 		IsShardCutOff:   func(shard int) bool { return n.cutOffShards[shard].Load() },
 		Logger:          config.Logger,
 	})

@@ -16,6 +16,7 @@ var linkMutations = []mutation{
 	{name: "electionGrace.follower", detector: "TestSilenceOfASaturatedLeaderCausesAnElectionOnlyLater", testPackage: storagePackage},
 	{name: "electionGrace.lastQuorum", detector: "TestLeaderOutlastsASilenceOfItsLastFollower", testPackage: storagePackage},
 	{name: "electionGrace.lastQuorumBound", detector: "TestLeaderOutlastsASilenceOfItsLastFollower", testPackage: storagePackage},
+	{name: "electionGrace.silentQuorum", detector: "TestLeaderReportsTheSilenceOfItsLastFollower", testPackage: storagePackage},
 	{name: "electionGrace.otherQuorum", detector: "TestLeaderThatLosesBothFollowersAtOnceStepsDownWithoutDelay", testPackage: storagePackage},
 	{name: "election.lateGrant", detector: "TestTwoNodesElectAndKeepALeaderOverASlowLink", testPackage: storagePackage},
 	{name: "leaders.singleLink", detector: "TestSuddenDelayBetweenTheLastTwoNodesMovesNoLeader", testPackage: storagePackage},
