@@ -22,8 +22,8 @@ const (
 	referenceRoundFactor = 3
 	// maxLockedRunTime is a little below the longest lease (Q4). A longer run would delay the writers of its keys, and then lose its locks.
 	maxLockedRunTime = 4 * time.Second
-	// maxLossyRoundShardCount is the number of shards up to which a one-shot read tries synchronized runs on a lossy network.
-	maxLossyRoundShardCount = 64
+	// maxOrdinaryPhaseRounds ends the further ordinary runs of a one-shot read, so that a synchronized and a locked one fit into 50 rounds.
+	maxOrdinaryPhaseRounds = 20
 	// minLockWait is the lowest interval of checkLockWait. It exceeds most waits for a commit, also on a lossy network.
 	minLockWait = 750 * time.Millisecond
 	// The locks of a closure are older than most commits that are in flight at their request, which would otherwise pass them.
@@ -76,13 +76,17 @@ func (r *Read) selectRunMode() {
 	// Each step of a round of all shards waits for its slowest message. That leaves time for the writes that then restart the run.
 	//mutation:R9.lateShards true 1 of 2
 	areShardsTimely := w.now >= w.hasLateShardsUntil && !w.config.LossDetector.isLossy(w.now)
-	// A one-shot read of few shards mostly ends despite that, and its locks would stall the writers of its index for each retransmission.
-	//mutation:R9.fewShards false 1 of 2
-	toleratesLateShards := r.transaction == nil && w.config.ShardCount <= maxLossyRoundShardCount
-	maySynchronize := w.nextRefreshAt < w.now+maxRefreshBacklog && (areShardsTimely || toleratesLateShards)
+	isWithinRateLimit := w.nextRefreshAt < w.now+maxRefreshBacklog
+	maySynchronize := isWithinRateLimit && areShardsTimely
 	//mutation:R9.locks false 1 of 2
 	//mutation:R9.rateLimit false 2 of 2
 	needsLocks := e.conflictCount >= w.config.MaxOrdinaryRounds+synchronizedRunCount || !maySynchronize
+	// The locks of a one-shot read would stall the writers of its index for each retransmission, and frequent synchronized runs delay them too.
+	// Further ordinary runs end most such reads, and one synchronized run nearly all others.
+	//mutation:R9.furtherRuns false 1 of 4
+	if r.transaction == nil && isWithinRateLimit && !areShardsTimely && e.mode < runSynchronized {
+		maySynchronize, needsLocks = r.Result.RoundCount >= maxOrdinaryPhaseRounds, false
+	}
 	isEscalated := e.conflictCount >= w.config.MaxOrdinaryRounds
 	//mutation:R9.deadline false
 	isNearDeadline := r.call.Deadline-w.now < minRemainingRunCount*e.longestRunTime
@@ -149,8 +153,12 @@ func (r *Read) checkLockWait() {
 // hasExhaustedRun reports whether the run should end instead of following a further change of an index.
 func (r *Read) hasExhaustedRun() bool {
 	isOrdinary := r.getEscalation().mode < runSynchronized
+	endRoundCount := r.earlierRoundCount + referenceRoundFactor*r.writer.config.MaxOrdinaryRounds
+	if r.earlierRoundCount < maxOrdinaryPhaseRounds {
+		endRoundCount = min(endRoundCount, maxOrdinaryPhaseRounds)
+	}
 	//mutation:R9.references false
-	return r.hasFollowedReferences && (!isOrdinary || r.Result.RoundCount-r.earlierRoundCount >= referenceRoundFactor*r.writer.config.MaxOrdinaryRounds)
+	return r.hasFollowedReferences && (!isOrdinary || r.Result.RoundCount >= endRoundCount)
 }
 
 // restartForIndex ends a run whose indexes change faster than it reads their references.

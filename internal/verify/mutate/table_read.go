@@ -36,7 +36,7 @@ var readMutations = []mutation{
 	{name: "R9.priority", detector: "TestOverlappingLockedRunsDelayAWriteForOneRun"},
 	{name: "Q4.leaseEnd", detector: "TestRepeatedReservingReadDelaysAWriteForOneLease"},
 	{name: "R9.lockWait", detector: "TestOverlappingLockedRunsDelayAWriteForOneRun"},
-	{name: "R9.fewShards", detector: "TestReferencedReadsUnderLossRarelyTakeLocks"},
+	{name: "R9.furtherRuns", detector: "TestReferencedReadsOfManyShardsUnderLossRarelyTakeLocks"},
 	{name: "R9.lease", detector: "TestDistantReaderKeepsTheLockOfItsIndex"},
 	{name: "R9.rateLimit", detector: "TestReadsBeyondTheRateLimitTakeLocks"},
 	{name: "R9.lateShards", detector: "TestLocksReplaceARoundThatWouldWaitForALateShard"},

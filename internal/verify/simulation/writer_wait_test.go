@@ -141,7 +141,16 @@ func TestReservationOfAnOldIDHasABoundedPriority(t *testing.T) {
 
 func TestReferencedReadsUnderLossRarelyTakeLocks(t *testing.T) {
 	t.Parallel()
-	l := newDependentReadLoad(t, newLatencyModel(12, 3))
+	requireRareLocksUnderLoss(t, 12)
+}
+
+func TestReferencedReadsOfManyShardsUnderLossRarelyTakeLocks(t *testing.T) {
+	t.Parallel()
+	requireRareLocksUnderLoss(t, 128)
+}
+
+func requireRareLocksUnderLoss(t *testing.T, shardCount int) {
+	l := newDependentReadLoad(t, newLatencyModel(shardCount, 3))
 	l.sharePeers(3)
 	l.dropProbability, l.storeRetryDelay, l.reader.extraLatency = 0.03, 10*time.Millisecond, 25*time.Millisecond
 	l.startActivity(200)
@@ -153,6 +162,7 @@ func TestReferencedReadsUnderLossRarelyTakeLocks(t *testing.T) {
 		l.reader.scheduleStep(0, func() {
 			l.reader.writer.Start(read, writer.Call{Deadline: l.now + l.timeout, Done: func() {
 				require.NoError(t, read.Err)
+				require.LessOrEqual(t, read.Result.RoundCount, maxReferenceRoundCount)
 				readCount++
 			}})
 		})
