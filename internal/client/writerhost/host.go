@@ -130,6 +130,10 @@ func New(cluster Cluster, options Options) (*Host, error) {
 		found, expectedReplyInterval := h.findNode(shard)
 		return &found.peer, expectedReplyInterval + found.getTimeoutExtension(h.getElapsed())
 	}
+	config.IsUploading = func(shard int, maxIdleTime time.Duration) bool {
+		client, isClient := h.router.(*router.Client)
+		return isClient && client.IsUploading(shard, maxIdleTime)
+	}
 	config.VersionGate = cluster.VersionGate
 	config.RequestIDStride = uint64(stripeCount)
 	// Calls that wait for down shards leave at least half of the capacity to the others.

@@ -66,6 +66,8 @@ type largeQueue struct {
 	isShared bool
 	// transferredAt is when a part of a large frame was last written or read. It needs no mutex.
 	transferredAt atomic.Pointer[time.Time]
+	// endOffset is the socket.outputBytes after the latest large frame, math.MaxUint64 during its write, or 0 once it is acknowledged.
+	endOffset atomic.Uint64
 }
 
 type writtenReply struct {
@@ -90,6 +92,29 @@ func (t *Transport) IsTransferring(node NodeID) bool {
 	}
 	transferredAt := connection.large.transferredAt.Load()
 	return transferredAt != nil && time.Since(*transferredAt) < transferIdleTimeout
+}
+
+// IsUploading reports whether a large frame has not yet reached node, and its connection has advanced within maxIdleTime.
+// Unlike IsTransferring, it follows the acknowledgments of the kernel, so it is false for a dead node, and on other systems than Linux.
+func (t *Transport) IsUploading(node NodeID, maxIdleTime time.Duration) bool {
+	destination := t.getDestination(node)
+	if destination == nil {
+		return false
+	}
+	connection := destination.links[laneProtocol].current.Load() // GetNodeConnection would dial a node that has a relay.
+	if connection == nil {
+		return false
+	}
+	endOffset := connection.large.endOffset.Load()
+	if endOffset == 0 {
+		return false
+	}
+	state := connection.session.Load().socket.getState()
+	if state.acknowledgedBytes >= endOffset {
+		connection.large.endOffset.CompareAndSwap(endOffset, 0)
+		return false
+	}
+	return state.acknowledgedBytes > 0 && state.outputIdleTime < maxIdleTime
 }
 
 func (q *largeQueue) recordTransfer() { q.transferredAt.Store(new(time.Now())) }

@@ -34,6 +34,8 @@ type socket struct {
 	// closeMutex orders Close with replaceConnection.
 	closeMutex sync.Mutex
 	readBytes  atomic.Uint64
+	// outputBytes includes what is still buffered.
+	outputBytes atomic.Uint64
 	// permit is nil after the TLS handshake.
 	permit *handshakePermit
 
@@ -86,6 +88,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) Write(ciphertext []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.outputBytes.Add(uint64(len(ciphertext)))
 	if !s.isBuffering {
 		return s.Conn.Write(ciphertext)
 	}

@@ -1,9 +1,15 @@
 package transport
 
+import "time"
+
 // socketState is what the kernel knows about a TCP connection.
 type socketState struct {
 	// receivedBytes includes the input that this process has not read.
 	receivedBytes uint64
+	// acknowledgedBytes is the output that the peer's host, or a proxy, has received.
+	acknowledgedBytes uint64
+	// outputIdleTime is the time since the last transmission of data or the last acknowledgment, whichever was earlier.
+	outputIdleTime time.Duration
 	// isAcknowledging means that no retransmission is outstanding, so the peer's host, or a proxy, is reachable.
 	isAcknowledging bool
 	isClosedByPeer  bool

@@ -46,6 +46,8 @@ type Config struct {
 	LossDetector  *LossDetector
 	// FindPeer may return the same Peers to Writers with one origin of elapsed time.
 	FindPeer PeerFinder
+	// IsUploading reports whether a large request has not yet reached the node of shard, and the connection has advanced within maxIdleTime.
+	IsUploading func(shard int, maxIdleTime time.Duration) bool
 	// MinTimeout and MaxTimeout bound the retransmission timeout, which follows the latency and the
 	// traffic of each Peer. MinTimeout also bounds the backoff between attempts.
 	MinTimeout, MaxTimeout time.Duration
@@ -83,6 +85,7 @@ func NewConfig(shardCount int, firstRequestID uint64, idClock *IDClock) Config {
 		HotKeys:           &HotKeyTable{},
 		MinTimeout:        50 * time.Millisecond,
 		FindPeer:          newPeerPerShard(shardCount),
+		IsUploading:       func(int, time.Duration) bool { return false },
 		MaxTimeout:        time.Second,
 		MaxHedgeCount:     3,
 		MaxEmbeddingBytes: 32 << 10,

@@ -60,6 +60,29 @@ func TestOvertakenRequestIsRetransmitted(t *testing.T) {
 	require.True(t, isCopyOf(h.expectMessages("Read 0")[0], lost))
 }
 
+func TestRequestGetsNoCopyUntilOneTimeoutAfterAnUpload(t *testing.T) {
+	h, isUploading := newHarness(t), true
+	h.writer.config.IsUploading = func(int, time.Duration) bool { return isUploading }
+	h.startRead(0)
+	h.expectMessages("Read 0")
+	h.advanceTime(20*h.writer.config.MinTimeout + h.writer.config.MinTimeout/2)
+	isUploading = false
+	h.advanceTime(h.writer.config.MinTimeout)
+	h.expectMessages()
+	h.advanceTime(h.writer.config.MinTimeout)
+	h.expectMessages("Read 0", "Probe 0")
+}
+
+func TestAcknowledgmentAtTheStartOfAWaitExtendsNoTimeout(t *testing.T) {
+	h := newHarness(t)
+	acknowledgedAt := h.now + h.writer.config.MinTimeout/4
+	h.writer.config.IsUploading = func(_ int, maxIdleTime time.Duration) bool { return h.now-acknowledgedAt < maxIdleTime }
+	h.startRead(0)
+	h.expectMessages("Read 0")
+	h.advanceTime(h.writer.config.MinTimeout)
+	h.expectMessages("Read 0", "Probe 0")
+}
+
 func TestTimeoutFollowsTheTrafficOfThePeer(t *testing.T) {
 	const expectedReplyInterval = 300 * time.Millisecond
 	h, peer := newHarness(t), &Peer{}

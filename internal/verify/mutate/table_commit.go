@@ -51,6 +51,8 @@ var commitMutations = []mutation{
 	{name: "C6.slowAttempt", detector: "TestSlowCommitNeedsOneCAS", testPackage: agentPackage},
 	{name: "C13.expectedDuration", detector: "TestExpectedDurationExtendsTimeouts", testPackage: agentPackage},
 	{name: "C13.renewal", detector: "TestExpiredGuardIsRenewedOnceWithoutTheOtherShards", testPackage: writerPackage},
+	{name: "writer.uploadExtension", detector: "TestRequestGetsNoCopyUntilOneTimeoutAfterAnUpload", testPackage: writerPackage},
+	{name: "writer.uploadEnd", detector: "TestRequestGetsNoCopyUntilOneTimeoutAfterAnUpload", testPackage: writerPackage},
 	{name: "C13.generalSlowdown", detector: "TestGeneralSlowdownCausesNoCopiesToANodeWithoutSamples", testPackage: writerPackage},
 	{name: "C13.guard", detector: "TestGuardOfASlowWriterLastsUpToTheUsualCeiling", testPackage: agentPackage},
 	{name: "C13.guardCeiling", detector: "TestGuardOfASlowWriterLastsUpToTheUsualCeiling", testPackage: agentPackage},
