@@ -6,9 +6,19 @@ Found while [bounding the wait of writers](bug-read-only-closures-stall-writers.
 In the latency model, where every run without locks conflicts, most of them exceed 10 s. In 0.5.0 they took no locks, and starved too.
 
 **Cause.** Two runs without locks use 4 s, and the locked run waits for the writers behind other closures. Many locked runs then restart too.
-The probable reason is that a write leaves the queue when its request times out after 2 s, and passes the locks that were granted before it is sent again.
+The main reason is that a write leaves the queue when its request times out after 2 s, and passes the locks that were granted before it is sent again.
 
 **Attempt.** An older priority lets more closures end, but delayed the removals from an access list by 6 s and more. Writers have precedence.
-Not tried: keeping a Prepare in the queue beyond the request timeout while it waits only for a lease.
+
+Two experiments in that test changed constants, with one run each:
+
+| Change | Closures that ended | Timed out | Longest write |
+|---|---|---|---|
+| None | 46 | 143 | 2.9 s |
+| A request timeout of 10 s, so that a waiting Prepare stays in the queue | 208 | 12 | 2.8 s |
+| Locks after one conflict, if fewer than five runs fit before the deadline | 98 | 114 | 3.7 s |
+| Both | 259 | 1 | 2.6 s |
+
+Neither was kept. They do not end all closures, and a rule for the first must keep only the Prepares behind a lease, since the timeout also sheds the queue of an overloaded key.
 
 **Test.** `TestOverlappingLockedRunsDelayAWriteForOneRun`.

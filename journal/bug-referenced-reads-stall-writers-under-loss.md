@@ -13,4 +13,4 @@ Found by a model reviewing [R9](bounded-reads.md), before its release. With 3% l
 **Limits.** The threshold of 64 is not measured. With more shards, or beyond the rate limit of synchronized rounds, such reads still take locks, and [delay a write by up to a lease](bug-reserving-read-starves-writers.md).
 The latency model shows fewer locked runs (18 instead of 112), but no shorter maximum of the commits.
 
-**Test.** `TestReferencedReadsUnderLossRarelyTakeLocks`, with the mutation `R9.fewShards`.
+**Test.** `TestReferencedReadsUnderLossRarelyTakeLocks`. [A later rule](bug-referenced-reads-stall-writers-on-many-shards.md) has replaced the threshold and its mutation.

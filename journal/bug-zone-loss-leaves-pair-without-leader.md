@@ -42,7 +42,7 @@ With a limit of 60%, only one of three runs before the fix stayed without leader
 In most runs almost no call succeeds for 8 s even then, while the accepted writes drain: that is [the saturated link](bug-saturated-link-times-out.md). In a cluster without cells, the pings of 400 clients also reached 8,000/s per node during that time, and have no backoff.
 The fix has not run on 400 VMs, nor with a survivor that is starved of CPU time, as in [zone-failover](zone-failover.md).
 
-**Cost.** A leader that loses its followers over 1 s apart steps down 3 s later than before, and [holds its clients](bug-deposed-leader-holds-clients.md) until then. After an outage of over 2 s, a client with few waiting calls notices its end up to 1.25 s later for each replica that it tries: [up to 2.3 s in a review](review-of-elections-and-probes.md#delays).
+**Cost.** A leader that loses its followers over 1 s apart steps down 3 s later than before, but [redirects its clients](bug-deposed-leader-holds-clients.md) after 1 s. After an outage of over 2 s, a client with few waiting calls notices its end up to 1.25 s later for each replica that it tries: [up to 2.3 s in a review](review-of-elections-and-probes.md#delays).
 A slow node with one live peer keeps its leaders, unless it is also the busier one.
 
 **Test.** `TestFollowerWithinItsGraceElectsALeaderThatHasSteppedDown`, `TestLeaderOutlastsASilenceOfItsLastFollower`, `TestTwoNodesElectAndKeepALeaderOverASlowLink`,
