@@ -140,7 +140,14 @@ func (n *Node) answerLeaderQuery(payload []byte, sendAnswer func([]byte)) error 
 		for index, entry := range page.Entries {
 			answer.Recorded[index], _ = continuity.DecodeValue[continuity.Leader](entry.Value)
 		}
-		sendAnswer(continuity.EncodeValue(answer))
+		if n.guardedStore == nil || len(page.Entries) == 0 {
+			sendAnswer(continuity.EncodeValue(answer))
+			return
+		}
+		go func() { // The callback of a store must not block.
+			answer.Recorded = n.guardedStore.AddEndedTerm(int(query.Shard), query.FirstTerm, answer.Recorded)
+			sendAnswer(continuity.EncodeValue(answer))
+		}()
 	})
 	return nil
 }
