@@ -2,6 +2,7 @@ package knownbug
 
 var reproductions = []reproduction{
 	{"", "upgrades/point-lacks-commits-after-rollback", modeOnRequest, "FAULT: expected the removal in the point"},
+	{"", "upgrades/served-copy-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/clock-step-back-hides-restore-points", modeOnRequest, "FAULT: expected the earlier value at the restore point"},
 	{"", "upgrades/backup-ignores-new-addresses", modeOnRequest, "FAULT: expected the backup of the replaced cluster to exit"},
 	{"", "upgrades/client-ignores-erased-cluster", modeOnRequest, "FAULT: expected the running coordinator to read"},
