@@ -16,7 +16,7 @@ const expiryTimeout = time.Minute
 
 // expireEarlierIDs ends a command that may have discarded writes: no shard answers with an outcome from before it (S14).
 // ctx must not have the command's --timeout, since the resumed shards stay closed until this returns.
-func (f configFlag) expireEarlierIDs(ctx context.Context, env *environment, client *admin.Client) error {
+func (f configFlag) expireEarlierIDs(ctx context.Context, env *environment, client *admin.Client, trustsLocalClock bool) error {
 	if slices.ContainsFunc(client.GetClusterStatus(ctx, nil).Nodes, func(node admin.NodeReport) bool { return node.Status.GetHasExternalAgents() }) {
 		env.Logger.Warn("the nodes have --external-agents, so earlier transaction IDs expire only with `jubilee node accept-loss --store` and the cluster.yaml of the agents")
 		return nil
@@ -25,7 +25,7 @@ func (f configFlag) expireEarlierIDs(ctx context.Context, env *environment, clie
 	cluster, _, err := (&transferFlags{configFlag: f, traffic: backup.Traffic{IsRestore: true}}).connectAsAdmin()
 	if err == nil {
 		defer cluster.Close()
-		err = cluster.ExpireOutcomes(ctx, expiryTimeout, env.Logger)
+		err = cluster.ExpireOutcomes(ctx, expiryTimeout, trustsLocalClock, env.Logger)
 	}
 	if err != nil {
 		return fmt.Errorf("expire the earlier transaction IDs: %w; a resumed shard can stay closed, and a lost commit can settle as committed, until you run %s, "+
@@ -35,11 +35,11 @@ func (f configFlag) expireEarlierIDs(ctx context.Context, env *environment, clie
 }
 
 // completeAcceptance also opens the shards that a command has resumed before it failed with acceptanceErr.
-func (f configFlag) completeAcceptance(ctx context.Context, env *environment, client *admin.Client, resumedShards []int, acceptanceErr error) error {
+func (f configFlag) completeAcceptance(ctx context.Context, env *environment, client *admin.Client, trustsLocalClock bool, resumedShards []int, acceptanceErr error) error {
 	if acceptanceErr != nil && len(resumedShards) == 0 {
 		return acceptanceErr
 	}
-	if err := f.expireEarlierIDs(ctx, env, client); err != nil {
+	if err := f.expireEarlierIDs(ctx, env, client, trustsLocalClock); err != nil {
 		return errors.Join(acceptanceErr, fmt.Errorf("shards %v were resumed; %w", resumedShards, err))
 	}
 	return acceptanceErr

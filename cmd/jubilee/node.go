@@ -288,7 +288,7 @@ func (c *nodeBootstrapCommand) Run(ctx context.Context, env *environment) error 
 			err = fmt.Errorf("bootstrap, after permitting %d shards to start empty: %w", len(shards), err)
 		}
 		if c.DiscardWrites {
-			err = c.completeAcceptance(ctx, env, client, shards, err)
+			err = c.completeAcceptance(ctx, env, client, false, shards, err)
 		}
 		if err != nil {
 			return err
@@ -304,6 +304,8 @@ type nodeAcceptLossCommand struct {
 	NewAddress map[topology.NodeID]string `placeholder:"ID=HOST[:PORT]" help:"Address at which a node now runs. It is stored as by set-address once the shards serve. Repeatable."`
 	IDs        []topology.NodeID          `arg:"" optional:"" name:"id" help:"IDs of the storage nodes whose data is lost, as 'status' lists them. With --store, IDs of the agent nodes whose processes have ended. With none and --discard-writes, only the earlier transaction IDs expire."`
 	Store      bool                       `env:"-" help:"Let halted agent nodes serve what their outside store holds now."`
+
+	TrustLocalClock bool `env:"-" help:"State that you have checked this host's clock. It is required if the nodes have had no cluster time since their hosts started."`
 }
 
 func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error {
@@ -312,7 +314,7 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 	}
 	if len(c.IDs) == 0 && len(c.NewAddress) == 0 && c.DiscardWrites {
 		return c.runAdministration(ctx, c.Timeout, func(_ context.Context, client *admin.Client) error {
-			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
+			if err := c.expireEarlierIDs(ctx, env, client, c.TrustLocalClock); err != nil {
 				return err
 			}
 			return env.printResult(map[string]any{"shards": []int{}}, "no shard was resumed, and all earlier transaction IDs have expired")
@@ -336,7 +338,7 @@ func (c *nodeAcceptLossCommand) Run(ctx context.Context, env *environment) error
 		}
 		shards, err := c.resumeShards(waitContext, client, requests)
 		if c.DiscardWrites {
-			err = c.completeAcceptance(ctx, env, client, shards, err)
+			err = c.completeAcceptance(ctx, env, client, c.TrustLocalClock, shards, err)
 		}
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ func (c *nodeAcceptLossCommand) acceptStoreLoss(ctx context.Context, env *enviro
 			if err := client.WaitUntilReady(waitContext); err != nil {
 				return fmt.Errorf("the loss was accepted; %w; once all shards serve, run %s", err, admin.ExpireIDsCommand)
 			}
-			if err := c.expireEarlierIDs(ctx, env, client); err != nil {
+			if err := c.expireEarlierIDs(ctx, env, client, c.TrustLocalClock); err != nil {
 				return fmt.Errorf("the loss was accepted; %w", err)
 			}
 			text = "The loss was accepted, and all shards serve.\n"

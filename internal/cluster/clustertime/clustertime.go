@@ -55,6 +55,9 @@ type Estimator struct {
 	clock Clock
 	// offset is the result of the latest Update.
 	offset atomic.Pointer[sample]
+	// lastOffsetMs is that of the latest known cluster time, and updates has an element after each one.
+	lastOffsetMs atomic.Int64
+	updates      chan struct{}
 
 	mutex       sync.Mutex
 	quorum      int // Of estimates, the own one included.
@@ -68,8 +71,9 @@ func New(nodeCount int, clock Clock) *Estimator {
 	elapsedMs := clock.GetElapsedMs()
 	estimator := &Estimator{
 		clock: clock, ownOffsetMs: clock.GetSystemMs() - elapsedMs, slewedAtMs: elapsedMs, samples: map[topology.NodeID]sample{},
-		MinIDTime: MinIDTime{GetElapsedMs: clock.GetElapsedMs},
+		MinIDTime: MinIDTime{GetElapsedMs: clock.GetElapsedMs}, updates: make(chan struct{}, 1),
 	}
+	estimator.lastOffsetMs.Store(unknownOffset)
 	estimator.SetNodeCount(nodeCount)
 	return estimator
 }
@@ -91,6 +95,14 @@ func (e *Estimator) GetClusterTimeMs() int64 {
 		return 0
 	}
 	return elapsedMs + offset.offsetMs
+}
+
+// GetExtrapolatedTimeMs returns the latest known cluster time plus the monotonic time since, or 0 if there has been none.
+func (e *Estimator) GetExtrapolatedTimeMs() int64 {
+	if offsetMs := e.lastOffsetMs.Load(); offsetMs != unknownOffset {
+		return e.clock.GetElapsedMs() + offsetMs
+	}
+	return 0
 }
 
 // GetOwnEstimateMs returns the value to pass to the Observe of peers. It is not the cluster time,
@@ -143,6 +155,12 @@ func (e *Estimator) Update() {
 	medianMs := offsets[(len(offsets)-1)/2] // The earlier of two middle values expires fewer IDs.
 	if len(offsets) < e.quorum || !areClose(medianMs, offsets[len(offsets)/2]) {
 		medianMs = unknownOffset
+	} else {
+		e.lastOffsetMs.Store(medianMs)
+		select {
+		case e.updates <- struct{}{}:
+		default:
+		}
 	}
 	e.offset.Store(&sample{offsetMs: medianMs, receivedAtMs: elapsedMs})
 }

@@ -80,7 +80,7 @@ func (a *Agent) getMinTimeMs() int64 {
 	if shard.IdHorizonMs <= shard.RestoreTimeMs {
 		return 0
 	}
-	return shard.IdHorizonMs + (a.config.IDRetention + a.now - max(a.horizonAdvancedAt, a.takeoverAt)).Milliseconds()
+	return a.getHorizonAdvanceTimeMs() + (a.now - max(a.horizonAdvancedAt, a.takeoverAt)).Milliseconds()
 }
 
 // describeLoss limits UsedIdBoundMs to what correct clocks can produce, because the expiry waits until that time.
@@ -89,7 +89,7 @@ func (a *Agent) describeLoss() *message.SnapshotReply {
 	boundMs := min(a.proposedShard.FutureIdBoundMs, timeMs+a.config.IDFutureTolerance.Milliseconds()+1)
 	reply := &message.SnapshotReply{UsedIdBoundMs: max(boundMs, timeMs+maxUnrecordedIDLeadMs+1)}
 	if isEstimate {
-		reply.EstimatedTimeMs, reply.MinTimeMs = timeMs, a.getMinTimeMs()
+		reply.EstimatedTimeMs, reply.MinTimeMs, reply.ExtrapolatedTimeMs = timeMs, a.getMinTimeMs(), a.config.GetExtrapolatedTimeMs()
 	}
 	if a.awaitsIDExpiry() {
 		reply.LossId = a.lossID

@@ -29,3 +29,21 @@ func TestMinTimeFollowsOnlyAHorizonFromTheClusterTime(t *testing.T) {
 	a.proposedShard.RestoreTimeMs = horizonMs
 	require.Zero(t, a.getMinTimeMs())
 }
+
+func TestRaisedRetentionDoesNotAdvanceTheEstimatedTime(t *testing.T) {
+	h := newHarness(nil)
+	h.agent.proposeHorizon()
+	h.advanceTime(time.Second)
+	h.agent.config.IDRetention *= 2
+	h.replaceAgent()
+	require.InDelta(t, h.GetClusterTimeMs(), h.agent.getMinTimeMs(), 2000)
+	require.InDelta(t, h.GetClusterTimeMs(), h.agent.estimateIDTimeMs(), 2000)
+}
+
+func TestExtrapolatedTimeBoundsIDsIfTheOwnClockIsBehind(t *testing.T) {
+	const extrapolatedTimeMs = testTimeMs + 60_000
+	h := newHarness(func(config *Config) {
+		config.GetOwnEstimateMs, config.GetExtrapolatedTimeMs = func() int64 { return testTimeMs }, func() int64 { return extrapolatedTimeMs }
+	})
+	require.EqualValues(t, extrapolatedTimeMs, h.agent.estimateIDTimeMs())
+}

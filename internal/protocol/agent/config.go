@@ -37,6 +37,8 @@ type Config struct {
 
 	// GetOwnEstimateMs returns the node's own estimate of wall time in Unix milliseconds. It bounds IDs while there is no cluster time.
 	GetOwnEstimateMs func() int64
+	// GetExtrapolatedTimeMs returns the node's latest cluster time plus the monotonic time since, or 0 (S14). It must not block.
+	GetExtrapolatedTimeMs func() int64
 	// RaiseMinIDTimeMs raises the minimum ID time, which all agents share, to at least timeMs, and returns it. That time
 	// advances more slowly than real time (G7). It must not block.
 	RaiseMinIDTimeMs func(timeMs int64) int64
@@ -141,6 +143,7 @@ func NewConfig(shard, shardCount int, owner uint64, idRetention time.Duration) C
 		GetLossID:                func() uint64 { return 0 },
 		IsStoreFull:              func() bool { return false },
 		GetOwnEstimateMs:         func() int64 { return 0 },
+		GetExtrapolatedTimeMs:    func() int64 { return 0 },
 		RaiseMinIDTimeMs:         func(timeMs int64) int64 { return timeMs },
 		IDRetention:              idRetention,
 		IDFutureTolerance:        min(max(idRetention, time.Minute), maxIDFutureTolerance),

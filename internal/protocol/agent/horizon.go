@@ -27,7 +27,7 @@ func (h *horizonTracker) proposeHorizon() {
 	//mutation:G7.monotonic replace h.shard.proposedShard.IdHorizonMs => 0
 	if horizonMs, jumpMs := h.computeHorizon(); horizonMs > h.shard.proposedShard.IdHorizonMs {
 		h.shard.proposedShard.IdHorizonMs, h.shard.proposedShard.HorizonJumpMs, h.shard.isShardDirty = horizonMs, jumpMs, true
-		h.horizonAdvancedAt = h.now
+		h.shard.proposedShard.IdRetentionMs, h.horizonAdvancedAt = h.config.IDRetention.Milliseconds(), h.now
 	}
 }
 
@@ -97,9 +97,16 @@ func (h *horizonTracker) hasRestoreHorizon(clusterTimeMs int64) bool {
 	return horizonMs <= h.shard.proposedShard.RestoreTimeMs && horizonMs <= clusterTimeMs+2*maxIDFutureTolerance.Milliseconds()
 }
 
-// estimateIDTimeMs replaces getIDTimeMs while there is no cluster time. Either estimate alone can be far behind.
+// estimateIDTimeMs replaces getIDTimeMs while there is no cluster time. Each estimate alone can be far behind.
 func (h *horizonTracker) estimateIDTimeMs() int64 {
-	return max(h.config.GetOwnEstimateMs(), h.shard.proposedShard.IdHorizonMs+(h.config.IDRetention+h.now-h.horizonAdvancedAt).Milliseconds())
+	return max(h.config.GetOwnEstimateMs(), h.config.GetExtrapolatedTimeMs(), h.getHorizonAdvanceTimeMs()+(h.now-h.horizonAdvancedAt).Milliseconds())
+}
+
+// getHorizonAdvanceTimeMs returns a lower bound of the time at which an agent has last advanced idHorizon.
+func (h *horizonTracker) getHorizonAdvanceTimeMs() int64 {
+	shard := h.shard.proposedShard
+	//mutation:S14.storedRetention replace shard.IdRetentionMs => 0
+	return shard.IdHorizonMs + cmp.Or(shard.IdRetentionMs, h.config.IDRetention.Milliseconds())
 }
 
 func (h *horizonTracker) getApproximateIDTimeMs() int64 {

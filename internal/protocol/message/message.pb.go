@@ -4605,9 +4605,11 @@ type SnapshotReply struct {
 	// For EXPIRE_OUTCOMES: the estimate that has replaced the cluster time in used_id_bound_ms, or 0.
 	EstimatedTimeMs int64 `protobuf:"varint,42,opt,name=estimated_time_ms,json=estimatedTimeMs,proto3" json:"estimated_time_ms,omitempty"`
 	// With estimated_time_ms: a lower bound of the present time that follows from the stored idHorizon, or 0.
-	MinTimeMs     int64 `protobuf:"varint,43,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinTimeMs int64 `protobuf:"varint,43,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
+	// With estimated_time_ms: the node's latest cluster time plus the monotonic time since, or 0 if it has had none since its host's boot.
+	ExtrapolatedTimeMs int64 `protobuf:"varint,44,opt,name=extrapolated_time_ms,json=extrapolatedTimeMs,proto3" json:"extrapolated_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotReply) Reset() {
@@ -4727,6 +4729,13 @@ func (x *SnapshotReply) GetEstimatedTimeMs() int64 {
 func (x *SnapshotReply) GetMinTimeMs() int64 {
 	if x != nil {
 		return x.MinTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetExtrapolatedTimeMs() int64 {
+	if x != nil {
+		return x.ExtrapolatedTimeMs
 	}
 	return 0
 }
@@ -5302,7 +5311,7 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\fUPDATE_FEEDS\x10\x0e\x12\x11\n" +
 	"\rRESTORE_ITEMS\x10\x0f\x12\x13\n" +
 	"\x0fEXPIRE_OUTCOMES\x10\x10\x12\x13\n" +
-	"\x0fOPEN_AFTER_LOSS\x10\x11\"\xbb\x04\n" +
+	"\x0fOPEN_AFTER_LOSS\x10\x11\"\xed\x04\n" +
 	"\rSnapshotReply\x12\x19\n" +
 	"\bclock_ts\x18\x01 \x01(\x06R\aclockTs\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\x12-\n" +
@@ -5317,7 +5326,8 @@ const file_jubilee_message_v1_message_proto_rawDesc = "" +
 	"\aloss_id\x18( \x01(\x04R\x06lossId\x12'\n" +
 	"\x10used_id_bound_ms\x18) \x01(\x03R\rusedIdBoundMs\x12*\n" +
 	"\x11estimated_time_ms\x18* \x01(\x03R\x0festimatedTimeMs\x12\x1e\n" +
-	"\vmin_time_ms\x18+ \x01(\x03R\tminTimeMs\"\xca\x06\n" +
+	"\vmin_time_ms\x18+ \x01(\x03R\tminTimeMs\x120\n" +
+	"\x14extrapolated_time_ms\x18, \x01(\x03R\x12extrapolatedTimeMs\"\xca\x06\n" +
 	"\aFailure\x12:\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\".jubilee.message.v1.Failure.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x1d\n" +

@@ -4289,6 +4289,13 @@ func (m *SnapshotReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExtrapolatedTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtrapolatedTimeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MinTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTimeMs))
 		i--
@@ -6404,6 +6411,9 @@ func (m *SnapshotReply) SizeVT() (n int) {
 	}
 	if m.MinTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinTimeMs))
+	}
+	if m.ExtrapolatedTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtrapolatedTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15621,6 +15631,25 @@ func (m *SnapshotReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtrapolatedTimeMs", wireType)
+			}
+			m.ExtrapolatedTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtrapolatedTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -777,6 +777,13 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdRetentionMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.FutureIdBoundMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FutureIdBoundMs))
 		i--
@@ -2135,6 +2142,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.FutureIdBoundMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FutureIdBoundMs))
+	}
+	if m.IdRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IdRetentionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4674,6 +4684,25 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FutureIdBoundMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdRetentionMs", wireType)
+			}
+			m.IdRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8692,6 +8721,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FutureIdBoundMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdRetentionMs", wireType)
+			}
+			m.IdRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdRetentionMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -139,6 +139,7 @@ func (n *Node) openExternalStore() error {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, errors.Join(storeErr, err))
 	}
 	n.stateFile = stateFile
+	n.keepClusterTime(config.External.StateDirectory)
 	placement, incarnation := topology.NewPlacement(config.Cluster), rand.Uint64()
 	for _, shard := range placement.GetShards(config.NodeID) {
 		candidates := placement.GetReplicas(shard)

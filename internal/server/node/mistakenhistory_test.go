@@ -54,7 +54,7 @@ func (c *testCluster) expireIDs() {
 	}))
 	require.NoError(c.t, err)
 	defer cluster.Close()
-	require.NoError(c.t, cluster.ExpireOutcomes(c.ctx, transporttest.Timeout, slog.New(slog.DiscardHandler)))
+	require.NoError(c.t, cluster.ExpireOutcomes(c.ctx, transporttest.Timeout, false, slog.New(slog.DiscardHandler)))
 }
 
 // resetTimeout excludes the preceding setup from the test's timeout.

@@ -6,6 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/cespare/xxhash/v2"
+
+	"jubilee.example/jubilee/internal/cluster/clustertime"
 )
 
 // prepareRuntimeDirectory returns the path of the store's runtime directory, or an empty one if that is not usable.
@@ -16,6 +20,17 @@ func prepareRuntimeDirectory(config Config) string {
 		return ""
 	}
 	return path
+}
+
+// keepClusterTime passes the extrapolated cluster time between the processes of a node, by a file in directory (S14).
+func (n *Node) keepClusterTime(directory string) {
+	if directory == "" {
+		return
+	}
+	name := fmt.Sprintf("cluster-time-%016x-%d", xxhash.Sum64String(n.config.Cluster.ClusterID), n.config.NodeID)
+	file := clustertime.NewStateFile(n.clusterTime, filepath.Join(directory, name))
+	file.Load()
+	n.workers.Go(func() { file.SaveChanges(n.workerContext, n.config.Logger) })
 }
 
 // getInstallationID separates a copy of a cluster's whole directory, which has its own credentials directory, from the original.

@@ -9,13 +9,16 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/base/wait"
-	"jubilee.example/jubilee/internal/cluster/admin"
 	"jubilee.example/jubilee/internal/protocol/message"
 )
 
+// maxEstimateError is how far a time may differ from the reference, since a horizon that is ahead refuses IDs meanwhile.
+const maxEstimateError = 10 * time.Minute
+
 // ExpireOutcomes expires every transaction ID from before the call, and then opens the shards that an accepted loss of
 // writes has closed (S14). A shard that fails does not stop the others.
-func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, logger *slog.Logger) error {
+// Without trustsLocalClock, it fails unless a node has had a cluster time since its host's boot.
+func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, trustsLocalClock bool, logger *slog.Logger) error {
 	const action, maxSilentDelay = message.SnapshotRequest_EXPIRE_OUTCOMES, 2 * time.Second
 	errs, states := make([]error, c.shardCount), make([]*message.SnapshotReply, c.shardCount)
 	visitRemainingShards := func(visit func(shard int) error) {
@@ -33,7 +36,7 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 		return err
 	})
 	localTimeMs := time.Now().UnixMilli()
-	if err := checkLocalClock(states, localTimeMs, logger); err != nil {
+	if err := checkLocalClock(states, localTimeMs, trustsLocalClock); err != nil {
 		return err
 	}
 	plan := planExpiry(states, errs, localTimeMs)
@@ -61,25 +64,30 @@ func (c *Cluster) ExpireOutcomes(ctx context.Context, timeout time.Duration, log
 	return nil
 }
 
-// checkLocalClock fails if localTimeMs would replace the cluster time although a shard record shows that it is behind.
-// That record gives only a lower bound of the time, so no lossHorizon is known to cover the lost IDs.
-func checkLocalClock(states []*message.SnapshotReply, localTimeMs int64, logger *slog.Logger) error {
-	const maxClockLag = 2 * time.Second
-	var minTimeMs int64
+// checkLocalClock fails if no shard has a cluster time, and no lossHorizon is known to cover the lost IDs.
+// An extrapolated time covers them. Otherwise only the operator can verify localTimeMs: a shard record gives only a lower bound.
+func checkLocalClock(states []*message.SnapshotReply, localTimeMs int64, trustsLocalClock bool) error {
+	var minTimeMs, extrapolatedTimeMs, estimatedTimeMs int64
 	for _, state := range states {
 		if state.GetClusterTimeMs() != 0 {
 			return nil
 		}
-		minTimeMs = max(minTimeMs, state.GetMinTimeMs())
+		minTimeMs, estimatedTimeMs = max(minTimeMs, state.GetMinTimeMs()), max(estimatedTimeMs, state.GetEstimatedTimeMs())
+		extrapolatedTimeMs = max(extrapolatedTimeMs, state.GetExtrapolatedTimeMs())
+	}
+	maxClockLag, localTime := 2*time.Second, time.UnixMilli(localTimeMs)
+	if extrapolatedTimeMs != 0 {
+		minTimeMs, maxClockLag = extrapolatedTimeMs, maxEstimateError
 	}
 	//mutation:S14.slowClock false
-	if lag := time.UnixMilli(minTimeMs).Sub(time.UnixMilli(localTimeMs)); lag > maxClockLag {
-		return fmt.Errorf("the nodes have no cluster time, and this host's clock is at least %s behind the time in their shard records: "+
+	if lag := time.UnixMilli(minTimeMs).Sub(localTime); lag > maxClockLag {
+		return fmt.Errorf("the nodes have no cluster time, and this host's clock is at least %s behind their last one: "+
 			"correct this clock, use another host, or start enough nodes for a cluster time", lag.Truncate(time.Second))
 	}
-	if slices.ContainsFunc(states, func(state *message.SnapshotReply) bool { return state.GetEstimatedTimeMs() != 0 }) {
-		logger.Warn("the nodes have no cluster time; if local_time is behind, correct this host's clock and run "+admin.ExpireIDsCommand,
-			"local_time", time.UnixMilli(localTimeMs))
+	//mutation:S14.unverifiedClock false
+	if estimatedTimeMs != 0 && extrapolatedTimeMs == 0 && !trustsLocalClock {
+		return fmt.Errorf("the nodes have had no cluster time since their hosts started, and a slow clock would let a lost ID commit again: "+
+			"start enough nodes for a cluster time, or check that the time is now %s and add --trust-local-clock", localTime.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -92,18 +100,21 @@ type expiryPlan struct {
 	skew time.Duration
 }
 
-// planExpiry lets localTimeMs replace the cluster time if no shard has one. A shard whose estimate is
+// planExpiry lets localTimeMs replace the cluster time if no shard has one, and then also covers each extrapolated time. A shard whose estimate is
 // more than maxEstimateError from that time gets an element of errs, since its horizon could refuse IDs for long.
 func planExpiry(states []*message.SnapshotReply, errs []error, localTimeMs int64) (plan expiryPlan) {
-	const maxEstimateError = 10 * time.Minute
 	var referenceMs int64
 	for _, state := range states {
 		referenceMs = max(referenceMs, state.GetClusterTimeMs())
 	}
 	if referenceMs == 0 {
 		referenceMs, plan.horizonMs = localTimeMs, localTimeMs
+		for _, state := range states {
+			//mutation:S14.extrapolatedTime replace state.GetExtrapolatedTimeMs() => 0*state.GetExtrapolatedTimeMs()
+			plan.horizonMs = max(plan.horizonMs, state.GetExtrapolatedTimeMs())
+		}
 	}
-	minTimeMs, maxTimeMs := referenceMs, referenceMs
+	minTimeMs, maxTimeMs := referenceMs, max(referenceMs, plan.horizonMs)
 	for shard, state := range states {
 		if errs[shard] != nil {
 			continue
