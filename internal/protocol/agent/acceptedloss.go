@@ -63,6 +63,25 @@ func (r *request) waitForIDBound(id record.ID) bool {
 	return false
 }
 
+// recordWriteAfterLoss keeps a restore from undoing a write that leaves no item, such as a removal from a lost list (S8).
+func (a *Agent) recordWriteAfterLoss(m *message.Message) {
+	//mutation:S8.writeAfterLoss false
+	if a.lossID != 0 && !a.proposedShard.HasWriteAfterLoss && m.TrafficClass != message.TrafficClass_RESTORE && slices.ContainsFunc(m.GetPrepare().GetKeys(), hasWrite) {
+		a.proposedShard.HasWriteAfterLoss, a.isShardDirty = true, true
+	}
+}
+
+// waitForWriteRecord reports whether the effect of recordWriteAfterLoss is stored. If not, r is woken when it may be.
+func (r *request) waitForWriteRecord() bool {
+	a := r.agent
+	//mutation:S8.storedWriteAfterLoss true
+	if a.storedShard.HasWriteAfterLoss == a.proposedShard.HasWriteAfterLoss {
+		return true
+	}
+	a.shardWaiters = append(a.shardWaiters, &r.task)
+	return false
+}
+
 // getLossTimeMs returns the cluster time, or the estimate that bounds IDs in its absence, or 0 while that absence may be brief.
 func (a *Agent) getLossTimeMs() (timeMs int64, isEstimate bool) {
 	//mutation:S14.estimate true

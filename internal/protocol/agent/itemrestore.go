@@ -56,6 +56,10 @@ func (r *itemRestore) checkShard() error {
 	if len(r.agent.feeds.GetProposedCatalog().GetFeeds()) > 0 {
 		return errors.New("the cluster has a feed, which would miss the restored items; run `jubilee feed delete` first")
 	}
+	if len(r.body.Items) == 0 && shard.HasWriteAfterLoss {
+		return errors.New("the cluster has received writes since `node bootstrap` or `accept-loss`, and a restore would undo their deletions; " +
+			"restore into a new cluster, or erase all data directories and run `jubilee restore --discard-writes`")
+	}
 	//mutation:S12.closed false 2 of 3
 	//mutation:S12.sameRestore false 3 of 3
 	if len(r.body.Items) > 0 && (!shard.IsRestoring || shard.RestoreTimeMs != r.body.IdHorizonMs) {

@@ -189,6 +189,60 @@ func TestRestoreRefusesShardWithFeed(t *testing.T) {
 	require.Contains(t, h.lastReply.GetFailure().GetDetail(), "feed delete")
 }
 
+// newHarnessAfterLoss returns an empty shard that was opened after the loss lossID, or has had none if that is 0.
+func newHarnessAfterLoss(lossID uint64) *harness {
+	h := newHarness(func(config *Config) { config.GetLossID = func() uint64 { return lossID } })
+	opening := newRestoreMessage(message.SnapshotRequest_OPEN_AFTER_LOSS, 0)
+	opening.GetSnapshot().LossId = lossID
+	t1.sendMessage(opening).run(h)
+	return h
+}
+
+func TestRestoreRefusesShardWithAWriteAfterALoss(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lossID       uint64
+		trafficClass message.TrafficClass
+		hasWrite     bool
+		isRefused    bool
+	}{
+		"a write after a loss":   {7, message.TrafficClass_FOREGROUND, true, true},
+		"a write without a loss": {0, message.TrafficClass_FOREGROUND, true, false},
+		"a write of a restore":   {7, message.TrafficClass_RESTORE, true, false},
+		"only a condition":       {7, message.TrafficClass_FOREGROUND, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, m := newHarnessAfterLoss(testCase.lossID), t2.newPrepare(putValue("a"))
+			if m.TrafficClass = testCase.trafficClass; !testCase.hasWrite {
+				m = t2.newPrepare(requireAbsent("a"))
+			}
+			t2.sendMessage(m).run(h)
+			require.NotNil(t, h.lastReply.GetPrepareReply())
+			h.replaceAgent()
+			h.sendRestoreAction(message.SnapshotRequest_RESTORE_ITEMS)
+			if testCase.isRefused {
+				require.Contains(t, h.lastReply.GetFailure().GetDetail(), "has received writes since")
+			} else {
+				require.NotNil(t, h.lastReply.GetSnapshotReply())
+			}
+		})
+	}
+}
+
+func TestFirstWriteAfterALossWaitsForTheShardRecord(t *testing.T) {
+	h := newHarnessAfterLoss(7)
+	var writtenKeys []string
+	h.interceptBatch = func(batch kv.Batch, _ func([]kv.Result, error)) (isHeld bool) {
+		for _, operation := range batch.Operations {
+			if operation.Kind == kv.CompareAndSwap {
+				writtenKeys, isHeld = append(writtenKeys, operation.Key), isHeld || operation.Key == record.ShardKey
+			}
+		}
+		return isHeld
+	}
+	t2.sendPrepare(putValue("a")).run(h)
+	require.Equal(t, []string{record.ShardKey}, writtenKeys)
+}
+
 func TestRestoreRefusesInvalidItems(t *testing.T) {
 	h := newClosedHarness()
 	for expected, values := range map[string][]string{

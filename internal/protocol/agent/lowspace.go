@@ -104,7 +104,6 @@ func (q *storeQueue) waitForStalledWrites(t *task) bool {
 // waitForStore implements O8. A Prepare with only conditions stores nothing.
 func (r *prepareRequest) waitForStore() bool {
 	a := r.agent
-	hasWrite := func(key *message.KeyPrepare) bool { return len(key.Operations) > 0 }
 	if r.body.Begin == nil && !slices.ContainsFunc(r.body.Keys, hasWrite) {
 		return true
 	}
@@ -186,3 +185,5 @@ func (c *preImageCollector) reclaimSpace(isRefusing, isFull bool) {
 		})
 	}
 }
+
+func hasWrite(key *message.KeyPrepare) bool { return len(key.Operations) > 0 }

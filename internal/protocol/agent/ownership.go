@@ -127,7 +127,7 @@ func copyShard(shard *record.Shard) *record.Shard {
 		SnapshotPins: shard.SnapshotPins, RestoreTimeMs: shard.RestoreTimeMs, IsRestoring: shard.IsRestoring, ImportHorizonMs: shard.ImportHorizonMs,
 		HasIntents: shard.HasIntents, DataScan: shard.DataScan, ChunkScan: shard.ChunkScan, StatusScan: shard.StatusScan, HorizonJumpMs: shard.HorizonJumpMs,
 		FeedState: shard.FeedState, PastOwners: shard.PastOwners, LossHorizonMs: shard.LossHorizonMs, LossTs: shard.LossTs,
-		OpenedLossId: shard.OpenedLossId, FutureIdBoundMs: shard.FutureIdBoundMs, IdRetentionMs: shard.IdRetentionMs,
+		OpenedLossId: shard.OpenedLossId, FutureIdBoundMs: shard.FutureIdBoundMs, IdRetentionMs: shard.IdRetentionMs, HasWriteAfterLoss: shard.HasWriteAfterLoss,
 	}
 }
 

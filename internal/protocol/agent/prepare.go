@@ -93,7 +93,7 @@ func (r *prepareRequest) makeProgress() {
 		return
 	}
 	//mutation:S14.prepareBound replace !r.waitForIDBound(r.attempt.ID) => false
-	if r.pins == nil && (!r.waitForStore() || !r.waitForIDBound(r.attempt.ID) || !r.pinKeys()) {
+	if r.pins == nil && (!r.waitForStore() || !r.waitForIDBound(r.attempt.ID) || !r.waitForWriteRecord() || !r.pinKeys()) {
 		return
 	}
 	if r.phase != prepareLoading && r.phase != prepareConfirming && r.wasReloaded() {

@@ -103,6 +103,7 @@ func (a *Agent) acceptRequest(key requestKey, m *message.Message) {
 		a.sendFailure(key, failure)
 		return
 	}
+	a.recordWriteAfterLoss(m)
 	r := a.createRequest(m)
 	r.requestKey, r.agent, r.runner, r.message = key, a, r.handler, m
 	r.arrivedAt, r.sizeBytes, r.blockingShard = a.now, sizeBytes, a.config.Shard

@@ -1060,8 +1060,10 @@ type Shard struct {
 	FutureIdBoundMs int64 `protobuf:"varint,43,opt,name=future_id_bound_ms,json=futureIdBoundMs,proto3" json:"future_id_bound_ms,omitempty"`
 	// The ID retention with which an agent has last advanced id_horizon_ms (S14). Earlier releases omit it.
 	IdRetentionMs int64 `protobuf:"varint,44,opt,name=id_retention_ms,json=idRetentionMs,proto3" json:"id_retention_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shard has accepted a write after an accepted loss, other than that of a restore (S8). Earlier releases omit it.
+	HasWriteAfterLoss bool `protobuf:"varint,45,opt,name=has_write_after_loss,json=hasWriteAfterLoss,proto3" json:"has_write_after_loss,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -1239,6 +1241,13 @@ func (x *Shard) GetIdRetentionMs() int64 {
 		return x.IdRetentionMs
 	}
 	return 0
+}
+
+func (x *Shard) GetHasWriteAfterLoss() bool {
+	if x != nil {
+		return x.HasWriteAfterLoss
+	}
+	return false
 }
 
 // PastOwner is an agent, and the ceiling that its successor has found.
@@ -2269,7 +2278,7 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\rResolvedState\x12\x1f\n" +
 	"\vresolved_ts\x18\x01 \x01(\x06R\n" +
 	"resolvedTs\x12U\n" +
-	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\xe6\a\n" +
+	"\x13unresolved_versions\x18\x02 \x03(\v2$.jubilee.record.v1.UnresolvedVersionR\x12unresolvedVersionsJ\x04\b\x03\x10\x04R\x0fretained_ranges\"\x97\b\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x1d\n" +
@@ -2298,7 +2307,8 @@ const file_jubilee_record_v1_record_proto_rawDesc = "" +
 	"\aloss_ts\x18) \x01(\x06R\x06lossTs\x12)\n" +
 	"\x0eopened_loss_id\x18* \x01(\x04H\x00R\fopenedLossId\x88\x01\x01\x12+\n" +
 	"\x12future_id_bound_ms\x18+ \x01(\x03R\x0ffutureIdBoundMs\x12&\n" +
-	"\x0fid_retention_ms\x18, \x01(\x03R\ridRetentionMsB\x11\n" +
+	"\x0fid_retention_ms\x18, \x01(\x03R\ridRetentionMs\x12/\n" +
+	"\x14has_write_after_loss\x18- \x01(\bR\x11hasWriteAfterLossB\x11\n" +
 	"\x0f_opened_loss_idJ\x04\b\x0f\x10\x10R\n" +
 	"history_id\"@\n" +
 	"\tPastOwner\x12\x14\n" +

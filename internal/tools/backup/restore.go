@@ -112,10 +112,10 @@ func (c *Cluster) checkEmpty(ctx context.Context, options Options) error {
 	if err != nil { // The items come first, so that nobody deletes the feeds of a cluster in use.
 		return err
 	}
-	// An agent refuses this if it is of 0.4.0, or the cluster has a feed (S12).
+	// An agent refuses this if it is of 0.4.0, or the cluster has a feed (S12) or a write after a loss (S8).
 	_, err = c.callAllShards(ctx, options.Timeout, 0, &message.SnapshotRequest{Action: message.SnapshotRequest_RESTORE_ITEMS})
 	if errors.Is(err, errRequestRefused) {
-		return fmt.Errorf("%w: a restore needs a cluster of this release without feeds: %w", ErrInvalidInput, err)
+		return fmt.Errorf("%w: a restore needs an unused cluster of this release: %w", ErrInvalidInput, err)
 	}
 	return err
 }

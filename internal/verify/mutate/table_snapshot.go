@@ -59,6 +59,8 @@ var snapshotMutations = []mutation{
 	{name: "S12.guards", detector: "TestRestoreWaitsForEarlierRequests", testPackage: agentPackage},
 	{name: "S12.validUntil", detector: "TestRestoredVersionFollowsEarlierReads", testPackage: agentPackage},
 	{name: "S12.keepItem", detector: "TestRepeatedRestoreKeepsItems", testPackage: agentPackage},
+	{name: "S8.writeAfterLoss", detector: "TestRestoreRefusesShardWithAWriteAfterALoss", testPackage: agentPackage},
+	{name: "S8.storedWriteAfterLoss", detector: "TestFirstWriteAfterALossWaitsForTheShardRecord", testPackage: agentPackage},
 	{name: "S8.closed", detector: "TestRestoreSurvivesTakeoverAndLateDuplicate"},
 	{name: "S8.stored", detector: "TestRestoreSurvivesTakeoverAndLateDuplicate"},
 	{name: "S8.lateEnd", detector: "TestLateEndOfEarlierRestoreDoesNotOpenShard"},

@@ -2,6 +2,7 @@ package placementtest
 
 import (
 	"errors"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/knownbug"
+	"jubilee.example/jubilee/internal/verify/testbinary"
 )
 
 // getShardKey returns the first key with prefix on shard.
@@ -153,14 +155,17 @@ func TestRemovalBetweenBootstrapAndRestoreIsRefusedOrLasts(t *testing.T) {
 	require.NoError(t, c.commitWrite(c.client.NewSession(), jubilee.SetField("acl", "carl", nil)))
 	c.runCommand("backup", directory)
 	c.eraseAndBootstrap()
-	removalErr := c.commitWrite(c.client.NewSession(), jubilee.DeleteField("acl", "carl"))
-	c.runCommand("restore", directory)
-	members := c.readItem(c.client.NewSession(), "acl").Fields
-	knownbug.ExpectFailure(t, "empty-cluster-before-restore", func(t require.TestingT) {
-		if removalErr == nil {
-			require.NotContains(t, members, "carl")
-		}
-	})
+	session := c.client.NewSession()
+	require.NoError(t, c.commitWrite(session, jubilee.DeleteField("acl", "carl")))
+	output, err := exec.CommandContext(c.ctx, testbinary.GetPath(t), "restore", directory, "--config", c.ConfigPath, "--timeout=90s").CombinedOutput()
+	require.EqualError(t, err, "exit status 2", "%s", output)
+	require.Contains(t, string(output), "has received writes since")
+	require.NotContains(t, c.readItem(session, "acl").Fields, "carl")
+
+	c.restartEmpty(c.StorageNodes)
+	c.runCommand("restore", directory, "--discard-writes")
+	require.Contains(t, c.readItem(c.client.NewSession(), "acl").Fields, "carl")
+	require.ErrorIs(t, c.commitWrite(session, jubilee.PutValue("card", []byte("confidential"))), jubilee.ErrInvalidToken)
 }
 
 func TestErasedClusterServesNothingBeforeItsRestore(t *testing.T) {
