@@ -24,7 +24,7 @@ func TestOnlyTheDocumentedFlagsLackAVariable(t *testing.T) {
 	}
 	visitCommand(newParser(&globalFlags{}).Model.Node)
 	expected := []string{
-		"import --source", "bench --config", "export --shards", "accept-loss --store", "accept-loss --discard-writes", "bootstrap --discard-writes",
+		"import --source", "bench --config", "export --shards", "accept-loss --store", "accept-loss --trust-local-clock", "accept-loss --discard-writes", "bootstrap --discard-writes",
 		"restore --discard-writes",
 	}
 	require.ElementsMatch(t, expected, actual)
