@@ -156,7 +156,9 @@ func (n *Node) openStore(placement *topology.Placement) (*storage.Node, error) {
 			return nil, err
 		}
 	}
-	return storage.Open(n.newStorageConfig(placement))
+	config := n.newStorageConfig(placement)
+	n.keepClusterTime(config.RuntimeDirectory)
+	return storage.Open(config)
 }
 
 func loadCredentials(config Config) (*credentials.Credentials, error) {
@@ -226,6 +228,7 @@ func newNode(config Config, placement *topology.Placement, nodeCredentials *cred
 		NewAgent: func(agentConfig agent.Config, environment agent.Environment) agenthost.StateMachine {
 			agentConfig.VersionGate = n.transport.GetVersionGate()
 			agentConfig.GetOwnEstimateMs, agentConfig.RaiseMinIDTimeMs = n.clusterTime.GetOwnEstimateMs, n.clusterTime.MinIDTime.RaiseTimeMs
+			agentConfig.GetExtrapolatedTimeMs = n.clusterTime.GetExtrapolatedTimeMs
 			agentConfig.AwaitsRestore = sync.OnceValue(func() bool { return n.awaitsRestore(agentConfig.Shard) })
 			agentConfig.GetLossID = func() uint64 { return n.getLossID(agentConfig.Shard) }
 			if reporter, isReporter := config.External.Store.(kv.SpaceReporter); isReporter {
