@@ -12,7 +12,7 @@ Each test and script ran once, unless a count is given. The [history check](hist
 
 ## A raised ID retention makes `accept-loss` refuse a correct clock
 
-This is [open](bug-raised-retention-refuses-correct-clock.md). `getMinTimeMs` adds the present `id_retention` to an idHorizon that may have been stored under a shorter one. The bound is then in the future, until the increase has elapsed.
+This has [since been fixed](bug-raised-retention-refuses-correct-clock.md). `getMinTimeMs` adds the present `id_retention` to an idHorizon that may have been stored under a shorter one. The bound is then in the future, until the increase has elapsed.
 
 The script `slow-clock-misses-lost-ids` was run with correct clocks, and with `id_retention` raised from 10m to 13m at the restart of the surviving agent.
 In 2 of 2 runs, the command exited with 1, and said that the clock was over 2.5 minutes behind. With an unchanged retention it succeeded.

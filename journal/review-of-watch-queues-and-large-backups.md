@@ -4,7 +4,7 @@ A model read commits 6790dcf9, b6e2f571, b5913878, 0a904994, 28140e1d, d27d1351,
 
 ## Bugs
 
-- Open: [after an accepted loss, one slow clock lets an earlier ID commit again](bug-slow-clock-misses-lost-ids.md).
+- Since fixed: [after an accepted loss, one slow clock lets an earlier ID commit again](bug-slow-clock-misses-lost-ids.md).
 - Fixed by the reviewer, and so without a review: [a silent coordinator kept TypeScript watches from a healthy one](bug-typescript-watches-wait-for-silent-coordinator.md).
 
 ## Checks that passed
