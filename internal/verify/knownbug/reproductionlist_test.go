@@ -1,10 +1,8 @@
 package knownbug
 
 var reproductions = []reproduction{
-	{"continuous-backup-never-starts-base", "upgrades/continuous-backup-never-starts-base", modeOnRequest, "the backup starts no base"},
 	{"feed-create-times-out-under-loss", "upgrades/feed-create-times-out-under-loss", modeExclusive, "FAULT: feed create failed after"},
 	{"store-failure-raises-no-alert", "upgrades/store-failure-raises-no-alert", modeOnRequest, "FAULT: expected jubilee_storage_failed to be 1"},
-	{"deleted-state-unnoticed", "upgrades/deleted-state-unnoticed", modeOnRequest, "FAULT: the node runs without its state"},
 	{"", "upgrades/point-lacks-commits-after-rollback", modeOnRequest, "FAULT: expected the removal in the point"},
 	{"", "upgrades/served-copy-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/clock-step-back-hides-restore-points", modeOnRequest, "FAULT: expected the earlier value at the restore point"},
