@@ -25,7 +25,7 @@ func watchBoard(ctx context.Context, session *jubilee.Session, user, board strin
 			return err
 		}
 		cards, _, err := readBoard(ctx, session, user, board, nil)
-		for errors.Is(err, jubilee.ErrShardUnavailable) || errors.Is(err, jubilee.ErrOverloaded) || errors.Is(err, jubilee.ErrConflict) {
+		for errors.Is(err, jubilee.ErrShardUnavailable) || errors.Is(err, jubilee.ErrOverloaded) || errors.Is(err, jubilee.ErrConflict) || errors.Is(err, context.DeadlineExceeded) {
 			select { // The watch does not cover the cards' shards, and does not repeat this change.
 			case <-time.After(rand.N(time.Second)):
 			case <-ctx.Done():
@@ -39,4 +39,12 @@ func watchBoard(ctx context.Context, session *jubilee.Session, user, board strin
 		showCards(cards)
 	}
 	return nil
+}
+
+func watchBoardAcrossRestores(ctx context.Context, client *jubilee.Client, user, board string, showCards func([]jubilee.Item)) error {
+	for {
+		if err := watchBoard(ctx, client.NewSession(), user, board, showCards); !errors.Is(err, jubilee.ErrInvalidToken) {
+			return err
+		}
+	}
 }

@@ -3,6 +3,7 @@ package modeling
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/tools/localcluster"
 	"jubilee.example/jubilee/internal/verify/testbinary"
 	"jubilee.example/jubilee/internal/verify/testtier"
@@ -47,7 +49,7 @@ type processCluster struct {
 func startProcessCluster(t *testing.T, shardCount int) processCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
-	cluster, err := localcluster.Start(ctx, localcluster.Options{BinaryPath: testbinary.GetPath(t), ShardCount: shardCount})
+	cluster, err := localcluster.Start(ctx, localcluster.Options{BinaryPath: testbinary.GetPath(t), ShardCount: shardCount, EnableFaultHooks: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Close()) })
 	return processCluster{cluster, t}
@@ -104,8 +106,8 @@ type application struct {
 	stopConsumers            func()
 }
 
-func (a *application) startRecipes(credentialName string, recipes ...func(context.Context, *jubilee.Client) error) (stopRecipes func()) {
-	client, err := jubilee.Open(filepath.Join(a.hostDirectory, "cluster.yaml"), jubilee.Options{CredentialName: credentialName, DefaultTimeout: stepTimeout})
+func (a *application) startRecipes(options jubilee.Options, recipes ...func(context.Context, *jubilee.Client) error) (stopRecipes func()) {
+	client, err := jubilee.Open(filepath.Join(a.hostDirectory, "cluster.yaml"), options)
 	require.NoError(a.t, err)
 	ctx, cancel := context.WithCancel(a.t.Context())
 	var runners sync.WaitGroup
@@ -123,7 +125,7 @@ func (a *application) startRecipes(credentialName string, recipes ...func(contex
 
 // startConsumers starts one consumer that follows the feed, and one that polls it so that its index can be read.
 func (a *application) startConsumers(index *searchIndex) {
-	a.stopConsumers = a.startRecipes("search", func(ctx context.Context, client *jubilee.Client) error {
+	a.stopConsumers = a.startRecipes(jubilee.Options{CredentialName: "search", DefaultTimeout: stepTimeout}, func(ctx context.Context, client *jubilee.Client) error {
 		return updateIndex(ctx, client, newSearchIndex(), true)
 	}, func(ctx context.Context, client *jubilee.Client) error {
 		for ; ; time.Sleep(pollInterval) {
@@ -147,14 +149,15 @@ func (a *application) waitForCards(expected []string) {
 func runRestore(t *testing.T, restoreBackup func(lost processCluster, backupPath string, app *application, index *searchIndex) processCluster) {
 	testtier.SkipUnlessIntegration(t)
 	t.Parallel()
-	lost, app, index := startProcessCluster(t, 2), &application{t: t, hostDirectory: t.TempDir()}, newSearchIndex()
+	lost, app, index := startProcessCluster(t, 4), &application{t: t, hostDirectory: t.TempDir()}, newSearchIndex()
 	lost.createFeedAndCredential()
 	lost.copyFiles(app.hostDirectory)
 	session := lost.openSession()
 	cards := createBoard(t, session, "7", strings.Repeat("x", 1<<20-3), 3)
 	app.startConsumers(index)
-	app.startRecipes("", func(ctx context.Context, client *jubilee.Client) error {
-		return watchBoard(ctx, client.NewSession(), "ana", "7", func(cards []jubilee.Item) { app.shownCards.Store(new(getValues(cards))) })
+	// A read stays on the lost cluster until its timeout. The recipe repeats one that a slow host delays.
+	app.startRecipes(jubilee.Options{DefaultTimeout: 5 * time.Second}, func(ctx context.Context, client *jubilee.Client) error {
+		return watchBoardAcrossRestores(ctx, client, "ana", "7", func(cards []jubilee.Item) { app.shownCards.Store(new(getValues(cards))) })
 	})
 	backupPath, stopBackup := lost.startContinuousBackup()
 	stopBackup()
@@ -174,6 +177,10 @@ func runRestore(t *testing.T, restoreBackup func(lost processCluster, backupPath
 
 func TestApplicationFollowsARestoreIntoANewCluster(t *testing.T) {
 	runRestore(t, func(lost processCluster, backupPath string, app *application, _ *searchIndex) processCluster {
+		// The watch does not use the shard of this card, so the recipe is still repeating readBoard at the switch.
+		lost.runCommand("set-faults", "--node-ids=1,2,3", fmt.Sprintf(`{"cut_off_shards": [%d]}`, record.GetKeyShard("card/7-1", lost.Config.ShardCount)))
+		commitWrites(t, lost.openSession(), incrementRevision("7"))
+		time.Sleep(time.Second) // If the watch needs longer, it reports the switch itself.
 		for _, node := range lost.StorageNodes {
 			require.NoError(t, node.Kill())
 		}
