@@ -10,8 +10,9 @@ A model listed the recipes and procedures, found their tests, and ran the others
 | The same procedure named no service credentials | By reading: a backup has none, so a service could not connect. | They are a step. |
 | It stopped the old cluster, and repeated the changes of access lists, after the switch | By reading: a host without the new files still gets its commits acknowledged by the old cluster, and the others serve the old access lists. | Both precede the switch. |
 | A restore into erased nodes, with everything left running | A consumer with a credential ended with "is revoked", and the continuous backup exited. | The procedure stops and starts both. An erased cluster cannot distinguish their credentials and feeds from deleted ones. |
+| The recipe for live updates, with a switch of cluster during its read | It ended with `ErrInvalidToken`. | [It starts a new session](bug-watch-recipe-ends-at-restore.md). |
 
-[One entry](bug-runbook-switches-before-feeds.md) records these. All other steps worked as written.
+[One entry](bug-runbook-switches-before-feeds.md) records the first four. All other steps worked as written.
 
 ## Tests
 
@@ -39,6 +40,7 @@ A model listed the recipes and procedures, found their tests, and ran the others
 | A blocked key | `TestStatusNamesTheBlockerOfAKey` (processes), which now also repairs the shard and reads the key |
 
 The test of the new cluster failed with the former order of the steps, and that of the erased nodes without the stop of the consumers. The other new tests cover steps that already worked.
+Each new test of processes passed 25 to 40 repetitions on four shared cores, at a load average of about 100, and took 7 to 27 s there. They run in parallel.
 
 ## Single runs without a test
 
