@@ -29,6 +29,11 @@ func (inc *incarnation) pollDirectory() error {
 		if err := inc.node.CheckDirectory(); err != nil {
 			return err
 		}
+		for _, name := range []string{"log", "engine"} {
+			if _, err := directory.fs.Stat(directory.getPath(stateName, name)); err != nil {
+				return err
+			}
+		}
 		inc.node.advanceBirthTime()
 		//mutation:durable.idleRepair replace inc.durableRecords.repairFiles() => error(nil)
 		if err := inc.durableRecords.repairFiles(); err != nil {

@@ -76,6 +76,22 @@ func TestDirectoryThatIsEmptiedWhileTheNodeRunsOpensAgain(t *testing.T) {
 	})
 }
 
+func TestIdleNodeNoticesADeletedPartOfItsState(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.createKeys(0, "old", 10)
+		c.machines[nodeC].isCorruptionExpected.Store(true) // An engine without a log is corrupt.
+		for _, name := range []string{"", "log", "engine"} {
+			advanceClock(t, quietPeriod)
+			failureCount := c.getStatus(nodeC).DiskFailureCount
+			require.NoError(t, c.machines[nodeC].disk.GetFS().RemoveAll(path.Join(testDirectory, stateName, name)))
+			c.waitUntil("node C detects the loss of state/"+name, func() bool { return c.getStatus(nodeC).DiskFailureCount > failureCount })
+			c.waitUntilVoting(nodeC)
+			c.requireEqualReplicas()
+		}
+	})
+}
+
 func TestRunningNodeRefusesTheDirectoryOfAnotherNode(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
 		c := startCluster(t, 1)

@@ -12,8 +12,12 @@ export class StreamRetries {
   #hasProgressed = false;
   /** The `performance.now()` of the first `unauthenticated` since the latest progress. */
   #refusalTime: number | undefined;
+  /** No stream since the latest `permission_denied` has an older API token. */
+  #oldestApiToken: string;
 
-  constructor(private readonly credentialSource: CredentialSource) {}
+  constructor(private readonly credentialSource: CredentialSource) {
+    this.#oldestApiToken = credentialSource.getCredentials().apiToken;
+  }
 
   /** Records that a stream has delivered a result. */
   recordProgress(): void {
@@ -23,6 +27,11 @@ export class StreamRetries {
   isTransientError({ code }: JubileeError): boolean {
     if (code === "unauthenticated" && this.#hasProgressed && this.credentialSource.isApiTokenReloadable) {
       return performance.now() - (this.#refusalTime ??= performance.now()) < credentialTimeoutMs;
+    }
+    if (code === "permission_denied") {
+      const deniedApiToken = this.#oldestApiToken;
+      this.#oldestApiToken = this.credentialSource.getCredentials().apiToken;
+      return this.#oldestApiToken !== deniedApiToken; // A stream keeps the token with which it was opened.
     }
     return code === "deadline_exceeded" || retryableCodes.includes(code);
   }

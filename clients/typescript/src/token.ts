@@ -21,17 +21,24 @@ interface TokenEntry {
   readonly timestamp: bigint;
   /** Set if the element names an unknown commit. */
   readonly unknownId: string | undefined;
+  /** The elements of the token that had this one. */
+  readonly siblingTexts: readonly string[];
   /** Shared by the elements of one reply. `mergeCount` is that of the set when the request was sent. */
   readonly reply: { readonly mergeCount: number } | undefined;
 }
 
 function parseTokens(tokens: string, reply?: TokenEntry["reply"]): TokenEntry[] {
-  return tokens.split(/[,.]/).map((element) => element.trim()).filter((text) => text !== "").map((text) => {
+  return tokens.split(",").flatMap((token) => parseElements(token, reply));
+}
+
+function parseElements(token: string, reply: TokenEntry["reply"]): TokenEntry[] {
+  const siblingTexts = token.split(".").map((element) => element.trim()).filter((text) => text !== "");
+  return siblingTexts.map((text) => {
     if (!tokenPattern.test(text)) {
       throw new JubileeError("invalid_argument", `session token of ${text.length} characters is malformed or not of format version 1 or 2`);
     }
     const timestamp = Buffer.from(text, "base64url").readBigUInt64BE(1);
-    return { text, timestamp, unknownId: timestamp === 0n ? parseUnknownElement(text) : undefined, reply };
+    return { text, timestamp, unknownId: timestamp === 0n ? parseUnknownElement(text) : undefined, siblingTexts, reply };
   });
 }
 
@@ -41,6 +48,10 @@ export const isInvalidTokenError = (error: unknown): boolean => error instanceof
 
 /** Such a token is authentic, so a later one does not cover it. */
 const isLostHistoryError = (error: unknown): boolean => error instanceof JubileeError && error.message.includes("has lost a part of the session's history");
+
+/** An element of the session's own replies, or of one token with a valid element, may be of a cluster that a restore has replaced. */
+const isDiscardable = ({ reply, siblingTexts }: TokenEntry, valid: readonly TokenEntry[]): boolean =>
+  reply === undefined && !valid.some(({ text }) => siblingTexts.includes(text));
 
 /** The tokens of a session. Only a coordinator can verify a token's evidence of a rollback, so each stays until a call that sent it gets a token. */
 export class TokenSet {
@@ -83,7 +94,7 @@ export class TokenSet {
     for (const { unknownId, text } of merged) if (unknownId !== undefined) onUnknownCommit?.(unknownId, text);
   }
 
-  /** If tokens are forged or have a retired key, it repeats `sendRequest` without them. It fails unless a valid one has the highest timestamp. */
+  /** If merged tokens are invalid as a whole, it repeats `sendRequest` without them. It fails unless a valid one has the highest timestamp. */
   async runRequest<Result>(context: CallContext, sendRequest: (sessionToken: string, context: CallContext) => Promise<Result>): Promise<Result> {
     const [sent, mergeCount] = [this.#entries.slice(0, maxSentCount), this.#mergeCount];
     let received: TokenEntry[] = [];
@@ -100,6 +111,7 @@ export class TokenSet {
       if (!isInvalidTokenError(error) || isLostHistoryError(error) || sent.length <= 1) throw error;
       const valid = await this.#filterValidEntries(sent, context);
       if (!valid.some(({ timestamp }) => timestamp === sent[0]?.timestamp)) throw error;
+      if (!sent.every((entry) => valid.includes(entry) || isDiscardable(entry, valid))) throw error;
       result = await sendEntries(valid);
     }
     if (received.length >= maxExportedCount) this.#replaceEntries(sent, received);

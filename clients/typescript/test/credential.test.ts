@@ -30,3 +30,24 @@ test("a denied call has no effect, and leaves the session usable", { timeout: 12
   runCommand("credential", "revoke", "search");
   await assert.rejects(session.read({ keys: ["card/1"] }), { code: /permission_denied|unauthenticated/ });
 });
+
+test("a watch and a feed scan outlast the revocation of a replaced credential, but not of the current one", { timeout: 120_000 }, async (t) => {
+  runCommand("feed", "create", "lists", "--prefix=list/");
+  const addCredential = (name: string): string => JSON.parse(runCommand("credential", "add", name, "--read=list/", "--write=list/")).api_token;
+  let [apiToken, loadedToken] = [addCredential("first"), ""];
+  const client = new Client({ urls: cluster.urls, apiToken: () => (loadedToken = apiToken), timeoutMs: 60_000 });
+  t.after(() => client.close());
+  const watch = client.newSession().watchItems({ keys: ["list/1"] })[Symbol.asyncIterator]();
+  const scan = client.scanChanges({ feed: "lists" })[Symbol.asyncIterator]();
+  await Promise.all([watch.next(), scan.next()]);
+
+  apiToken = addCredential("second");
+  while (loadedToken !== apiToken) await client.newSession().read({ keys: [] });
+  runCommand("credential", "revoke", "first");
+  await client.newSession().commit({ writes: [putValue("list/1", "new")] });
+  while (!(await watch.next()).value?.[0].exists);
+  while ((await scan.next()).value?.transactions.length === 0);
+
+  runCommand("credential", "revoke", "second");
+  for (const stream of [watch, scan]) await assert.rejects(async () => { for (;;) await stream.next(); }, { code: "permission_denied" });
+});

@@ -126,3 +126,17 @@ test("tokens above the limit of one request are sent with the next", async (t) =
   assert.ok(sentTokens.every((tokens) => tokens.join(",").length <= 64 << 10));
   assert.equal(new Set(sentTokens.flat()).size, 1000);
 });
+
+test("a reply of another cluster does not supersede the session's own token, also after an export", async (t) => {
+  const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message: "sessionToken: invalid session token" } };
+  const [oldClusterToken, newClusterToken] = [createToken(1), createToken(2)];
+  const firstReplies = [oldClusterToken, newClusterToken];
+  const answerRead = (tokens: string[]) => (tokens.includes(oldClusterToken) ? refusal : createReply(firstReplies.shift() ?? newClusterToken));
+  const { session } = await startSession(t, answerRead);
+  await Promise.all([session.read({ keys: [] }), session.read({ keys: [] })]);
+  await assert.rejects(session.read({ keys: ["key"] }), { code: "invalid_argument" });
+  const { session: importer } = await startSession(t, answerRead);
+  importer.mergeToken(newClusterToken);
+  importer.mergeToken(session.getToken());
+  await assert.rejects(importer.read({ keys: ["key"] }), { code: "invalid_argument" });
+});

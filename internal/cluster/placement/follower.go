@@ -190,9 +190,10 @@ func CheckCompatible(local, other *topology.Placement) error {
 	return nil
 }
 
-// NewAnnouncement returns a message that states the current version.
+// NewAnnouncement returns a message that states the current version, and whether that is confirmed.
 func (f *Follower) NewAnnouncement() *topologypb.Message {
-	return &topologypb.Message{Version: f.GetPlacement().GetVersion()}
+	isUnconfirmed := f.config.IsTableConfirmed != nil && !f.config.IsTableConfirmed() // The version must be at least as new as the confirmed one.
+	return &topologypb.Message{Version: f.GetPlacement().GetVersion(), IsUnconfirmed: isUnconfirmed}
 }
 
 // NewRequest returns a message that asks for a newer table.
@@ -209,7 +210,7 @@ func (f *Follower) Receive(connection *transport.Connection, payload []byte) *to
 		return nil
 	}
 	if received.RequestsTable {
-		reply := &topologypb.Message{IsUnconfirmed: f.config.IsTableConfirmed != nil && !f.config.IsTableConfirmed()}
+		reply := f.NewAnnouncement()
 		current = f.GetPlacement() // It must be at least as new as the confirmed one.
 		reply.Version = current.GetVersion()
 		if received.Version < reply.Version {

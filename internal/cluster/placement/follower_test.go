@@ -150,6 +150,7 @@ func TestOnlyAConfirmedTableIsReturned(t *testing.T) {
 	require.NoError(t, err)
 	for _, expected := range []bool{false, true} {
 		isConfirmed.Store(expected)
+		require.Equal(t, !expected, node.NewAnnouncement().IsUnconfirmed, "a client takes an announcement for a confirmation too")
 		require.True(t, connection.Send(transport.ChannelPlacement, client.NewRequest(), 0))
 		transporttest.Receive(t, replies)
 		require.Equal(t, expected, client.GetConfirmedPlacement(time.Time{}) != nil)

@@ -18,7 +18,7 @@ const revokedName = "(revoked)"
 type Config struct {
 	// HasComparedTable reports whether the node would have heard of each revocation that is confirmed for shard, and has its table.
 	HasComparedTable func(shard uint32) bool
-	// HasLatestTable reports whether it has compared its table with others since its start, and knows of no newer one.
+	// HasLatestTable reports whether it has compared its table with others since its start, knows of no newer one, and is not cut off.
 	HasLatestTable func() bool
 	// GetOtherLeader returns 0 unless the node knows that another one leads shard.
 	GetOtherLeader func(shard uint32) (nodeID uint32)

@@ -44,7 +44,7 @@ func (n *Node) newAuthorizer(current *topology.Placement) *authorizer.Authorizer
 
 // isTableConfirmed reports whether the node may state that a credential does not exist.
 func (n *Node) isTableConfirmed() bool {
-	return n.config.External.Store != nil || n.membership.hasCurrentTable()
+	return n.config.External.Store != nil || n.membership.hasCurrentTable() && !n.isIsolated()
 }
 
 // hasComparedTable needs no other node than a quorum of shard, since their votes have named the latest revocation (A4).

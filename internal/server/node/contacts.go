@@ -15,12 +15,16 @@ const (
 	// contactTimeout is how long a frame shows that its sender runs, and how long probePeers waits for one.
 	contactTimeout    = time.Second
 	peerProbeInterval = 50 * time.Millisecond
+	// isolationTimeout is the time without a Raft frame after which a node counts as cut off.
+	isolationTimeout = 2 * contactTimeout
 )
 
 // contactTable records the last frame from each storage node. It is safe for concurrent use.
 type contactTable struct {
 	mutex    sync.Mutex
 	contacts map[topology.NodeID]contact
+	// raftFrameTime is the time of the last Raft frame, which only a node that shares a shard sends.
+	raftFrameTime time.Time
 }
 
 type contact struct {
@@ -28,10 +32,23 @@ type contact struct {
 	receivedAt   time.Time
 }
 
-func (c *contactTable) recordFrame(connection *transport.Connection) {
+func (c *contactTable) recordFrame(connection *transport.Connection, channel transport.Channel) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.contacts[connection.GetPeer().NodeID] = contact{connection.GetID(), time.Now()}
+	now := time.Now()
+	c.contacts[connection.GetPeer().NodeID] = contact{connection.GetID(), now}
+	if channel == transport.ChannelRaft {
+		c.raftFrameTime = now
+	}
+}
+
+// isIsolated reports whether all other replicas of the node's shards are silent, as in a zone that is cut off.
+func (n *Node) isIsolated() bool {
+	table := &n.membership.contactTable
+	table.mutex.Lock()
+	isSilent := time.Since(table.raftFrameTime) > isolationTimeout
+	table.mutex.Unlock()
+	return isSilent && len(n.GetPlacement().GetPeers(n.config.NodeID)) > 0
 }
 
 // listConnectedNodes returns the nodes that have sent a frame after startTime, on a connection that is still open.

@@ -261,3 +261,15 @@ func TestNodeThatLacksAKnownRevocationServesNoService(t *testing.T) {
 	c.commitValue("card/1", "secret")
 	requireDecision(false)
 }
+
+func TestNodeWithoutReplicaPeersConfirmsNoTable(t *testing.T) {
+	testtier.SkipUnlessIntegration(t)
+	t.Parallel()
+	c := startTestCluster(t, false)
+	c.commitValue("card/1", "secret")
+	isolated := c.nodes[1]
+	require.Eventually(t, isolated.isTableConfirmed, transporttest.Timeout, 10*time.Millisecond)
+	c.stopNode(2)
+	c.stopNode(3)
+	require.Eventually(t, func() bool { return !isolated.isTableConfirmed() }, transporttest.Timeout, 10*time.Millisecond)
+}

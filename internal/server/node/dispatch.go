@@ -15,7 +15,7 @@ import (
 func (n *Node) handleFrames(connection *transport.Connection, frames []transport.Frame) {
 	peerNode := connection.GetPeer().NodeID // 0 unless the peer is a storage node.
 	if peerNode != 0 {
-		n.membership.contactTable.recordFrame(connection)
+		n.membership.contactTable.recordFrame(connection, frames[0].Channel)
 	}
 	// A large frame is the only one of its read.
 	if frames[0].Channel == transport.ChannelProtocol {

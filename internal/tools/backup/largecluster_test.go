@@ -118,6 +118,24 @@ func TestPointsOfManyDistantShardsStayRecent(t *testing.T) {
 	})
 }
 
+func TestBasesStartAlthoughEachLogOutlastsThePointInterval(t *testing.T) {
+	runWithRig(t, func(t *testing.T, r *continuousRig) {
+		r.options.PointInterval, r.options.BaseInterval = 200*time.Millisecond, 20*time.Second
+		cluster, _ := r.connectLink(&Traffic{}, delayedLink{roundTrip: 250 * time.Millisecond})
+		ctx, cancel := context.WithCancel(t.Context())
+		process, err := cluster.OpenContinuousBackup(ctx, r.path, r.getAllShards(), r.options)
+		require.NoError(t, err)
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		group.Go(func() { assert.ErrorIs(t, process.Run(ctx), context.Canceled) })
+		require.Eventually(t, func() bool {
+			points := r.listPoints()
+			return len(points) > 0 && points[len(points)-1].baseNumber > points[0].baseNumber
+		}, time.Minute, time.Second)
+	})
+}
+
 func TestSnapshotOutlastsAnIDScanThatIsLongerThanItsLease(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

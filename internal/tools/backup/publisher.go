@@ -15,6 +15,9 @@ import (
 // markLease is the first lease of a mark's pin. Only the process that copies a shard of a base extends it.
 const markLease = 30 * time.Second
 
+// maxLogWait is how long a mark waits for the logs of the earlier ones, so that it can start a base that is overdue.
+const maxLogWait = 20 * time.Second
+
 // publisher creates the marks, starts and ends the bases, and publishes the restore points (B1, B5, B6). After any
 // error, it loads its state from the store again.
 type publisher struct {
@@ -28,7 +31,9 @@ type publisher struct {
 	// barrierCount and barrierTime describe the barriers of this process, also those whose mark it could not store.
 	barrierCount int
 	barrierTime  time.Time
-	checker      pointChecker
+	// isBaseOverdue is set if the last mark would have started a base, but a log was missing.
+	isBaseOverdue bool
+	checker       pointChecker
 }
 
 func (p *publisher) runLoop(ctx context.Context) error {
@@ -38,13 +43,20 @@ func (p *publisher) runLoop(ctx context.Context) error {
 		if err = p.publishPoints(ctx); err != nil {
 			break
 		}
-		if time.Since(p.barrierTime) >= p.options.PointInterval || p.isFirstBaseDue() {
+		if time.Since(p.barrierTime) >= p.getMarkInterval() || p.isFirstBaseDue() {
 			err = p.addMark(ctx)
 		} else {
 			err = p.waitForPoll(ctx)
 		}
 	}
 	return err
+}
+
+func (p *publisher) getMarkInterval() time.Duration {
+	if p.isBaseOverdue && p.examinedCount < p.markCount {
+		return p.options.PointInterval + maxLogWait
+	}
+	return p.options.PointInterval
 }
 
 // isFirstBaseDue spares a new backup one interval. The first mark only shows that all processes run.
@@ -213,6 +225,7 @@ func (p *publisher) addMark(ctx context.Context) error {
 		p.warnOfMissingLog(ctx)
 	}
 	isBase := isBaseDue && isKeptUp && p.nextBase == nil
+	p.isBaseOverdue = isBaseDue && !isKeptUp && p.nextBase == nil
 	err = p.createBarrier(ctx, m, isBase)
 	//mutation:B1.refusedBase false 1 of 2
 	if isBase && errors.Is(err, errRequestRefused) { // Other backups have all lasting pins, but a mark needs none.
