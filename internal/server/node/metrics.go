@@ -98,7 +98,7 @@ func (m *monitoredNode) collectNodeMetrics(sink metricSink, status *adminpb.Node
 	sink.emitMetric("transport_writes_total", "Batches of frames written.", float64(status.WriteCount))
 	sink.emitMetric("transport_handshakes_total", "Connections that were dialled or accepted.", float64(m.node.transport.GetStatistics().OpenedCount))
 	sink.emitMetric("relay_avoided", "1 while the node asks clients to use other relays, because it is hot or slow.", monitoring.ConvertBool(m.node.relays.IsAvoided()))
-	sink.emitMetric("storage_failed", "1 while the disk, or a shard of the outside store, fails.", monitoring.ConvertBool(status.DiskError != "" || status.RecurringDiskError != ""))
+	sink.emitMetric("storage_failed", "1 while the disk, or a shard of the outside store, fails.", monitoring.ConvertBool(status.DiskError != "" || status.RecurringDiskError != "" || status.StoreError != ""))
 	if config.External.Store != nil {
 		return
 	}

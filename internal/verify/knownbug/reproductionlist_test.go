@@ -2,7 +2,9 @@ package knownbug
 
 var reproductions = []reproduction{
 	{"feed-create-times-out-under-loss", "upgrades/feed-create-times-out-under-loss", modeExclusive, "FAULT: feed create failed after"},
-	{"store-failure-raises-no-alert", "upgrades/store-failure-raises-no-alert", modeOnRequest, "FAULT: expected jubilee_storage_failed to be 1"},
+	{"", "upgrades/continuous-backup-never-starts-base", modeOnRequest, "the backup starts no base"},
+	{"", "upgrades/deleted-state-unnoticed", modeOnRequest, "FAULT: the node runs without its state"},
+	{"", "upgrades/store-failure-raises-no-alert", modeOnRequest, "FAULT: expected jubilee_storage_failed to be 1"},
 	{"", "upgrades/point-lacks-commits-after-rollback", modeOnRequest, "FAULT: expected the removal in the point"},
 	{"", "upgrades/served-copy-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/clock-step-back-hides-restore-points", modeOnRequest, "FAULT: expected the earlier value at the restore point"},
@@ -73,10 +75,10 @@ var reproductions = []reproduction{
 	{"", "user/migration-recipe-never-finishes", modeOnRequest, "exceeds the limit 16777216"},
 	{"", "sessions/token-omits-commit-behind-unsettled-one", modeOnRequest, "carl reads: b'confidential'"},
 	{"", "sessions/typescript-watch-warns-late-after-discard", modeOnRequest, "FAULT"},
-	{"typescript-session-outlasts-restore", "connectors/typescript-session-outlasts-restore", modeOnRequest, "'post': 'ok', 'card': 'confidential'"},
-	{"stale-node-refuses-service-token", "connectors/stale-node-refuses-service-token", modeOnRequest, "'unauthenticated'"},
-	{"stale-node-refuses-service-token", "connectors/older-table-revokes-service-watch", modeOnRequest, "the credential is revoked"},
-	{"cut-zone-refuses-service-token", "connectors/cut-zone-refuses-service-token", modeOnRequest, "'unauthenticated'"},
-	{"typescript-watch-ends-at-credential-change", "connectors/typescript-watch-ends-at-credential-change", modeOnRequest, "watch throws permission_denied"},
+	{"", "connectors/typescript-session-outlasts-restore", modeOnRequest, "'post': 'ok', 'card': 'confidential'"},
+	{"", "connectors/stale-node-refuses-service-token", modeOnRequest, "'unauthenticated'"},
+	{"", "connectors/older-table-revokes-service-watch", modeOnRequest, "the credential is revoked"},
+	{"", "connectors/cut-zone-refuses-service-token", modeOnRequest, "'unauthenticated'"},
+	{"", "connectors/typescript-watch-ends-at-credential-change", modeOnRequest, "watch throws permission_denied"},
 	{"", "connectors/close-does-not-end-closure", modeDefault, "expected ErrClosed within 2 s of Close"},
 }
