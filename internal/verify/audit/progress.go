@@ -28,9 +28,22 @@ type progressTrial struct {
 	err             error
 }
 
-// isStarved permits only the error of an overload, since every shard serves.
-func (t progressTrial) isStarved() bool {
-	return t.count > t.maxCount || t.err != nil && (!errors.Is(t.err, jubilee.ErrOverloaded) || errors.Is(t.err, jubilee.ErrShardUnavailable))
+func (t progressTrial) isStarved() bool { return t.count > t.maxCount || t.err != nil }
+
+// isRefused permits only the error of an overload, since every shard serves.
+func (t progressTrial) isRefused() bool {
+	return t.count <= t.maxCount && errors.Is(t.err, jubilee.ErrOverloaded) && !errors.Is(t.err, jubilee.ErrShardUnavailable)
+}
+
+// runUntilAdmitted repeats a refused trial for up to recoveryTimeout, and returns the last result.
+func runUntilAdmitted(ctx context.Context, runTrial func(context.Context) progressTrial) (trial progressTrial) {
+	_ = waitUntil(ctx, func(ctx context.Context) error { // trial.err has the last error.
+		if trial = runTrial(ctx); trial.isRefused() {
+			return trial.err
+		}
+		return nil
+	})
+	return trial
 }
 
 // runProgressTrials writes keys that the history lacks, so it must follow every snapshot and feed.
@@ -48,9 +61,7 @@ func (t *traffic) runProgressTrials(ctx context.Context) {
 	for range progressTrialCount {
 		for _, runTrial := range []func(context.Context, *jubilee.Session) progressTrial{runEventClosure, readReferencedEvents} {
 			start := t.history.getNextSequence()
-			trialContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
-			trial := runTrial(trialContext, session)
-			cancel()
+			trial := runUntilAdmitted(ctx, func(ctx context.Context) progressTrial { return runTrial(ctx, session) })
 			recorded := &call{Start: start, Method: "Progress", Result: resultRead}
 			if trial.isStarved() && ctx.Err() == nil {
 				recorded.Result = resultStarved

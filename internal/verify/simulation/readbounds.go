@@ -29,6 +29,15 @@ func isUnexpected(err error) bool {
 	return err != nil && (!errors.Is(err, writer.ErrOverloaded) || errors.Is(err, writer.ErrShardUnavailable))
 }
 
+// countProgressResult lets TestQuickSeeds bound the share of the refused calls.
+func (s *simulation) countProgressResult(callName string, err error) {
+	if err == nil {
+		s.countPath("liveness: " + callName + " succeeded")
+	} else {
+		s.countPath("liveness: " + callName + " refused")
+	}
+}
+
 // checkReadProgress requires a read of all keys, and a read-only closure that reads one after the other, to succeed within
 // their bounds while other sessions write those keys without a pause.
 func (s *simulation) checkReadProgress() {
@@ -62,6 +71,7 @@ func (s *simulation) checkReadProgress() {
 		if isUnexpected(err) || runCount > maxReadOnlyRunCount {
 			s.reportViolation("read-progress", "a read-only closure ends after %d runs with error %v, expected success within %d", runCount, err, maxReadOnlyRunCount)
 		}
+		s.countProgressResult("read-only closure", err)
 	}
 	reader.host.runStep(func() {
 		reader.readKeys(keys, nil, func(read *writer.Read) {
@@ -74,6 +84,7 @@ func (s *simulation) checkReadProgress() {
 			if isUnexpected(read.Err) || read.Result.RoundCount > bound {
 				s.reportViolation("read-progress", "a read ends after %d rounds with error %v, expected success within %d", read.Result.RoundCount, read.Err, bound)
 			}
+			s.countProgressResult("read", read.Err)
 			description = "the closure is still running"
 			reader.runClosure(body, func(*writer.Commit) { isWriting = false })
 		})

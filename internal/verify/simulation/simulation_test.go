@@ -52,6 +52,9 @@ func TestQuickSeeds(t *testing.T) {
 	for _, name := range expectedPaths {
 		assert.Positive(t, report.PathCounts[name], "the path %q never ran", name)
 	}
+	for _, prefix := range []string{"liveness: read", "liveness: read-only closure"} {
+		assert.Greater(t, report.PathCounts[prefix+" succeeded"], 5*report.PathCounts[prefix+" refused"], prefix)
+	}
 }
 
 // runQuickProfile requires the first seeds of profileName to pass, and to run each of pathNames.
