@@ -69,9 +69,14 @@ func (c *cluster) stallLinks(stalls stallPattern, isSelected func(link) bool) {
 
 const lossyNode, observationTicks = 3, 800
 
-// startClusterWithLossyNode returns 100 ticks after the first of rareStalls, which begins leadTime before the heartbeats of the
-// idle nodes. isUniform extends the stalls to all links.
-func startClusterWithLossyNode(t *testing.T, leadTime time.Duration, isUniform *atomic.Bool) *cluster {
+// lossScenario begins its first stall leadTime before the heartbeats of the idle nodes.
+type lossScenario struct {
+	stalls                     stallPattern
+	leadTime, detectionTimeout time.Duration
+}
+
+// startClusterWithLossyNode returns loss.detectionTimeout after the first stall begins. isUniform extends the stalls to all links.
+func startClusterWithLossyNode(t *testing.T, loss lossScenario, isUniform *atomic.Bool) *cluster {
 	const shardCount, heartbeatInterval = 6, heartbeatTicks * testTick
 	c := startCluster(t, shardCount, func(config *Config) {
 		config.MinBalancedRate = 4000
@@ -79,18 +84,20 @@ func startClusterWithLossyNode(t *testing.T, leadTime time.Duration, isUniform *
 	})
 	c.waitUntilBalanced()
 	advanceClock(t, observationTicks*testTick)
-	advanceClock(t, time.Until(time.Now().Truncate(heartbeatInterval).Add(2*heartbeatInterval-leadTime)))
-	c.stallLinks(rareStalls, func(l link) bool { return l.from == lossyNode || l.to == lossyNode || isUniform.Load() })
-	advanceClock(t, 100*testTick)
+	advanceClock(t, time.Until(time.Now().Truncate(heartbeatInterval).Add(2*heartbeatInterval-loss.leadTime)))
+	c.stallLinks(loss.stalls, func(l link) bool { return l.from == lossyNode || l.to == lossyNode || isUniform.Load() })
+	advanceClock(t, loss.detectionTimeout)
 	return c
 }
 
 func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
-	for _, leadTime := range []time.Duration{testTick / 2, 3 * testTick / 2} {
-		t.Run(fmt.Sprint("leadTime=", leadTime), func(t *testing.T) {
+	for _, loss := range []lossScenario{
+		{rareStalls, testTick / 2, 100 * testTick}, {rareStalls, 3 * testTick / 2, 100 * testTick}, {frequentStalls, testTick / 2, 200 * testTick},
+	} {
+		t.Run(fmt.Sprintf("period=%s,leadTime=%s", loss.stalls.period, loss.leadTime), func(t *testing.T) {
 			runWithSimulatedClock(t, func(t *testing.T) {
 				var isUniform atomic.Bool
-				c := startClusterWithLossyNode(t, leadTime, &isUniform)
+				c := startClusterWithLossyNode(t, loss, &isUniform)
 				listTerms := func() (terms []uint64) {
 					for _, status := range c.getStatus(1).Shards {
 						terms = append(terms, status.Term)
@@ -117,7 +124,7 @@ func TestLeadersLeaveANodeWithLossyLinksOnlyIfOthersAreBetter(t *testing.T) {
 // Each stall of 4 ticks delays the heartbeats by only 1.5.
 func TestLeadersLeaveAnIdleNodeWhoseStallsBeginAfterAHeartbeat(t *testing.T) {
 	runWithSimulatedClock(t, func(t *testing.T) {
-		leaderCount := startClusterWithLossyNode(t, 5*testTick/2, &atomic.Bool{}).countLeaders(lossyNode)
+		leaderCount := startClusterWithLossyNode(t, lossScenario{rareStalls, 5 * testTick / 2, 100 * testTick}, &atomic.Bool{}).countLeaders(lossyNode)
 		knownbug.ExpectFailure(t, "stalls-between-heartbeats-undetected", func(t require.TestingT) { require.Zero(t, leaderCount) })
 	})
 }

@@ -34,7 +34,7 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 					}
 					return (loop.GetStatistics().BusyTime - busyTime).Seconds() / 2
 				}
-				require.Equal(t, test.isPaced, measureUtilization(400*time.Microsecond) < 0.75, "the load alone is 0.9")
+				require.Equal(t, test.isPaced, measureUtilization(400*time.Microsecond) < 0.72, "the load alone is 0.9")
 				require.Equal(t, test.isPaced, loop.GetWritePeriod() > 0)
 				require.InDelta(t, 0.36, measureUtilization(time.Millisecond), 0.001)
 				require.Zero(t, loop.GetWritePeriod(), "a loop with slack delays no packet")

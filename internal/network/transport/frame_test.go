@@ -105,6 +105,7 @@ func FuzzFrameReader(f *testing.F) {
 	f.Add(encodeFrames(f, Frame{ChannelRaft, []byte("first")}, Frame{}, Frame{ChannelProtocol, make([]byte, 3000)}), uint64(1))
 	f.Add(encodeHeader(MaxPayloadBytes, ChannelGossip), uint64(2))
 	f.Add(bytes.Repeat([]byte{0xff}, 9), uint64(3))
+	f.Add(append(encodeHeader(100_000, ChannelRaft), make([]byte, 2*retainedReadBytes)...), uint64(4000))
 	f.Fuzz(func(t *testing.T, stream []byte, seed uint64) {
 		// A direct parser of the whole stream is the reference.
 		var expected []Frame
@@ -122,6 +123,7 @@ func FuzzFrameReader(f *testing.F) {
 		actual, reader, err := parseStream(stream, seed, 1+int(seed%5000))
 		if reader.largeBuffer != nil {
 			require.GreaterOrEqual(t, len(stream), retainedReadBytes)
+			require.LessOrEqual(t, cap(*reader.largeBuffer), cap(reader.buffer)*5/4, "the buffer follows the size of its frame")
 			require.EqualValues(t, cap(*reader.largeBuffer), reader.upload.queue.quota.GetUsedBytes())
 		} else {
 			require.LessOrEqual(t, cap(reader.buffer), max(initialReadBytes, 2*len(stream)))

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"jubilee.example/jubilee/internal/verify/knownbug"
 )
 
 const testNodeID, testShard = 1 << 31, 8191
@@ -57,20 +59,12 @@ func (n *fluidNode) offerLoad(rate float64, duration time.Duration) (result flui
 }
 
 func TestReportFollowsOnlyALastingQueue(t *testing.T) {
-	var c Controller
-	var report Report
-	now := time.Duration(0)
-	holdQueueing := func(queueing, duration time.Duration) {
-		for end := now + duration; now < end; now += Period {
-			report, _ = c.Update(testNodeID, testShard, queueing, MaxDelay, now)
-		}
-	}
+	var c controllerRun
 	for range 3 {
-		holdQueueing(TriggerQueueing, time.Minute)
-		holdQueueing(time.Hour, triggerDuration)
-		require.Zero(t, report)
+		require.Zero(t, c.holdQueueing(TriggerQueueing, time.Minute))
+		require.Zero(t, c.holdQueueing(time.Hour, triggerDuration), "a stall")
 	}
-	holdQueueing(time.Hour, time.Second)
+	report := c.holdQueueing(time.Hour, time.Second)
 	require.EqualValues(t, []int{testNodeID, testShard}, []int{int(report.GetNodeID()), report.GetShard()})
 	require.InEpsilon(t, time.Second+Period, report.getDelay(), 0.05)
 }
@@ -98,7 +92,52 @@ func TestSustainedExcessIsRefusedUntilItEnds(t *testing.T) {
 		require.Zero(t, n.follower.GetLimit(n.now).Delay, rate)
 		n.offerLoad(0.7, 2*time.Second)
 		require.Zero(t, n.offerLoad(0.7, time.Minute).refusedWork, rate)
+		require.False(t, n.controller.isActive, rate)
 	}
+}
+
+// controllerRun updates a Controller once per Period, whatever its reports demand.
+type controllerRun struct {
+	Controller
+	now time.Duration
+}
+
+func (c *controllerRun) holdQueueing(queueing, duration time.Duration) (report Report) {
+	for range duration / Period {
+		c.now += Period
+		report, _ = c.Update(testNodeID, testShard, queueing, MaxDelay, c.now)
+	}
+	return report
+}
+
+func TestOnlyASustainedBacklogStartsShedding(t *testing.T) {
+	var c controllerRun
+	require.False(t, c.holdQueueing(time.Second, 1500*time.Millisecond).IsShedding(), "a brief saturation")
+	require.False(t, c.holdQueueing(0, 3*time.Second).IsShedding(), "its end")
+	for range 20 {
+		c.holdQueueing(0, 800*time.Millisecond)
+		require.False(t, c.holdQueueing(time.Second, 200*time.Millisecond).IsShedding(), "repeated stalls")
+	}
+	require.True(t, c.holdQueueing(time.Second, 3*time.Second).IsShedding())
+}
+
+// Release 0.5.0 tolerated this saturation.
+func TestSaturationOfSeveralSecondsStartsNoShedding(t *testing.T) {
+	var c controllerRun
+	isShedding := c.holdQueueing(time.Second, 3500*time.Millisecond).IsShedding()
+	knownbug.ExpectFailure(t, "loosened-tests", func(t require.TestingT) { require.False(t, isShedding) })
+}
+
+func TestLevelStopsAtItsMaximumAndDecaysUntilTheControllerIsInactive(t *testing.T) {
+	var c controllerRun
+	report := c.holdQueueing(time.Hour, time.Minute)
+	require.Equal(t, newReport(testNodeID, testShard, c.sequence, maxLevel, true), report)
+	require.InDelta(t, maxLevel, report.GetLevel(), 0)
+	require.Positive(t, c.holdQueueing(0, 2*time.Second).GetLevel())
+	require.Zero(t, c.holdQueueing(0, time.Second).GetLevel())
+	require.True(t, c.isActive, "the Controller stays active for holdDuration")
+	require.Zero(t, c.holdQueueing(0, holdDuration))
+	require.False(t, c.isActive)
 }
 
 func TestFollowerKeepsTheNewestReportUntilItDecays(t *testing.T) {

@@ -133,7 +133,7 @@ func TestRequestIsInTheWindowOnlyWhileTheNodeWorksOnIt(t *testing.T) {
 		"result":       func(h *harness, _ *Read, request *message.Message) { h.replyRead(request, 5, 10) },
 		"cancellation": func(h *harness, read *Read, _ *message.Message) { h.writer.Cancel(read, context.Canceled) },
 		"timeouts": func(h *harness, read *Read, _ *message.Message) {
-			for request := read.requests[0]; request.timeoutCount <= maxWindowTimeouts; request.handleTimeout() {
+			for request := read.requests[0]; request.timeoutCount < 3; request.handleTimeout() {
 				require.NotNil(t, request.window)
 				h.now = request.retransmitAt
 				h.writer.now = h.now

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/agent"
@@ -204,7 +205,8 @@ func (p *modelProcess) executeOperation(operation kv.Operation) kv.Result {
 	case !isCAS(operation):
 		return stored
 	case stored.Version != operation.ExpectedVersion:
-		if p.dropProbability > 0 || operation.ExpectedVersion == 0 { // A retry finds a status record that has left the agent's cache.
+		// A retry can find a status record that has left the agent's cache.
+		if p.dropProbability > 0 || operation.ExpectedVersion == 0 && strings.HasPrefix(operation.Key, record.StatusKeyPrefix) {
 			return kv.Result{Mismatch: true}
 		}
 		panic(fmt.Sprintf("CAS of %q expects version %d instead of %d", operation.Key, operation.ExpectedVersion, stored.Version))

@@ -91,6 +91,16 @@ func TestConditionalCommitsKeepHalfOfCapacityInOverload(t *testing.T) {
 	}
 }
 
+// These commits overloaded their key at 28 per second while their conditions conflicted with the writes of fields (C17).
+func TestExistenceConditionsDoNotOverloadTheirKey(t *testing.T) {
+	t.Parallel()
+	m, counts := newLatencyModel(9, 4, func(config *agent.Config) { config.MaxKeyVersions = 48 }), commitCounts{}
+	m.offerCommits(100, 200*time.Millisecond, &counts, newSeatRequest) // It creates the key.
+	m.offerCommits(200, 7*time.Second, &counts, newMemberRequest)
+	m.runUntil(m.now + time.Second)
+	require.Equal(t, commitCounts{startCount: counts.startCount, successCount: counts.startCount}, counts)
+}
+
 func TestOverloadedKeyDoesNotAccumulateRetries(t *testing.T) {
 	t.Parallel()
 	const capacity = 150
