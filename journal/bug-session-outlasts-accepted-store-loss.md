@@ -16,4 +16,4 @@ The first guess was a key from the middle of the return. That was wrong, since n
 
 **Cost.** One write per unmarked shard in `accept-loss --store`.
 
-**Tests.** `TestAcceptanceRecordsTheHaltOfAnUnmarkedLease` failed without the fix, and detects the mutation `history.haltBeforeAcceptance`. The test of CI is unchanged.
+**Tests.** `TestAcceptanceRecordsTheHaltOfAnUnmarkedLease` failed without the fix, and detects the mutation `history.haltBeforeAcceptance`. The test of CI is unchanged, and passed 160 runs in a row under the load that had failed those 12.
