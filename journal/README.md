@@ -27,6 +27,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |
 | [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |
 | [review-of-closed-shards-and-services.md](review-of-closed-shards-and-services.md) | Review of closed shards, record markers, restarted leaders and idle elections |
+| [review-of-edited-tests.md](review-of-edited-tests.md) | Review of each test of 0.5.0 that was edited or deleted |
 | [review-of-elections-and-probes.md](review-of-elections-and-probes.md) | Review of the elections between slow survivors, of probes and of large lock waiters |
 | [review-of-expiry-takeovers-and-tickets.md](review-of-expiry-takeovers-and-tickets.md) | Review of expired requests, the takeover wait and tickets |
 | [review-of-feed-order.md](review-of-feed-order.md) | Review of the feeds' atomic units |

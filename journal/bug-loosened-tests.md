@@ -29,7 +29,9 @@ Found by a model reviewing the changes to tests between 0.4.0 and 0.5.0. Another
 
 - `TestRollingUpgrade` has its rates and assertions, but runs each variant without faults alone, and keeps etcd in memory. [A control](bug-upgrade-variants-starve-each-other.md) showed that a starved host fails it with no upgrade.
   So no test shows [the failures of an upgrade near the capacity](bug-brief-peak-not-held.md).
-- `TestTypeScriptExportWithARetiredElementIsAccepted` runs no TypeScript, and `TestOldAgentThatHaltedOnAFinalizedLeaseCanBeUpgraded` no old agent. Neither can notice a fix there.
+- A saturated node starts refusals after about 1.5 s, where 0.5.0 tolerated 3.5 s because of [a restart that failed 6.5% of the calls](node-throttle.md). [A review](review-of-edited-tests.md) found the former assertion deleted.
+  It holds the queueing constant whatever the clients do, so it does not show that calls fail more often. That case has not run on VMs with the new controller.
+- `TestLargestValueIsRebuilt` has virtual time, so it no longer shows an election that the processor time of a large value causes.
 - The reproductions with slow syncs disable asynchronous writes, since they delay a system call. A delay below the file system needs a device of its own.
 
-**Test.** None shows these, since they are properties of the tests.
+**Test.** `TestSaturationOfSeveralSecondsStartsNoShedding` is an expected failure. None shows the others, since they are properties of the tests.

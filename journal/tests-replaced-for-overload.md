@@ -14,6 +14,8 @@ A model that had not written them [found the sequencer's replacements as strict]
 The controller's tests and `eventloop/packets_test.go` were only read once, briefly, by a model that had not written them. The latter now expects no write period on a loop with slack, and half of it at a load that had the whole.
 In `writerhost`, `node_test.go` and `admission_test.go` changed only for a new parameter, and `nodegate_test.go` primes another estimator. `model_test.go` now gives nodes their disk delay, which they had to infer.
 
+[A later review](review-of-edited-tests.md) has restored the checks of the throttle that this page calls missing, except for the saturation of 3.5 s.
+
 ## A second check
 
 A model that had written none of these read each change, and ran twelve mutations against the tests of their own packages.
