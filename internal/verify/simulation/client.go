@@ -87,7 +87,7 @@ func (c *client) readKeys(keys []*message.KeyRead, conditions []writer.Condition
 			c.recordView(observations, read.Result.SnapshotTs)
 		}
 		if failure, isFailure := errors.AsType[*writer.ConditionError](read.Err); isFailure {
-			c.checkFailedCondition(call, conditions[failure.Index], getReadConditionNames)
+			c.checkFailedCondition(call, conditions[failure.Index], newReadPredicate)
 		}
 		done(read)
 	})
@@ -155,7 +155,7 @@ func (c *client) checkConditionError(call callContext, conditions []writer.Condi
 		return
 	}
 	if !failure.IsCounterBound {
-		c.checkFailedCondition(call, conditions[failure.Index], getConditionNames)
+		c.checkFailedCondition(call, conditions[failure.Index], newCommitPredicate)
 		return
 	}
 	c.countPath("client: counter bound failed")
@@ -189,10 +189,9 @@ func (c *client) checkBoundWithConditions(bound predicate, conditions []writer.C
 	}
 }
 
-func (c *client) checkFailedCondition(call callContext, failed writer.Condition, getNames func(*record.Condition) nameSet) {
+func (c *client) checkFailedCondition(call callContext, failed writer.Condition, newPredicate func(string, *record.Condition) predicate) {
 	c.countPath("client: condition failed")
-	condition := convertCondition(failed)
-	c.observeTimestamp(c.oracle.recordFailedCondition(call, newConditionPredicate(failed.Key, condition, getNames(condition)), c.session.GetToken()))
+	c.observeTimestamp(c.oracle.recordFailedCondition(call, newPredicate(failed.Key, convertCondition(failed)), c.session.GetToken()))
 }
 
 // newSubmission describes request to the oracle.

@@ -246,7 +246,8 @@ func (o *oracle) checkRequestIdentity(t *transaction, request *submission, isReu
 
 // recordFailedCondition checks a report that condition is false on key, and returns the timestamp
 // of the last write that the report revealed. The condition must be false in some state that is at
-// least as new as the call requires, and that the session token after the call covers.
+// least as new as the call requires, and that the session token after the call covers. A replaced
+// version never returns, so for a commit's condition on a version the token may cover any write that follows that version (C17).
 func (o *oracle) recordFailedCondition(call callContext, condition predicate, token uint64) uint64 {
 	key, names, timestamp := condition.key, condition.names, uint64(0)
 	for _, write := range o.writes[key] {
@@ -264,6 +265,9 @@ func (o *oracle) recordFailedCondition(call callContext, condition predicate, to
 		o.reportViolation("false-conflict", "%s is reported false on %s, but it is true from %s on",
 			condition.description, key, formatTimestamp(timestamp))
 	} else if observedTs > token {
+		if _, coveredTs := o.replayKey(key, names, token); condition.version != 0 && coveredTs > condition.version {
+			return coveredTs
+		}
 		o.reportViolation("session", "%s is false on %s only from %s on, but the session token is %s",
 			condition.description, key, formatTimestamp(observedTs), formatTimestamp(token))
 	}

@@ -13,11 +13,25 @@ type predicate struct {
 	description, key string
 	names            nameSet
 	holds            func(state item) bool
+	// version is the version that a condition of a commit requires, or 0.
+	version uint64
 }
 
 func newConditionPredicate(key string, condition *record.Condition, names nameSet) predicate {
 	holds := func(state item) bool { return state.satisfiesCondition(condition) }
-	return predicate{"{" + formatMessage(condition) + "}", key, names, holds}
+	return predicate{"{" + formatMessage(condition) + "}", key, names, holds, 0}
+}
+
+func newReadPredicate(key string, condition *record.Condition) predicate {
+	return newConditionPredicate(key, condition, getReadConditionNames(condition))
+}
+
+func newCommitPredicate(key string, condition *record.Condition) predicate {
+	created := newConditionPredicate(key, condition, getConditionNames(condition))
+	if condition.Kind == record.Condition_VERSION_EQUALS {
+		created.version = condition.Version
+	}
+	return created
 }
 
 // newBoundPredicate applies writes up to the one at index, which has bounds.
@@ -33,7 +47,7 @@ func newBoundPredicate(writes []writer.Write, index int) predicate {
 		return !hasOverflowed && bounded.Bounds.Min <= value && value <= bounded.Bounds.Max
 	}
 	description := fmt.Sprintf("{%s%+d within %v}", bounded.Name, bounded.Delta, *bounded.Bounds)
-	return predicate{description, bounded.Key, getNameSet(bounded.Name), holds}
+	return predicate{description, bounded.Key, getNameSet(bounded.Name), holds, 0}
 }
 
 // setBounds records the bounds among writes.
