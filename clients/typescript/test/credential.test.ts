@@ -38,16 +38,16 @@ test("a watch and a feed scan outlast the revocation of a replaced credential, b
   const client = new Client({ urls: cluster.urls, apiToken: () => (loadedToken = apiToken), timeoutMs: 60_000 });
   t.after(() => client.close());
   const watch = client.newSession().watchItems({ keys: ["list/1"] })[Symbol.asyncIterator]();
-  const scan = client.scanChanges({ feed: "lists" })[Symbol.asyncIterator]();
+  const scan = client.scanChanges({ feed: "lists", follow: true })[Symbol.asyncIterator]();
   await Promise.all([watch.next(), scan.next()]);
 
   apiToken = addCredential("second");
   while (loadedToken !== apiToken) await client.newSession().read({ keys: [] });
   runCommand("credential", "revoke", "first");
   await client.newSession().commit({ writes: [putValue("list/1", "new")] });
-  while (!(await watch.next()).value?.[0].exists);
-  while ((await scan.next()).value?.transactions.length === 0);
+  while (!(await watch.next()).value![0].exists);
+  while ((await scan.next()).value!.transactions.length === 0);
 
   runCommand("credential", "revoke", "second");
-  for (const stream of [watch, scan]) await assert.rejects(async () => { for (;;) await stream.next(); }, { code: "permission_denied" });
+  for (const stream of [watch, scan]) await assert.rejects(async () => { while (!(await stream.next()).done); }, { code: "permission_denied" });
 });
