@@ -188,6 +188,31 @@ func TestStalledDownloadContinuesAndPausedReaderDoesNotStall(t *testing.T) {
 	})
 }
 
+func TestTruncatedResponseIsRepeated(t *testing.T) {
+	runWithVirtualBucket(t, 0, func(t *testing.T, b *virtualBucket) {
+		truncateFirstResponse := func(status int, body string) {
+			b.requestCount.Store(0)
+			b.setHandler(func(response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("Content-Length", fmt.Sprint(len(body)))
+				response.WriteHeader(status)
+				sentBytes := len(body)
+				if b.requestCount.Load() == 1 {
+					sentBytes /= 2
+				}
+				_, _ = io.WriteString(response, body[:sentBytes])
+			})
+		}
+		truncateFirstResponse(http.StatusOK, "<ListBucketResult><Contents><Key>object</Key></Contents></ListBucketResult>")
+		names, err := b.ListDirectory(t.Context(), "")
+		require.NoError(t, err)
+		require.Equal(t, []string{"object"}, names)
+
+		truncateFirstResponse(http.StatusNotFound, "<Error><Code>NoSuchKey</Code></Error>")
+		_, err = b.OpenRange(t.Context(), "object", 0, ToEnd)
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	})
+}
+
 func TestThrottlingAndOutageAreRetriedUntilTimeout(t *testing.T) {
 	runWithVirtualBucket(t, time.Minute, func(t *testing.T, b *virtualBucket) {
 		startTime := time.Now()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -116,6 +117,7 @@ func (r *requestRetries) prepareRetry(ctx context.Context, err error) bool {
 		!r.hasReloaded && (slices.Contains(credentialCodes, code) || slices.Contains(ambiguousCodes, code)):
 		r.hasReloaded = true
 		r.credentials.reloadProvider(ctx)
+	case errors.Is(err, io.ErrUnexpectedEOF): // The SDK does not repeat a request whose connection closes within the response body.
 	case !r.retryer.IsErrorRetryable(err):
 		return false
 	}
