@@ -79,27 +79,42 @@ func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, 
 	if current.hasMark(acceptanceNumber) {
 		return nil
 	}
-	halt := continuity.Leader{
-		Term: getFirstHistoryID(acceptanceNumber + 1), StartIndex: max(current.WriteCount, 1) - 1, PreviousTerm: current.HistoryID + current.Term,
-	}
+	halt := continuity.Leader{Term: getFirstHistoryID(acceptanceNumber + 1), StartIndex: max(current.WriteCount, 1) - 1}
+	// A recreated lease has term 0, which in PreviousTerm means that it is unknown.
+	//mutation:history.recreatedTerm replace 1 => 0
+	halt.PreviousTerm = max(current.HistoryID+current.Term, 1)
 	ctx, cancel := renewTimeout(ctx)
 	defer cancel()
 	_, err := executeOperation(ctx, g.store, int(current.Shard), kv.Operation{Kind: kv.CompareAndSwap, Key: GetHaltKey(halt.Term), Value: continuity.EncodeValue(halt)})
 	return err // After a mismatch, the key has an earlier count.
 }
 
-// AddEndedTerm extends halts, the first two leaders after term, by the process and the last write count of that term.
+// AddEndedTerm extends halts, the first two leaders after term, by the process and the last write count of that term. halts ends with the current leader if it has fewer than two halts.
 // An agent that knew of no loss may have served a copy until its counts exceeded the lost ones. After an error, the result is halts.
 func (g *GuardedStore) AddEndedTerm(shard int, term uint64, halts [2]continuity.Leader) [2]continuity.Leader {
+	number, halt, hasHalt := getAcceptanceNumber(term), halts[0], halts[1].Term != 0
+	if getAcceptanceNumber(halt.Term) == 0 {
+		return halts
+	}
+	// Earlier releases store no halt, and their marks raise the write count. So every position of that history counts as lost.
+	//mutation:history.unrecordedHalt false 2 of 3
+	//mutation:history.unrecordedFirstHalt false 3 of 3
+	if !hasHalt && getAcceptanceNumber(halt.Term) > number || getAcceptanceNumber(halt.PreviousTerm) > number {
+		return [2]continuity.Leader{{Term: getFirstHistoryID(number + 1)}, halt}
+	}
 	ctx, cancel := renewTimeout(context.Background())
 	defer cancel()
-	ended, err := g.readEndedTerm(ctx, shard, term-getFirstHistoryID(getAcceptanceNumber(term)))
+	ended, err := g.readEndedTerm(ctx, shard, term-getFirstHistoryID(number))
 	if err != nil || ended == (endedTerm{}) {
 		return halts
 	}
-	halt := halts[0]
-	//mutation:history.endedCount replace ended.WriteCount-1 => halt.StartIndex
-	halt.StartIndex = min(halt.StartIndex, halts[1].StartIndex, ended.WriteCount-1) // As in recordHalt, since the copy may be from that term.
+	// Without a halt, only the process is compared: a recreated store can reuse the number of a lost history.
+	//mutation:history.reusedNumber before if !hasHalt { return halts }
+	//mutation:history.countWithoutHalt true
+	if hasHalt {
+		//mutation:history.endedCount replace ended.WriteCount-1 => halt.StartIndex
+		halt.StartIndex = min(halt.StartIndex, halts[1].StartIndex, ended.WriteCount-1) // As in recordHalt, since the copy may be from that term.
+	}
 	//mutation:history.endedProcess replace term => 0
 	holder := continuity.Leader{Term: term, ID: ended.Incarnation}
 	return [2]continuity.Leader{holder, halt}

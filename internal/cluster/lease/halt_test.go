@@ -15,6 +15,7 @@ import (
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/verify/testtier"
 	"jubilee.example/jubilee/kv"
+	"jubilee.example/jubilee/kv/memory"
 )
 
 // haltOnOlderCopy starts all nodes on an older copy, so that they halt at their first read and report no position.
@@ -404,4 +405,100 @@ func TestEndedTermsContradictPositionsThatAServedCopyHasOvertaken(t *testing.T) 
 			}
 		})
 	}
+}
+
+// getHeldPosition waits until the first node holds the lease.
+func getHeldPosition(t *testing.T, nodes []*testNode) continuity.Position {
+	t.Helper()
+	requireHolders(t, nodes, 15*time.Second+pollInterval/4, 1)
+	held := nodes[0].getGuard().GetHeldTerm(0)
+	return continuity.Position{Term: held.HistoryID + held.Term, LeaderID: uint32(held.Incarnation), StartIndex: held.FirstWriteCount, CommitIndex: held.WriteCount}
+}
+
+// isContradicted compares known with the answer of the first node to a leader query.
+func isContradicted(t *testing.T, nodes []*testNode, known continuity.Position) bool {
+	t.Helper()
+	current := getHeldPosition(t, nodes).GetLeader()
+	request := kv.ScanRequest{Start: GetHaltKey(known.Term), End: GetHaltKey(current.Term), Limit: 2}
+	page, err := wait.ForCallback(t.Context(), func(done func(kv.ScanResult, error)) { nodes[0].Scan(0, request, done) })
+	require.NoError(t, err)
+	var leaders [3]continuity.Leader
+	leaders[len(page.Entries)] = current
+	for index, entry := range page.Entries {
+		leaders[index], err = continuity.DecodeValue[continuity.Leader](entry.Value)
+		require.NoError(t, err)
+	}
+	answer := nodes[0].getGuard().AddEndedTerm(0, known.Term, [2]continuity.Leader(leaders[:2]))
+	return current.Contradicts(known) || answer[0].Contradicts(known) || answer[1].Contradicts(known)
+}
+
+// restartOnRecreatedStore leaves the nodes halted for a minute, in which their marks raise the write count. They have no state files.
+func restartOnRecreatedStore(t *testing.T, nodes []*testNode) {
+	t.Helper()
+	store := memory.NewStore(1)
+	_, err := RecreateUnservedShards(t.Context(), store, nodes[0].cluster, slog.New(slog.DiscardHandler), func(int) bool { return false })
+	require.NoError(t, err)
+	restartNodes(nodes, store, "")
+	requireHalt(t, nodes...)
+}
+
+func TestRecreatedStoreWithAReusedNumberContradictsEarlierPositions(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		var positions [2]continuity.Position
+		for index := range positions {
+			restartOnRecreatedStore(t, nodes)
+			acceptLoss(t, nodes)
+			positions[index] = getHeldPosition(t, nodes)
+		}
+		require.Equal(t, positions[0].Term, positions[1].Term)
+		restartNode(nodes, 0)
+		time.Sleep(time.Minute)
+		require.True(t, isContradicted(t, nodes, positions[0]))
+		require.False(t, isContradicted(t, nodes, positions[1]))
+	})
+}
+
+func TestRecreatedLeaseContradictsPositionsThatItsMarksHaveOvertaken(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		stateDirectory := t.TempDir()
+		haltOnOlderCopy(t, nodes)
+		acceptLoss(t, nodes)
+		restartNodes(nodes, nodes[0].store.Load(), stateDirectory)
+		lost := getHeldPosition(t, nodes)
+		restartOnRecreatedStore(t, nodes)
+		time.Sleep(3 * time.Minute)
+		stopNodes(nodes[1:2])
+		nodes[1].stateDirectory = stateDirectory
+		nodes[1].startProcess(nodes, 1)
+		requireHalt(t, nodes...)
+		acceptLoss(t, nodes)
+		require.True(t, isContradicted(t, nodes, lost))
+	})
+}
+
+// Release 0.5.0 marks a lease without a halt record. A later acceptance stores one, which describes only the next history.
+func TestHaltWithoutARecordContradictsEarlierPositions(t *testing.T) {
+	runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+		getHeldPosition(t, nodes)
+		older := copyStore(t, nodes[0])
+		lost := getHeldPosition(t, nodes)
+		marked, version, err := readRecord(t.Context(), older, nodes[0].cluster, 0)
+		require.NoError(t, err)
+		marked.WriteCount += 1000
+		_, err = executeOperation(t.Context(), older, 0, marked.newRelease(0, true).newSwap(version))
+		require.NoError(t, err)
+		restartNodes(nodes, older, "")
+		requireHalt(t, nodes...)
+		acceptLoss(t, nodes)
+		require.True(t, isContradicted(t, nodes, lost))
+
+		intact := getHeldPosition(t, nodes)
+		time.Sleep(time.Second)
+		nodes[0].hasLoss.Store(true)
+		requireHalt(t, nodes...)
+		nodes[0].hasLoss.Store(false)
+		acceptLoss(t, nodes)
+		require.True(t, isContradicted(t, nodes, lost))
+		require.False(t, isContradicted(t, nodes, intact))
+	})
 }

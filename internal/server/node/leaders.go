@@ -140,7 +140,7 @@ func (n *Node) answerLeaderQuery(payload []byte, sendAnswer func([]byte)) error 
 		for index, entry := range page.Entries {
 			answer.Recorded[index], _ = continuity.DecodeValue[continuity.Leader](entry.Value)
 		}
-		if n.guardedStore == nil || len(page.Entries) == 0 {
+		if n.guardedStore == nil {
 			sendAnswer(continuity.EncodeValue(answer))
 			return
 		}
