@@ -15,6 +15,9 @@ import (
 // a quorum step down.
 const reportTimeout = 5 * time.Second
 
+// nodeStartTimeout is how long a node that has just been started may take to answer.
+const nodeStartTimeout = 2 * reportTimeout
+
 var errOutsideStore = fmt.Errorf("%w: the nodes of a cluster with an outside store hold no data", ErrRefused)
 
 // AcceptLoss resumes each shard whose outage is due to lostNodes alone, from a quorum of its most recent running replicas.
@@ -55,6 +58,8 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, po
 				refusalErr = fmt.Errorf("%w: shard %d waits for one of nodes %v, which runs but does not reach it: stop that node first", ErrRefused, shard, lostNodes)
 			case outage == nil || !outage.isConverged:
 				pendingErr = fmt.Errorf("shard %d is not serving", shard)
+			case !outage.isResumable() && len(outage.DownNodes) > 0 && time.Since(startTime) < nodeStartTimeout:
+				pendingErr = fmt.Errorf("shard %d waits: %s", shard, outage.describeOutage())
 			case !outage.isResumable() || outage.countNamedNodes(lostNodes) < len(outage.listLostNodes()):
 				refusalErr = cmp.Or(refusalErr, fmt.Errorf("%w: shard %d waits: %s", ErrRefused, shard, outage.describeOutage()))
 			default:
@@ -82,7 +87,7 @@ func (c *Client) AcceptLoss(ctx context.Context, lostNodes []topology.NodeID, po
 
 // WaitUntilReachable gives nodes that have just started the time to answer, so that AcceptLoss counts them as running.
 func (c *Client) WaitUntilReachable(ctx context.Context, nodes []topology.NodeID) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeStartTimeout)
 	defer cancel()
 	return repeatUntilSuccess(ctx, func() error {
 		for _, node := range nodes {

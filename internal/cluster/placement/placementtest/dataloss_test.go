@@ -81,6 +81,20 @@ func TestAcceptLossDoesNotSkipAShardWhoseLeaderHasNoQuorum(t *testing.T) {
 	require.ErrorContains(t, err, "start one with an empty data directory")
 }
 
+func TestAcceptLossWaitsForANodeThatIsStarting(t *testing.T) {
+	c := startCluster(t, 1, "", "", "")
+	c.runNodeCommand("wait-balanced")
+	require.NoError(t, errors.Join(c.getNode(1).Kill(), c.getNode(2).Wipe()))
+	c.waitForStatus("the shard waits for both nodes", func(status *admin.ClusterStatus) bool {
+		return strings.Contains(status.Format(false), "nodes [1 2] are down")
+	})
+	startErrors := make(chan error, 1)
+	time.AfterFunc(time.Second, func() { startErrors <- c.getNode(2).Start() })
+	shards, err := c.admin.AcceptLoss(c.ctx, []topology.NodeID{1, 2}, admin.DiscardWrites)
+	require.NoError(t, errors.Join(err, <-startErrors))
+	require.Equal(t, []int{0}, shards)
+}
+
 func TestNodeThatMissesAFullRestartIsFencedAndRejoins(t *testing.T) {
 	c := startCluster(t, 3, "", "", "")
 	for _, node := range c.StorageNodes {
