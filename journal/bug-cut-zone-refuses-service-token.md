@@ -11,6 +11,6 @@ The TypeScript client then tries no other, so 7 and 10 of 20 reads failed. With 
 
 **Fix.** A node that has had no Raft frame for 2 s confirms no table, and calls no credential revoked. Only the other replicas of its shards send those frames, and they are in other zones. The time affects only the kind of the error: the request is never served.
 
-**Cost.** While a node is alone, a wrong token gets `unavailable` there. A cut-off side that holds two replicas of a shard, as with five replicas in three zones, still confirms its table.
+**Cost.** While a node is alone, a wrong token gets `unavailable` there. A cut-off side that holds two replicas of a shard, as with five replicas in three zones, [still confirms its table](bug-cut-pair-refuses-service-token.md).
 
 **Tests.** `TestNodeWithoutReplicaPeersConfirmsNoTable` failed without the fix. On real processes: `TestReproduction/connectors/cut-zone-refuses-service-token`.

@@ -8,4 +8,4 @@ State: fixed.
 - **Fix.** A second congestion window counts the bytes in progress, down to one batch. The same restore took 58 s, and sent 588 MiB for 440 MiB of items.
 - **Cost.** On loopback, in three alternating runs on a busy machine, an import of 200 items of 1 MB took 2.1 to 2.9 s instead of 2.2 to 3.3 s, and one of 600,000 small items 2.7 to 3.6 s instead of 2.7 to 3.8 s.
 - **Tests.** `TestLargeItemsInProgressAreBoundedUntilOneCommits`.
-- **Later measurement.** The same restore now takes 139 to 160 s and sends 1,634 to 1,886 MiB, with 0.5.0 as with 0.5.1, in five runs on a busy machine. The cause is not traced.
+- **Later measurement.** 0.5.0 took 139 to 164 s for the same restore, for [another reason](bug-restore-repeats-large-batches.md).

@@ -26,7 +26,7 @@ and within 1 s. So a node that is dead, cut off or not reading is suspected as b
 **Safety.** Only the time of retransmissions changes.
 
 **Cost.** If a node fails during a slow upload, or [revokes its memory](bug-concurrent-uploads-exceed-memory.md), the copy follows up to two timeouts later. The rule needs Linux on the client, and a direct connection: it does not cover a relay.
-It does not cover [`restore`](bug-restore-slow-link.md) either, whose router is wrapped. Through a proxy of 100 Mbit/s, that sent 1,686 and 1,874 MiB for 440 MiB of items, and 1,554 MiB in one run with the rule, so it was left out.
+It does not cover `import` either, whose router is wrapped. `restore` has [its own timeout](bug-restore-repeats-large-batches.md).
 With this fix and the two before it, `bench --workload boards` at 30,000 transactions/s used 12.6 to 13.2 cores, against 12.5 to 14.7, in three alternating runs.
 
 **Tests.** `TestRequestGetsNoCopyUntilOneTimeoutAfterAnUpload`, which fails with the mutations `writer.uploadExtension` and `writer.uploadEnd`, `TestAcknowledgmentAtTheStartOfAWaitExtendsNoTimeout`,

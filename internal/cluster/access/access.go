@@ -85,6 +85,7 @@ func AddCredential(table *topologypb.Table, credential *topologypb.Credential) e
 	if sizeBytes > maxCredentialsBytes {
 		return fmt.Errorf("the credentials would take %d bytes, which exceeds the limit %d", sizeBytes, maxCredentialsBytes)
 	}
+	table.RevocationVersion = table.Version + 1 // A node with an earlier table would call credential revoked.
 	table.Credentials = append(table.Credentials, credential)
 	slices.SortFunc(table.Credentials, func(a, b *topologypb.Credential) int { return strings.Compare(a.Name, b.Name) })
 	return nil

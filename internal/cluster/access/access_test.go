@@ -87,6 +87,18 @@ func TestTokenEndsWithItsCredential(t *testing.T) {
 	require.Equal(t, []uint64{0, second.Id}, []uint64{FindToken(table, firstToken), FindToken(table, secondToken)})
 }
 
+func TestEachChangeOfTheCredentialsRaisesTheRevocationVersion(t *testing.T) {
+	table := &topologypb.Table{Version: 1}
+	credential, _ := newSearchCredential(t)
+	for range 2 {
+		require.NoError(t, AddCredential(table, credential))
+		require.EqualValues(t, 2, table.RevocationVersion)
+		table.Version++
+	}
+	RemoveCredential(table, credential.Id)
+	require.EqualValues(t, 4, table.RevocationVersion)
+}
+
 func TestInvalidCredentialsAreRefused(t *testing.T) {
 	for _, name := range []string{"", "default", "Search", "../ca", "a.b", "-a", "a\n", strings.Repeat("a", 49)} {
 		_, _, err := NewCredential(name, []string{""}, nil)

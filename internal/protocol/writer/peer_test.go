@@ -51,6 +51,7 @@ func TestNodeWithABacklogGetsNoCopies(t *testing.T) {
 
 func TestOvertakenRequestIsRetransmitted(t *testing.T) {
 	h := newHarness(t)
+	h.writer.config.IsUploading = func(int, time.Duration) bool { return true } // Later uploads must not delay the copy.
 	h.startRead(0)
 	lost := h.expectMessages("Read 0")[0]
 	h.advanceTime(h.writer.config.MinTimeout / 2)
@@ -71,6 +72,17 @@ func TestRequestGetsNoCopyUntilOneTimeoutAfterAnUpload(t *testing.T) {
 	h.expectMessages()
 	h.advanceTime(h.writer.config.MinTimeout)
 	h.expectMessages("Read 0", "Probe 0")
+}
+
+func TestStalledUploadExtendsALongWaitByAboutMaxTimeout(t *testing.T) {
+	h := newHarness(t)
+	maxTimeout := h.writer.config.MaxTimeout
+	stalledAt := h.now + 4*maxTimeout
+	h.writer.config.IsUploading = func(_ int, maxIdleTime time.Duration) bool { return h.now-stalledAt < maxIdleTime }
+	h.startRead(0)
+	request := h.expectMessages("Read 0")[0]
+	h.advanceTime(5*maxTimeout + h.writer.config.MinTimeout)
+	require.True(t, isCopyOf(h.expectMessages("Read 0", "Probe 0")[0], request))
 }
 
 func TestAcknowledgmentAtTheStartOfAWaitExtendsNoTimeout(t *testing.T) {

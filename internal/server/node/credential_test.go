@@ -273,3 +273,12 @@ func TestNodeWithoutReplicaPeersConfirmsNoTable(t *testing.T) {
 	c.stopNode(3)
 	require.Eventually(t, func() bool { return !isolated.isTableConfirmed() }, transporttest.Timeout, 10*time.Millisecond)
 }
+
+// The other nodes of a cut-off zone still send gossip.
+func TestOnlyARaftFrameEndsAnIsolation(t *testing.T) {
+	table := contactTable{contacts: map[topology.NodeID]contact{}}
+	table.recordFrame(&transport.Connection{}, transport.ChannelGossip)
+	require.Zero(t, table.raftFrameTime)
+	table.recordFrame(&transport.Connection{}, transport.ChannelRaft)
+	require.NotZero(t, table.raftFrameTime)
+}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"jubilee.example/jubilee"
+	"jubilee.example/jubilee/internal/base/bulk"
 	"jubilee.example/jubilee/internal/base/wait"
 	"jubilee.example/jubilee/internal/client/router"
 	"jubilee.example/jubilee/internal/protocol/message"
@@ -20,6 +21,8 @@ import (
 const (
 	retransmissionTimeout = 500 * time.Millisecond
 	retryDelay            = 25 * time.Millisecond
+	// A request of bulk.MinBytes or more also waits for its transfer at 20 Mbit/s. Each timeout halves that rate, up to maxRateHalvings times.
+	transferTimePerByte, maxRateHalvings = 400 * time.Nanosecond, 3
 )
 
 // ErrSnapshotLost means that a shard no longer has the states of the snapshot. Only a new one helps.
@@ -97,8 +100,9 @@ func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard 
 	c.pendingReplies.Store(request.RequestId, waiter.replies)
 	defer c.pendingReplies.Delete(request.RequestId)
 	var failure *message.Failure
+	transferTime, timeoutCount := estimateTransferTime(request), 0
 	for deadline, isRetry := time.Now().Add(timeout), false; time.Now().Before(deadline); {
-		delay := retransmissionTimeout
+		delay := retransmissionTimeout + min(transferTime<<min(timeoutCount, maxRateHalvings), timeout/4, time.Until(deadline))
 		if !c.router.Send(request, isRetry) {
 			delay = retryDelay
 		}
@@ -107,6 +111,7 @@ func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard 
 			return nil, err
 		}
 		if isRetry = reply == nil; isRetry {
+			timeoutCount++
 			continue
 		}
 		if reply.GetSnapshotReply() != nil || reply.GetFeedReply() != nil {
@@ -139,6 +144,13 @@ func (c *Cluster) sendRequest(ctx context.Context, timeout time.Duration, shard 
 		}
 	}
 	return nil, c.explainTimeout(shard, timeout, failure)
+}
+
+func estimateTransferTime(request *message.Message) time.Duration {
+	if sizeBytes := request.SizeVT(); sizeBytes >= bulk.MinBytes {
+		return time.Duration(sizeBytes) * transferTimePerByte
+	}
+	return 0
 }
 
 func (c *Cluster) getUnmarkedRouter() router.Router {

@@ -82,6 +82,8 @@ var reproductions = []reproduction{
 	{"", "connectors/stale-node-refuses-service-token", modeOnRequest, "'unauthenticated'"},
 	{"", "connectors/older-table-revokes-service-watch", modeOnRequest, "the credential is revoked"},
 	{"", "connectors/cut-zone-refuses-service-token", modeOnRequest, "'unauthenticated'"},
+	{"cut-pair-refuses-service-token", "connectors/cut-pair-refuses-service-token", modeOnRequest, "'unauthenticated'"},
+	{"", "connectors/reconnected-node-denies-new-credential", modeOnRequest, "'permission_denied'"},
 	{"", "connectors/typescript-watch-ends-at-credential-change", modeOnRequest, "watch throws permission_denied"},
 	{"", "connectors/close-does-not-end-closure", modeDefault, "expected ErrClosed within 2 s of Close"},
 }

@@ -93,7 +93,7 @@ type Table struct {
 	LeaderPolicy *LeaderPolicy `protobuf:"bytes,10,opt,name=leader_policy,json=leaderPolicy,proto3" json:"leader_policy,omitempty"`
 	// In ascending order of name.
 	Credentials []*Credential `protobuf:"bytes,30,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	// The version that has removed the latest credential, or 0.
+	// The latest version that has added or removed a credential, or 0.
 	RevocationVersion uint64 `protobuf:"varint,31,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -131,7 +131,7 @@ class JubileeCluster:
     """Runs `jubilee up`. Coordinators take the first ports from first_port, and nodes the next."""
 
     def __init__(self, environment, first_port, store_urls=(), flags=(), name="jubilee", start_timeout_seconds=60):
-        self.environment, self.name = environment, name
+        self.environment, self.name, self.first_port = environment, name, first_port
         self.directory = os.path.join(environment.directory, name)
         command = [environment.binary, "up", "--json", "--data-dir", self.directory, "--base-port", str(first_port), *flags]
         for url in store_urls:
@@ -191,6 +191,21 @@ class JubileeCluster:
 
     def add_credential(self, name, *flags):
         return json.loads(self.require_command("credential", "add", name, *flags, "--json"))["api_token"]
+
+    def cut_off_nodes(self, node_ids, other_node_ids):
+        faults = {"blocked_destinations": other_node_ids, "blocked_sources": other_node_ids}
+        self.require_command("set-faults", "--node-ids=" + ",".join(map(str, node_ids)), json.dumps(faults))
+
+    def write_partitioned_config(self, name, unreachable_node_ids):
+        """Returns the path of a cluster.yaml in which those nodes have closed ports."""
+        path = os.path.join(self.directory, name)
+        with open(self.config_path) as config, open(path, "w") as output:
+            text = config.read()
+            for node_id in unreachable_node_ids:
+                port = self.first_port + len(self.coordinators) + node_id - 1
+                text = text.replace(f"127.0.0.1:{port}", f"127.0.0.1:{port + 10}")
+            output.write(text)
+        return path
 
     def get_status(self):
         return json.loads(self.run_command("status", "--json").stdout)
