@@ -9,11 +9,12 @@ import (
 )
 
 func TestOracleRequiresATokenThatCoversTheFailureOfACondition(t *testing.T) {
-	const creationTs, firstUpdateTs, secondUpdateTs = 10, 20, 30
+	const firstCreationTs, deletionTs, creationTs, firstUpdateTs, secondUpdateTs = 10, 20, 30, 40, 50
 	newVersionCondition := func(version uint64) *record.Condition {
 		return &record.Condition{Kind: record.Condition_VERSION_EQUALS, Version: version}
 	}
 	requireVersion := func(version uint64) predicate { return newCommitPredicate("key", newVersionCondition(version)) }
+	absence := newCommitPredicate("key", &record.Condition{Kind: record.Condition_KEY_ABSENT})
 	for _, test := range []struct {
 		name               string
 		condition          predicate
@@ -26,14 +27,20 @@ func TestOracleRequiresATokenThatCoversTheFailureOfACondition(t *testing.T) {
 		{"outdated version, no update covered", requireVersion(creationTs), firstUpdateTs - 1, "session", secondUpdateTs},
 		{"outdated version, only an earlier version covered", requireVersion(firstUpdateTs), creationTs, "session", secondUpdateTs},
 		{"current version", requireVersion(secondUpdateTs), firstUpdateTs, "false-conflict", secondUpdateTs},
-		{"version 0, which can return", requireVersion(0), firstUpdateTs, "session", secondUpdateTs},
-		{"absence, which can return", newCommitPredicate("key", &record.Condition{Kind: record.Condition_KEY_ABSENT}), firstUpdateTs, "session", secondUpdateTs},
+		{"absence, creation covered", absence, creationTs, "", creationTs},
+		{"absence, only the deletion covered", absence, deletionTs, "session", secondUpdateTs},
+		{"absence, only an earlier creation covered", absence, firstCreationTs, "session", secondUpdateTs},
+		{"existence", newCommitPredicate("key", &record.Condition{Kind: record.Condition_KEY_EXISTS}), deletionTs, "false-conflict", secondUpdateTs},
+		{"field", newCommitPredicate("key", &record.Condition{Kind: record.Condition_FIELD_EXISTS, Name: "a"}), firstUpdateTs, "session", secondUpdateTs},
 		{"outdated version in a read", newReadPredicate("key", newVersionCondition(creationTs)), firstUpdateTs, "session", secondUpdateTs},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			o := newOracle(newScheduler(0, map[string]uint64{}))
-			operations := []*record.Operation{{Kind: record.Operation_ADD_COUNTER, Name: "a", Delta: 1}}
-			for _, commitTs := range []uint64{creationTs, firstUpdateTs, secondUpdateTs} {
+			for _, commitTs := range []uint64{firstCreationTs, deletionTs, creationTs, firstUpdateTs, secondUpdateTs} {
+				operations := []*record.Operation{{Kind: record.Operation_ADD_COUNTER, Name: "a", Delta: 1}}
+				if commitTs == deletionTs {
+					operations = []*record.Operation{{Kind: record.Operation_DELETE}}
+				}
 				acknowledged := &transaction{commitTs: commitTs, commitSequence: 1, acknowledgeSequence: 2}
 				o.writes["key"] = append(o.writes["key"], keyWrite{acknowledged, operations, getWrittenNames(operations)})
 			}

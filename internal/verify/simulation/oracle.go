@@ -246,8 +246,8 @@ func (o *oracle) checkRequestIdentity(t *transaction, request *submission, isReu
 
 // recordFailedCondition checks a report that condition is false on key, and returns the timestamp
 // of the last write that the report revealed. The condition must be false in some state that is at
-// least as new as the call requires, and that the session token after the call covers. A replaced
-// version never returns, so for a commit's condition on a version the token may cover any write that follows that version (C17).
+// least as new as the call requires, and that the session token after the call covers. With mayTrail, the
+// token may cover an earlier state, if the condition is false in that and in each state between the two.
 func (o *oracle) recordFailedCondition(call callContext, condition predicate, token uint64) uint64 {
 	key, names, timestamp := condition.key, condition.names, uint64(0)
 	for _, write := range o.writes[key] {
@@ -265,13 +265,25 @@ func (o *oracle) recordFailedCondition(call callContext, condition predicate, to
 		o.reportViolation("false-conflict", "%s is reported false on %s, but it is true from %s on",
 			condition.description, key, formatTimestamp(timestamp))
 	} else if observedTs > token {
-		if _, coveredTs := o.replayKey(key, names, token); condition.version != 0 && coveredTs > condition.version {
+		if condition.mayTrail && !o.holdsBetween(condition, token, observedTs) {
+			_, coveredTs := o.replayKey(key, names, token)
 			return coveredTs
 		}
 		o.reportViolation("session", "%s is false on %s only from %s on, but the session token is %s",
 			condition.description, key, formatTimestamp(observedTs), formatTimestamp(token))
 	}
 	return observedTs
+}
+
+// holdsBetween reports whether condition is true in any state from startTs to endTs.
+func (o *oracle) holdsBetween(condition predicate, startTs, endTs uint64) bool {
+	holdsAt := func(timestamp uint64) bool {
+		state, _ := o.replayKey(condition.key, condition.names, timestamp)
+		return condition.holds(state)
+	}
+	return holdsAt(startTs) || slices.ContainsFunc(o.writes[condition.key], func(write keyWrite) bool {
+		return startTs < write.commitTs && write.commitTs <= endTs && holdsAt(write.commitTs)
+	})
 }
 
 // checkHistory repeats the checks with all commits known: a later commit with an earlier timestamp

@@ -13,13 +13,13 @@ type predicate struct {
 	description, key string
 	names            nameSet
 	holds            func(state item) bool
-	// version is the version that a condition of a commit requires, or 0.
-	version uint64
+	// mayTrail marks a commit's condition on the whole item, which is evaluated without the undecided writes that cannot make it true (C15, C17).
+	mayTrail bool
 }
 
 func newConditionPredicate(key string, condition *record.Condition, names nameSet) predicate {
 	holds := func(state item) bool { return state.satisfiesCondition(condition) }
-	return predicate{"{" + formatMessage(condition) + "}", key, names, holds, 0}
+	return predicate{"{" + formatMessage(condition) + "}", key, names, holds, false}
 }
 
 func newReadPredicate(key string, condition *record.Condition) predicate {
@@ -28,9 +28,7 @@ func newReadPredicate(key string, condition *record.Condition) predicate {
 
 func newCommitPredicate(key string, condition *record.Condition) predicate {
 	created := newConditionPredicate(key, condition, getConditionNames(condition))
-	if condition.Kind == record.Condition_VERSION_EQUALS {
-		created.version = condition.Version
-	}
+	created.mayTrail = created.names == wholeItem
 	return created
 }
 
@@ -47,7 +45,7 @@ func newBoundPredicate(writes []writer.Write, index int) predicate {
 		return !hasOverflowed && bounded.Bounds.Min <= value && value <= bounded.Bounds.Max
 	}
 	description := fmt.Sprintf("{%s%+d within %v}", bounded.Name, bounded.Delta, *bounded.Bounds)
-	return predicate{description, bounded.Key, getNameSet(bounded.Name), holds, 0}
+	return predicate{description, bounded.Key, getNameSet(bounded.Name), holds, false}
 }
 
 // setBounds records the bounds among writes.
