@@ -21,7 +21,7 @@ With a copy that was over 65 s old and a clock that was 1 minute behind, the com
 - Without a cluster time, an agent's estimate is at least that time, and lossHorizon is at least that of every shard.
 - If no shard has either time, the command exits with 1. The operator starts more nodes, or checks the clock and adds `--trust-local-clock`. The first attempt's check still applies to that flag.
 
-**Safety.** An ID that was not ahead of the cluster time has a time below the cluster time at the loss. The extrapolated time continues that same time, whatever the host's system clock shows, and is read after the resumption. So lossHorizon is above the ID.
+**Safety.** An ID that was not ahead of the cluster time has a time below the cluster time at the loss. The extrapolated time continues that same time, whatever the host's system clock shows, also [across a step back](bug-cluster-time-step-misses-lost-ids.md), and is read after the resumption. So lossHorizon is above the ID.
 The agent bounds future IDs by the estimate that it reports, as before. The refusal precedes every request that stores a horizon or opens a shard, so it leaves the state of an interrupted command.
 If the monotonic clock has stopped, as in a suspension, the command's own clock still bounds the horizon from below.
 

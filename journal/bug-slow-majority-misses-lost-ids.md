@@ -6,6 +6,7 @@ Found by the model that fixed [the case of one slow clock](bug-slow-clock-misses
 `accept-loss --store 3` exited with 0. An ID from a few seconds earlier settled as aborted, and another committed again.
 
 **Cause.** Those clocks set the [cluster time](../docs/internals/network.md#cluster-time), and lossHorizon follows it. The one clock of a one-node cluster is such a majority.
+A remaining host that has not rebooted [prevents it](bug-cluster-time-step-misses-lost-ids.md), if it runs an agent and the error is within the limit for future IDs.
 
 **Why no rule ends it.** A caller's ID has only a time and random bits. Once its records are lost, only its time separates it from a new ID.
 Take a second run with correct clocks, in which the loss occurs a minute earlier, and a caller creates the same ID after the command. The rebooted hosts have the same clocks and the same store in both runs.

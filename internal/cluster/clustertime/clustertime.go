@@ -25,6 +25,8 @@ const (
 	sampleLifetimeMs = 30_000
 	// maxQuorumBase caps the node count of which a majority must have been heard.
 	maxQuorumBase = 5
+	// maxStepBackDelayMs is how long the extrapolated time can ignore an earlier cluster time.
+	maxStepBackDelayMs = 600_000
 
 	unknownOffset = math.MinInt64
 )
@@ -55,7 +57,7 @@ type Estimator struct {
 	clock Clock
 	// offset is the result of the latest Update.
 	offset atomic.Pointer[sample]
-	// lastOffsetMs is that of the latest known cluster time, and updates has an element after each one.
+	// lastOffsetMs is that of the extrapolated time, and updates has an element after each known cluster time.
 	lastOffsetMs atomic.Int64
 	updates      chan struct{}
 
@@ -64,6 +66,9 @@ type Estimator struct {
 	ownOffsetMs int64
 	slewedAtMs  int64
 	samples     map[topology.NodeID]sample
+	// isBehind is set if each Update since behindSinceMs has found a cluster time below the extrapolated time.
+	isBehind      bool
+	behindSinceMs int64
 }
 
 // New returns the Estimator of a node in a cluster of nodeCount nodes.
@@ -98,6 +103,7 @@ func (e *Estimator) GetClusterTimeMs() int64 {
 }
 
 // GetExtrapolatedTimeMs returns the latest known cluster time plus the monotonic time since, or 0 if there has been none.
+// It follows a step back only after the delay of updateExtrapolatedTime.
 func (e *Estimator) GetExtrapolatedTimeMs() int64 {
 	if offsetMs := e.lastOffsetMs.Load(); offsetMs != unknownOffset {
 		return e.clock.GetElapsedMs() + offsetMs
@@ -154,15 +160,28 @@ func (e *Estimator) Update() {
 	slices.Sort(offsets)
 	medianMs := offsets[(len(offsets)-1)/2] // The earlier of two middle values expires fewer IDs.
 	if len(offsets) < e.quorum || !areClose(medianMs, offsets[len(offsets)/2]) {
-		medianMs = unknownOffset
+		medianMs, e.isBehind = unknownOffset, false
 	} else {
-		e.lastOffsetMs.Store(medianMs)
-		select {
-		case e.updates <- struct{}{}:
-		default:
-		}
+		e.updateExtrapolatedTime(medianMs, elapsedMs)
 	}
 	e.offset.Store(&sample{offsetMs: medianMs, receivedAtMs: elapsedMs})
+}
+
+// updateExtrapolatedTime follows a step back once the cluster time has passed the IDs from before that step (S14).
+// A minority of slow clocks causes such a step when the other nodes fail.
+func (e *Estimator) updateExtrapolatedTime(medianMs, elapsedMs int64) {
+	if !e.isBehind {
+		e.behindSinceMs = elapsedMs
+	}
+	stepMs := max(e.lastOffsetMs.Load(), medianMs) - medianMs
+	//mutation:S14.stepBack replace stepMs => 0*stepMs
+	if e.isBehind = elapsedMs-e.behindSinceMs < min(stepMs, maxStepBackDelayMs); !e.isBehind {
+		e.lastOffsetMs.Store(medianMs)
+	}
+	select {
+	case e.updates <- struct{}{}:
+	default:
+	}
 }
 
 func areClose(aMs, bMs int64) bool { return max(aMs-bMs, bMs-aMs) <= toleranceMs }

@@ -40,7 +40,7 @@ func NewStateFile(estimator *Estimator, path string) *StateFile {
 	}}
 }
 
-// Load gives the estimator the extrapolated time of a valid file, unless it has had a cluster time.
+// Load raises the estimator's extrapolated time to that of a valid file.
 func (f *StateFile) Load() {
 	var bootID string
 	var offsetMs int64
@@ -49,7 +49,10 @@ func (f *StateFile) Load() {
 	//mutation:S14.reboot replace f.bootID => bootID
 	if err == nil && bootID == f.bootID {
 		f.offsetMs = offsetMs
-		f.estimator.lastOffsetMs.CompareAndSwap(unknownOffset, offsetMs+f.getUptimeMs()-f.estimator.clock.GetElapsedMs())
+		e := f.estimator
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.lastOffsetMs.Store(max(e.lastOffsetMs.Load(), offsetMs+f.getUptimeMs()-e.clock.GetElapsedMs()))
 	}
 }
 

@@ -33,3 +33,41 @@ func TestExtrapolatedTimeSurvivesARestartButNoReboot(t *testing.T) {
 		require.Equal(t, expectedMs, restarted.GetExtrapolatedTimeMs(), "boot %q", bootID)
 	}
 }
+
+func TestExtrapolatedTimeOutlastsAStepBackOfTheClusterTime(t *testing.T) {
+	for stepMs, delayMs := range map[int64]int64{60_000: 60_000, yearMs: maxStepBackDelayMs} {
+		c := newSimulatedCluster(-stepMs, -stepMs, 0, 0, 0)
+		estimator := c.estimators[0]
+		receiveEstimates := func(durationMs int64, peers ...int) {
+			for range durationMs / 1000 {
+				c.elapsedMs += 1000
+				for _, peer := range peers {
+					c.sendEstimate(peer, 0)
+				}
+				estimator.Update()
+			}
+		}
+		receiveEstimates(1000, 2, 3, 4, 1)
+		receiveEstimates(sampleLifetimeMs+1000, 1, 2)
+		require.Equal(t, startMs+c.elapsedMs-stepMs, estimator.GetClusterTimeMs())
+		receiveEstimates(hourMs)
+		require.Equal(t, startMs+c.elapsedMs, estimator.GetExtrapolatedTimeMs(), "without a cluster time")
+		receiveEstimates(delayMs, 1, 2)
+		require.Equal(t, startMs+c.elapsedMs, estimator.GetExtrapolatedTimeMs(), "before the end of the delay")
+		receiveEstimates(1000, 1, 2)
+		require.Equal(t, estimator.GetClusterTimeMs(), estimator.GetExtrapolatedTimeMs())
+	}
+}
+
+func TestSingleNodeLoadsAnExtrapolatedTimeAheadOfItsClock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster-time")
+	for _, testCase := range []struct{ errorMs, expectedMs int64 }{{0, startMs}, {-hourMs, startMs}, {hourMs, startMs + hourMs}} {
+		estimator := newSimulatedCluster(testCase.errorMs).estimators[0]
+		file := NewStateFile(estimator, path)
+		file.bootID, file.getUptimeMs = "first", func() int64 { return 777 }
+		file.Load()
+		estimator.Update()
+		require.Equal(t, testCase.expectedMs, estimator.GetExtrapolatedTimeMs())
+		require.NoError(t, file.saveOffset())
+	}
+}

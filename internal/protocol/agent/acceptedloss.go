@@ -105,7 +105,9 @@ func (a *Agent) getMinTimeMs() int64 {
 // describeLoss limits UsedIdBoundMs to what correct clocks can produce, because the expiry waits until that time.
 func (a *Agent) describeLoss() *message.SnapshotReply {
 	timeMs, isEstimate := a.getLossTimeMs()
-	boundMs := min(a.proposedShard.FutureIdBoundMs, timeMs+a.config.IDFutureTolerance.Milliseconds()+1)
+	//mutation:S14.stepBackBound replace a.config.GetExtrapolatedTimeMs() => 0
+	boundMs := max(a.proposedShard.FutureIdBoundMs, a.config.GetExtrapolatedTimeMs()+maxUnrecordedIDLeadMs+1)
+	boundMs = min(boundMs, timeMs+a.config.IDFutureTolerance.Milliseconds()+1)
 	reply := &message.SnapshotReply{UsedIdBoundMs: max(boundMs, timeMs+maxUnrecordedIDLeadMs+1)}
 	if isEstimate {
 		reply.EstimatedTimeMs, reply.MinTimeMs, reply.ExtrapolatedTimeMs = timeMs, a.getMinTimeMs(), a.config.GetExtrapolatedTimeMs()

@@ -47,3 +47,12 @@ func TestExtrapolatedTimeBoundsIDsIfTheOwnClockIsBehind(t *testing.T) {
 	})
 	require.EqualValues(t, extrapolatedTimeMs, h.agent.estimateIDTimeMs())
 }
+
+func TestLossCoversAnExtrapolatedTimeAheadOfTheClusterTime(t *testing.T) {
+	var extrapolatedTimeMs int64
+	h := newHarness(func(config *Config) { config.GetExtrapolatedTimeMs = func() int64 { return extrapolatedTimeMs } })
+	extrapolatedTimeMs = h.GetClusterTimeMs() + 30_000
+	require.Equal(t, extrapolatedTimeMs+maxUnrecordedIDLeadMs+1, h.agent.describeLoss().UsedIdBoundMs)
+	extrapolatedTimeMs += time.Hour.Milliseconds()
+	require.Equal(t, h.GetClusterTimeMs()+h.agent.config.IDFutureTolerance.Milliseconds()+1, h.agent.describeLoss().UsedIdBoundMs)
+}
