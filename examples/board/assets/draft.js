@@ -11,7 +11,8 @@ function restoreDraft() {
   const { text = "", submission } = JSON.parse(sessionStorage.getItem(draftKey)) ?? {};
   if (submission?.formId === savedFormId) {
     sessionStorage.removeItem(draftKey);
-  } else if (textField.value === "") {
+  } else if (textField.value === "" || (text !== "" && !submission)) {
+    // The reload of an error page returns the submitted text, which a later edit supersedes.
     textField.value = text;
     // An unconfirmed post may be saved. With its form ID and action, a repetition has the same idempotency key.
     if (submission) [formIdField.value, form.action] = [submission.formId, submission.action];

@@ -544,6 +544,16 @@ test("draft: other forms keep it, for its board and user only, until it is poste
   assert.deepEqual([await getCardDraft(manager), await getCardTexts(manager)], ["", [text.trim()]]);
 });
 
+test("draft: a reload of the page that refused a long card keeps its correction", async () => {
+  const { manager } = await createBoard("Launch plan");
+  await submitForm(manager, "Card text", "x".repeat(2001), "Post card");
+  await manager.getByLabel("Card text").fill("Shorter");
+  await manager.reload();
+  assert.equal(await getCardDraft(manager), "Shorter");
+  await clickAndLoad(manager, "Post card");
+  assert.deepEqual([await getCardDraft(manager), await getCardTexts(manager)], ["", ["Shorter", "Welcome, Carl"]]);
+});
+
 for (const isSaved of [false, true]) {
   test(`draft: Back from an error page restores it, and it applies once if the post was ${isSaved ? "saved" : "not saved"}`, async () => {
     const { manager } = await createBoard("Launch plan");
