@@ -14,7 +14,7 @@ Each skipped element would also read the key file. Exporting only the newest tok
 
 **Second attempt.** The client marked an unverified export by a doubled period, and `Parse` skipped invalid elements only there. That [accepted modified exports](bug-marked-token-accepts-modification.md), and was reverted.
 
-**Fix.** `rotate session-token-key finish` keeps the last 8 retired keys in `session-token.key.retired`. `Parse` omits an element that one of them has signed, if a valid element has at least its timestamp. That is the rule of the TypeScript client.
+**Fix.** `rotate session-token-key finish` keeps the last 8 retired keys in `session-token.key.retired`. `Parse` omits an element that one of them has signed, if a valid element [of the same token](bug-rotation-admits-lost-session.md) has at least its timestamp.
 An unknown commit of a retired key counts as one expired ID, so the next commit fails, as it does in TypeScript. [The safety argument](../docs/internals/protocol/tokens.md) is that the holder could have omitted the element itself.
 The keys are in a new file, because 0.5.0 would refuse a marked line in `session-token.key.accepted`, and then keep accepting the old key.
 

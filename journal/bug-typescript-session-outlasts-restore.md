@@ -11,6 +11,6 @@ The next call discards the old token, because it is invalid and older than a val
 **Fix.** A call discards only merged tokens that are invalid as a whole. An invalid element of the session's own replies fails the call, and so does one that was merged in one token with a valid element, as after an export.
 Sending the current tokens with each attempt would miss a reply that is in transit, and would change a repeated commit.
 
-**Cost.** Such an element can also have a retired key. Coordinators of this release [omit those themselves](bug-typescript-exports-retired-element.md), if this release has retired the key. Otherwise the call now fails with `invalid_argument`.
+**Cost.** Such an element can also have a retired key. The call [discards a merged one](bug-rotation-admits-lost-session.md) if a coordinator accepts its whole token. Otherwise the call now fails with `invalid_argument`.
 
 **Tests.** "a reply of another cluster does not supersede the session's own token, also after an export" in `token.test.ts` failed without the fix. On real processes: `TestReproduction/connectors/typescript-session-outlasts-restore`.

@@ -49,10 +49,6 @@ export const isInvalidTokenError = (error: unknown): boolean => error instanceof
 /** Such a token is authentic, so a later one does not cover it. */
 const isLostHistoryError = (error: unknown): boolean => error instanceof JubileeError && error.message.includes("has lost a part of the session's history");
 
-/** An element of the session's own replies, or of one token with a valid element, may be of a cluster that a restore has replaced. */
-const isDiscardable = ({ reply, siblingTexts }: TokenEntry, valid: readonly TokenEntry[]): boolean =>
-  reply === undefined && !valid.some(({ text }) => siblingTexts.includes(text));
-
 /** The tokens of a session. Only a coordinator can verify a token's evidence of a rollback, so each stays until a call that sent it gets a token. */
 export class TokenSet {
   /** The first has the highest timestamp. */
@@ -111,7 +107,8 @@ export class TokenSet {
       if (!isInvalidTokenError(error) || isLostHistoryError(error) || sent.length <= 1) throw error;
       const valid = await this.#filterValidEntries(sent, context);
       if (!valid.some(({ timestamp }) => timestamp === sent[0]?.timestamp)) throw error;
-      if (!sent.every((entry) => valid.includes(entry) || isDiscardable(entry, valid))) throw error;
+      const isUsable = await Promise.all(sent.map((entry) => valid.includes(entry) || this.#isDiscardable(entry, valid, context)));
+      if (isUsable.includes(false)) throw error;
       result = await sendEntries(valid);
     }
     if (received.length >= maxExportedCount) this.#replaceEntries(sent, received);
@@ -125,6 +122,14 @@ export class TokenSet {
     });
   }
 
+  /**
+   * An element of the session's own replies, or of one token with a valid element, may be of a cluster that a restore has replaced.
+   * A coordinator accepts such a token as a whole only if the element has a retired key of its own cluster.
+   */
+  async #isDiscardable({ reply, siblingTexts }: TokenEntry, valid: readonly TokenEntry[], context: CallContext): Promise<boolean> {
+    return reply === undefined && (!valid.some(({ text }) => siblingTexts.includes(text)) || this.isValidElement(siblingTexts.join("."), context));
+  }
+
   async #filterValidEntries(entries: readonly TokenEntry[], context: CallContext): Promise<TokenEntry[]> {
     const isValid = await Promise.all(entries.map(({ text }) => this.isValidElement(text, context)));
     return entries.filter((_, index) => isValid[index]);
@@ -134,11 +139,14 @@ export class TokenSet {
     const [latest] = received;
     if (latest === undefined) return;
     // A reply's token wins at an equal timestamp, because it has the current key.
-    this.#setEntries([...received, ...this.#entries.filter((entry) => entry.timestamp > latest.timestamp || !sent.includes(entry))]);
+    const remaining = this.#entries.filter((entry) => entry.timestamp > latest.timestamp || !sent.includes(entry));
+    // If any reply is of a cluster that a restore has replaced, the one with the lowest timestamp is.
+    const oldest = remaining.filter(({ reply }) => reply !== undefined).sort((a, b) => Number(a.timestamp - b.timestamp)).slice(0, 1);
+    this.#setEntries([...received, ...oldest, ...remaining]);
     // The replies to overlapping calls can exceed the limit. `received` has the evidence of every token that was merged before them.
     let replyCount = 0;
     this.#entries = this.#entries.filter(({ reply }) =>
-      reply === undefined || ++replyCount <= maxExportedCount || reply === latest.reply || reply.mergeCount > (latest.reply?.mergeCount ?? 0));
+      reply === undefined || ++replyCount <= maxExportedCount || reply === latest.reply || reply === oldest[0]?.reply || reply.mergeCount > (latest.reply?.mergeCount ?? 0));
   }
 
   /** Omits duplicates, tokens of format version 1 that add no history, and unknown commits, which the session settles itself. */

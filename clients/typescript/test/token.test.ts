@@ -131,7 +131,7 @@ test("a reply of another cluster does not supersede the session's own token, als
   const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message: "sessionToken: invalid session token" } };
   const [oldClusterToken, newClusterToken] = [createToken(1), createToken(2)];
   const firstReplies = [oldClusterToken, newClusterToken];
-  const answerRead = (tokens: string[]) => (tokens.includes(oldClusterToken) ? refusal : createReply(firstReplies.shift() ?? newClusterToken));
+  const answerRead = (tokens: string[]) => (tokens.join().includes(oldClusterToken) ? refusal : createReply(firstReplies.shift() ?? newClusterToken));
   const { session } = await startSession(t, answerRead);
   await Promise.all([session.read({ keys: [] }), session.read({ keys: [] })]);
   await assert.rejects(session.read({ keys: ["key"] }), { code: "invalid_argument" });
@@ -139,4 +139,17 @@ test("a reply of another cluster does not supersede the session's own token, als
   importer.mergeToken(newClusterToken);
   importer.mergeToken(session.getToken());
   await assert.rejects(importer.read({ keys: ["key"] }), { code: "invalid_argument" });
+});
+
+test("the replies to many overlapping calls do not displace a token of a replaced cluster", async (t) => {
+  const refusal: MockResponse = { case: "error", value: { code: "invalid_argument", message: "sessionToken: invalid session token" } };
+  const oldClusterToken = createToken(1);
+  for (const elementCount of [1, 8]) {
+    let timestamp = 0;
+    const createNextToken = () => Array.from({ length: timestamp === 0 ? 1 : elementCount }, () => createToken(++timestamp)).reverse().join(".");
+    const { session } = await startSession(t, (tokens) => (tokens.includes(oldClusterToken) ? refusal : createReply(createNextToken())));
+    await Promise.all(Array.from({ length: 20 }, () => session.read({ keys: [] })));
+    assert.equal(session.getToken().includes(oldClusterToken), elementCount === 1);
+    await assert.rejects(session.read({ keys: ["key"] }), { code: "invalid_argument" });
+  }
 });

@@ -38,7 +38,7 @@ async function loseCommits(t: TestContext, mode: ProxyMode, count = 1, isConnect
 function runCommand(...parameters: string[]): { message?: string; session_token: string } {
   const env = { ...process.env, XDG_CACHE_HOME: `${cluster.directory}/${generateUuidV7()}` };
   const { stdout, stderr } = spawnSync(cluster.binaryPath, [...parameters, "--json", "--config", `${cluster.directory}/data/cluster.yaml`], { env, encoding: "utf8" });
-  return JSON.parse(stdout || stderr) as { message?: string; session_token: string };
+  return JSON.parse(stdout || stderr.replace(/^time=.*\n/gm, "")) as { message?: string; session_token: string };
 }
 
 test("a token carries a commit without a reply, until its abort is reported", async (t) => {

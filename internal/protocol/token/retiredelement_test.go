@@ -36,10 +36,13 @@ func TestRetiredElementThatNoValidOneSupersedesIsRefused(t *testing.T) {
 	ids := []record.ID{record.NewID(1, 2, 3)}
 	for name, text := range map[string]string{
 		"alone":                    retired.Format(0),
-		"newer":                    current.Format(9) + "," + retired.Format(10) + "," + retired.Format(1),
+		"newer":                    current.Format(9) + "." + retired.Format(10) + "." + retired.Format(1),
+		"before another token":     retired.Format(1) + "," + current.Format(9),
+		"after another token":      current.Format(9) + "," + retired.Format(0),
+		"newer within its token":   current.Format(9) + "," + current.Format(5) + "." + retired.Format(7),
 		"beside an unknown commit": current.AppendUnknownCommits(retired.Format(0), ids),
 		"only an unknown commit":   retired.AppendUnknownCommits("", ids),
-		"of another cluster":       current.Format(9) + "," + NewCodec([]byte("retired"), "other").Format(1),
+		"of another cluster":       current.Format(9) + "." + NewCodec([]byte("retired"), "other").Format(1),
 	} {
 		_, err := current.Parse(text)
 		require.ErrorIs(t, err, ErrInvalid, name)
@@ -59,7 +62,7 @@ func TestEveryModificationOfJoinedElementsIsRefused(t *testing.T) {
 	current, retired := newRotatedCodecs()
 	for _, separator := range []string{",", ".", ".."} {
 		text := current.FormatWithEvidence(9, SignedEvidence{}) + separator + current.FormatWithEvidence(5, SignedEvidence{Evidence: evidence}) +
-			separator + retired.FormatWithEvidence(5, SignedEvidence{Evidence: evidence})
+			ElementSeparator + retired.FormatWithEvidence(5, SignedEvidence{Evidence: evidence})
 		_, err := current.Parse(text)
 		require.NoError(t, err)
 		for index := range len(text) {

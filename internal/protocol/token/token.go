@@ -183,7 +183,7 @@ func (s *signer) appendMAC(payload []byte) []byte {
 }
 
 // Parse merges the tokens in text, which commas or ElementSeparator join: it returns their highest timestamp. It skips
-// empty elements, the spaces around them, and those of a retired key that a valid one supersedes. Its errors do not contain text.
+// empty elements, the spaces around them, and those of a retired key that a valid one of their token supersedes. Its errors do not contain text.
 func (c *Codec) Parse(text string) (hlc.Timestamp, error) {
 	merged, _, err := c.ParseWithEvidence(nil, text)
 	return merged, err
@@ -201,9 +201,23 @@ func (c *Codec) ParseHistory(evidence []SignedEvidence, text string) (History, e
 	if len(text) > MaxJoinedBytes {
 		return History{}, fmt.Errorf("%w: size %d bytes exceeds the limit %d", ErrInvalid, len(text), MaxJoinedBytes)
 	}
+	for token := range strings.SplitSeq(text, ",") {
+		var err error
+		timestamp := merged.Timestamp
+		merged.Timestamp = 0 // Another token must not supersede a retired element: a rotation ends the sessions of a lost history.
+		if merged, err = c.mergeToken(merged, token); err != nil {
+			return History{}, err
+		}
+		merged.Timestamp = max(merged.Timestamp, timestamp)
+	}
+	return merged, nil
+}
+
+// mergeToken returns merged with the elements of token, which has no comma.
+func (c *Codec) mergeToken(merged History, token string) (History, error) {
 	var retired retiredElements
 	hasValidTimestamp := false
-	for element := range strings.SplitSeq(strings.ReplaceAll(text, ElementSeparator, ","), ",") {
+	for element := range strings.SplitSeq(token, ElementSeparator) {
 		if element = strings.Trim(element, " "); element == "" {
 			continue
 		}
