@@ -26,6 +26,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-backup-and-operator-fixes.md](review-of-backup-and-operator-fixes.md) | Review of the fixes of backups, PostgreSQL's standby wait and revocations |
 | [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |
 | [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |
+| [review-of-clock-and-token-fixes.md](review-of-clock-and-token-fixes.md) | Review of the extrapolated time, restores after a loss and retired token keys |
 | [review-of-closed-shards-and-services.md](review-of-closed-shards-and-services.md) | Review of closed shards, record markers, restarted leaders and idle elections |
 | [review-of-edited-tests.md](review-of-edited-tests.md) | Review of each test of 0.5.0 that was edited or deleted |
 | [review-of-elections-and-probes.md](review-of-elections-and-probes.md) | Review of the elections between slow survivors, of probes and of large lock waiters |
