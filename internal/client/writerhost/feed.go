@@ -85,6 +85,22 @@ func (l *feedLoop) CallShard(request *message.Message, done func(*message.Messag
 	l.getStripe(call).startOperation(call, parameters)
 }
 
+// StartCopies implements feed.CopySender.
+func (l *feedLoop) StartCopies(requests []*message.Message) {
+	isInRound := make(map[*message.Message]bool, len(requests))
+	for _, request := range requests {
+		isInRound[request] = true
+	}
+	for call := range l.calls {
+		if isInRound[call.Request] {
+			s := l.getStripe(call)
+			s.mutex.Lock()
+			s.writer.StartCopies(call)
+			s.unlockWriter()
+		}
+	}
+}
+
 func (l *feedLoop) ScheduleAfter(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { l.postCallback(callback) })
 }

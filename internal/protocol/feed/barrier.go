@@ -54,24 +54,31 @@ func roundUpMilliseconds(duration time.Duration) uint32 {
 	return uint32((duration + time.Millisecond - 1).Milliseconds())
 }
 
+func (b *barrier) newRequest(shard int, body *message.FeedBarrierRequest, clockTs hlc.Timestamp) *message.Message {
+	return newFeedMessage(shard, &message.FeedRequest{Barrier: body, ClockTs: clockTs, KeyPrefix: b.KeyPrefix})
+}
+
+func (b *barrier) observeClock(reply *message.Message) {
+	b.ClockTs = max(b.ClockTs, reply.GetFeedReply().GetClockTs())
+}
+
 func (b *barrier) callShard(shard int, body *message.FeedBarrierRequest, clockTs hlc.Timestamp, done func(*message.Message)) {
-	b.environment.CallShard(newFeedMessage(shard, &message.FeedRequest{Barrier: body, ClockTs: clockTs, KeyPrefix: b.KeyPrefix}), func(reply *message.Message) {
-		b.ClockTs = max(b.ClockTs, reply.GetFeedReply().GetClockTs())
+	b.environment.CallShard(b.newRequest(shard, body, clockTs), func(reply *message.Message) {
+		b.observeClock(reply)
 		done(reply)
 	})
 }
 
 // callShards passes the replies to done in the order of shards. getBody receives an index of that list.
 func (b *barrier) callShards(shards []int, clockTs hlc.Timestamp, getBody func(index int) *message.FeedBarrierRequest, done func([]*message.Message)) {
-	replies, remainingCount := make([]*message.Message, len(shards)), len(shards)
-	for index, shard := range shards {
-		b.callShard(shard, getBody(index), clockTs, func(reply *message.Message) {
-			replies[index] = reply
-			if remainingCount--; remainingCount == 0 {
-				done(replies)
-			}
-		})
-	}
+	replies := make([]*message.Message, len(shards))
+	newRequest := func(index int) *message.Message { return b.newRequest(shards[index], getBody(index), clockTs) }
+	runRound(b.environment, shards, newRequest, func(index int, reply *message.Message, isLast bool) {
+		b.observeClock(reply)
+		if replies[index] = reply; isLast {
+			done(replies)
+		}
+	})
 }
 
 // listStatusShards returns every shard if an agent of release 0.5.0 has answered, which names none.

@@ -14,6 +14,7 @@ import (
 	"jubilee.example/jubilee/internal/protocol/hlc"
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
+	"jubilee.example/jubilee/internal/protocol/shardround"
 )
 
 // Feature gates FeedState, which the agents of earlier versions would drop from the shard record, and FeedRequest.
@@ -52,6 +53,12 @@ type Environment interface {
 	GetElapsed() time.Duration
 }
 
+// CopySender is an Environment that sends the early copies of package shardround.
+type CopySender interface {
+	// StartCopies applies to the calls of CallShard with these requests that are in progress.
+	StartCopies(requests []*message.Message)
+}
+
 // IsFinalReply reports whether a retransmission would not change reply.
 func IsFinalReply(reply *message.Message) bool {
 	switch reply.GetFailure().GetReason() {
@@ -87,32 +94,43 @@ func newMissingFeedError(shard int) error {
 	return fmt.Errorf("%w: it was deleted, or shard %d has lost it; delete and create it again", ErrNotFound, shard)
 }
 
-// callShards sends one request to each of shards. done gets the replies in that order, and the first of their errors.
-func callShards(environment Environment, shards []int, newRequest func() *message.Message, done func([]*message.Message, error)) {
-	replies, remainingCount := make([]*message.Message, len(shards)), len(shards)
+// runRound calls all shards at once. Both callbacks receive an index of that list, and isLast marks the reply that ends the round.
+func runRound(environment Environment, shards []int, newRequest func(index int) *message.Message, handleReply func(index int, reply *message.Message, isLast bool)) {
+	requests, finishedCount := make([]*message.Message, len(shards)), 0
+	copySender, canSendCopies := environment.(CopySender)
 	for index, shard := range shards {
-		request := newRequest()
-		request.Shard = uint32(shard)
-		environment.CallShard(request, func(reply *message.Message) {
-			replies[index] = reply
-			remainingCount--
-			if remainingCount > 0 {
-				return
+		requests[index] = newRequest(index)
+		requests[index].Shard = uint32(shard)
+		environment.CallShard(requests[index], func(reply *message.Message) {
+			finishedCount++
+			isLast := finishedCount == len(shards)
+			if canSendCopies && !isLast && shardround.ShouldStartCopies(finishedCount, len(shards)) {
+				copySender.StartCopies(requests)
 			}
-			var err error
-			for _, received := range replies {
-				err = cmp.Or(err, convertFailure(received))
-			}
-			done(replies, err)
+			handleReply(index, reply, isLast)
 		})
 	}
 }
 
+// callShards sends one request to each of shards. done gets the replies in that order, and the first of their errors.
+func callShards(environment Environment, shards []int, newRequest func(index int) *message.Message, done func([]*message.Message, error)) {
+	replies := make([]*message.Message, len(shards))
+	runRound(environment, shards, newRequest, func(index int, reply *message.Message, isLast bool) {
+		if replies[index] = reply; !isLast {
+			return
+		}
+		var err error
+		for _, received := range replies {
+			err = cmp.Or(err, convertFailure(received))
+		}
+		done(replies, err)
+	})
+}
+
+func newProbe(shard int) *message.Message { return newFeedMessage(shard, &message.FeedRequest{}) }
+
 // probeShards asks every shard for its FeedState. clockTs covers each commit that was acknowledged before the call.
 func probeShards(environment Environment, shardCount int, done func(replies []*message.Message, clockTs hlc.Timestamp, err error)) {
-	newProbe := func() *message.Message {
-		return &message.Message{Body: &message.Message_Feed{Feed: &message.FeedRequest{}}}
-	}
 	callShards(environment, Partition{}.listShards(shardCount), newProbe, func(replies []*message.Message, err error) {
 		var clockTs hlc.Timestamp
 		for _, reply := range replies {
@@ -136,8 +154,8 @@ func findLog(probeReply *message.Message, feedID uint64) *record.FeedLog {
 	return nil
 }
 
-func wrapSnapshotRequest(body *message.SnapshotRequest) func() *message.Message {
-	return func() *message.Message { return &message.Message{Body: &message.Message_Snapshot{Snapshot: body}} }
+func wrapSnapshotRequest(body *message.SnapshotRequest) func(int) *message.Message {
+	return func(int) *message.Message { return &message.Message{Body: &message.Message_Snapshot{Snapshot: body}} }
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)

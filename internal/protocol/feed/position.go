@@ -41,12 +41,10 @@ func (r *Reader) probeCluster() {
 			r.startReading(remainingCount == 0)
 		}
 	}
-	for shard := range r.config.ShardCount {
-		r.callShard(newFeedMessage(shard, &message.FeedRequest{}), func(reply *message.Message) {
-			r.probes[shard], remainingCount = probeResult{reply, r.environment.GetElapsed() - r.calledAt}, remainingCount-1
-			tryStart()
-		})
-	}
+	runRound(readerEnvironment{r.environment, r}, Partition{}.listShards(r.config.ShardCount), newProbe, func(shard int, reply *message.Message, _ bool) {
+		r.probes[shard], remainingCount = probeResult{reply, r.environment.GetElapsed() - r.calledAt}, remainingCount-1
+		tryStart()
+	})
 	//mutation:F10.otherShards false
 	if given != nil && given.Witness != (Witness{}) && given.Partition.includes(r.request.Partition) {
 		r.environment.ScheduleAfter(r.config.StatusTimeout, r.bindCallback(func() {

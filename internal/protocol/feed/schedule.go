@@ -51,7 +51,7 @@ func (r *Reader) getBudgetDelay(maxSpent time.Duration) time.Duration {
 	return max(r.history.budgetRestoredAt-r.environment.GetElapsed()-PauseBudgetDivisor*max(maxSpent, 0), 0)
 }
 
-// readerEnvironment is the Environment of the barriers that a Reader runs itself.
+// readerEnvironment is the Environment of the probes and barriers that a Reader runs itself.
 type readerEnvironment struct {
 	Environment
 	reader *Reader
@@ -63,6 +63,15 @@ func (e readerEnvironment) CallShard(request *message.Message, done func(*messag
 
 func (e readerEnvironment) ScheduleAfter(delay time.Duration, callback func()) {
 	e.Environment.ScheduleAfter(delay, e.reader.bindCallback(callback))
+}
+
+// StartCopies implements CopySender. It waits until PromptProbeTime after the call, because the reply to an earlier
+// copy of a lost probe would count as prompt, and the present would omit the commits between the two (F12).
+func (e readerEnvironment) StartCopies(requests []*message.Message) {
+	if copySender, canSendCopies := e.Environment.(CopySender); canSendCopies {
+		delay := e.reader.calledAt + e.reader.config.PromptProbeTime - e.GetElapsed()
+		e.ScheduleAfter(max(delay, 0), func() { copySender.StartCopies(requests) })
+	}
 }
 
 // startBarrier lets an agent run the barrier if all shards are distant (F14). snapshotTs is 0 to let it choose the timestamp.

@@ -151,7 +151,7 @@ func (s *snapshotReader) renewLease(shard int) {
 	}
 	renewal := s.newRequest(message.SnapshotRequest_RENEW)
 	renewal.IsStalled = s.isStalled()
-	request := wrapSnapshotRequest(renewal)()
+	request := wrapSnapshotRequest(renewal)(0)
 	request.Shard = uint32(shard)
 	renewLater := s.bindCallback(func() {
 		s.environment.ScheduleAfter(s.config.SnapshotLease/renewalsPerLease, s.bindCallback(func() { s.renewLease(shard) }))

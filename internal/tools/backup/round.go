@@ -6,21 +6,18 @@ import (
 	"time"
 
 	"jubilee.example/jubilee/internal/protocol/message"
+	"jubilee.example/jubilee/internal/protocol/shardround"
 )
 
-// A round that needs every shard takes as long as its slowest request, and among many shards some request is nearly
-// always lost several times. So once half of the shards have finished, the others get copies of their requests: the
-// first after firstCopyInterval, and each further one after an interval that is longer by a quarter.
-const firstCopyInterval = 20 * time.Millisecond
-
-// visitAllShards calls visit for all shards at once, and stops at the first error. visit must send only small requests, through round.
+// visitAllShards calls visit for all shards at once, and stops at the first error. visit must send only small requests, through round,
+// which adds the early copies of package shardround.
 func (c *Cluster) visitAllShards(ctx context.Context, visit func(ctx context.Context, round *Cluster, shard int) error) error {
 	round := *c
 	round.halfFinished = make(chan struct{})
 	var finishedCount atomic.Int64
 	return visitShards(ctx, listShards(0, c.shardCount), c.shardCount, func(ctx context.Context, shard int) error {
 		err := visit(ctx, &round, shard)
-		if finishedCount.Add(1) == int64(c.shardCount+1)/2 {
+		if shardround.ShouldStartCopies(int(finishedCount.Add(1)), c.shardCount) {
 			close(round.halfFinished)
 		}
 		return err
@@ -51,10 +48,10 @@ func (w *replyWaiter) waitForReply(ctx context.Context, timeout time.Duration) (
 		case reply := <-w.replies:
 			return reply, nil
 		case <-halfFinished:
-			w.copyInterval = firstCopyInterval
+			w.copyInterval = shardround.FirstCopyInterval
 		case <-copyTimer:
 			w.cluster.router.Send(w.request, false) // A copy is no sign that the node has failed.
-			w.copyInterval += w.copyInterval / 4
+			w.copyInterval = shardround.GetNextCopyInterval(w.copyInterval)
 		}
 	}
 }
