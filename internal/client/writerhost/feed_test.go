@@ -51,7 +51,9 @@ func openRoundHost(t *testing.T, link *roundLink) *Host {
 	cluster := agenthost.NewInProcess(agenthost.Config{Store: memory.NewStore(roundShardCount), ShardCount: roundShardCount, IDRetention: time.Minute})
 	t.Cleanup(func() { cluster.Close() })
 	openHost := func(wrapRouter func(router.Router) router.Router) *Host {
-		connect := func(receiver router.Receiver) (router.Router, error) { return wrapRouter(cluster.Connect(receiver)), nil }
+		connect := func(receiver router.Receiver) (router.Router, error) {
+			return wrapRouter(cluster.Connect(receiver)), nil
+		}
 		host, err := New(Cluster{ShardCount: roundShardCount, Connect: connect}, Options{})
 		require.NoError(t, err)
 		t.Cleanup(func() {
