@@ -2,7 +2,6 @@ package writerhost
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,16 +16,18 @@ import (
 	"jubilee.example/jubilee/internal/protocol/message"
 	"jubilee.example/jubilee/internal/protocol/record"
 	"jubilee.example/jubilee/internal/server/agenthost"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv/memory"
 )
 
 const roundShardCount = 16
 
-// roundLink delays each request, and drops the first lossCount transmissions of each request to the last shard, except pages.
+// roundLink delays each request by 1 ms, and drops the first lossCount transmissions of each request to the last shard.
 type roundLink struct {
 	router.Router
-	delay     time.Duration
 	lossCount int
+	// dropsPages selects the requests for pages instead of all others.
+	dropsPages bool
 	// transmissionCounts maps a request ID to its *atomic.Int64. earliestCopyAt is the Unix time of the first copy in nanoseconds, or 0.
 	transmissionCounts sync.Map
 	earliestCopyAt     atomic.Int64
@@ -39,9 +40,9 @@ func (l *roundLink) Send(request *message.Message, isRetry bool) bool {
 		l.earliestCopyAt.CompareAndSwap(0, time.Now().UnixNano())
 	}
 	isPage := request.GetFeed().GetFeedId() != 0 || request.GetSnapshot().GetAction() == message.SnapshotRequest_SCAN
-	if request.Shard != roundShardCount-1 || isPage || count > l.lossCount {
+	if request.Shard != roundShardCount-1 || isPage != l.dropsPages || count > l.lossCount {
 		copied := proto.CloneOf(request)
-		time.AfterFunc(l.delay+rand.N(l.delay/2), func() { l.Router.Send(copied, isRetry) })
+		time.AfterFunc(time.Millisecond, func() { l.Router.Send(copied, isRetry) })
 	}
 	return true
 }
@@ -93,11 +94,10 @@ func TestRoundsOfFeedsDoNotWaitForTheTimeoutsOfALostRequest(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				host, startTime := openRoundHost(t, &roundLink{delay: time.Millisecond, lossCount: 6}), time.Now()
+				host, startTime := openRoundHost(t, &roundLink{lossCount: 6}), time.Now()
 				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 				defer cancel()
 				require.NoError(t, test.runCall(ctx, host))
-				t.Log(time.Since(startTime))
 				require.Less(t, time.Since(startTime), test.maxDuration)
 			})
 		})
@@ -106,9 +106,19 @@ func TestRoundsOfFeedsDoNotWaitForTheTimeoutsOfALostRequest(t *testing.T) {
 
 func TestFirstProbesOfAConsumerGetNoEarlyCopyThatCountsAsPrompt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link := &roundLink{delay: time.Millisecond, lossCount: 1}
+		link := &roundLink{lossCount: 1}
 		host, startTime := openRoundHost(t, link), time.Now()
 		require.NoError(t, readFeed(t.Context(), host, feed.StartAtPresent))
 		require.GreaterOrEqual(t, time.Unix(0, link.earliestCopyAt.Load()).Sub(startTime), 50*time.Millisecond, "the least timeout of a request")
+	})
+}
+
+func TestConsumerDoesNotWaitForTheTimeoutsOfALostPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, startTime := openRoundHost(t, &roundLink{lossCount: 6, dropsPages: true}), time.Now()
+		require.NoError(t, readFeed(t.Context(), host, feed.StartAtOldest))
+		knownbug.ExpectFailure(t, "feed-pages-are-slow-under-loss", func(t require.TestingT) {
+			require.Less(t, time.Since(startTime), time.Second)
+		})
 	})
 }
