@@ -1,7 +1,7 @@
 package knownbug
 
 var reproductions = []reproduction{
-	{"feed-create-times-out-under-loss", "upgrades/feed-create-times-out-under-loss", modeExclusive, "FAULT: feed create failed after"},
+	{"", "upgrades/feed-create-times-out-under-loss", modeExclusive, "FAULT: feed create failed after"},
 	{"", "upgrades/continuous-backup-never-starts-base", modeOnRequest, "the backup starts no base"},
 	{"", "upgrades/deleted-state-unnoticed", modeOnRequest, "FAULT: the node runs without its state"},
 	{"", "upgrades/store-failure-raises-no-alert", modeOnRequest, "FAULT: expected jubilee_storage_failed to be 1"},
