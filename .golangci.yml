@@ -113,7 +113,7 @@ linters:
             - "${config-path}/kv/*.go"
             - "**/internal/{client,config}/**"
             - "**/internal/{base/anonymous,base/atomicfile,base/bulk,base/continuity,base/cores,base/delay,base/eventloop,base/memory,base/prefetch,base/serverurl,base/tuning,base/version,base/filelimit,base/wait,cluster/access,cluster/placement,network/relay,network/transport}/*"
-            - "**/internal/protocol/{continuity,feed,hlc,message,record,throttle,token,watch,writer}/*"
+            - "**/internal/protocol/{continuity,feed,hlc,message,record,shardround,throttle,token,watch,writer}/*"
             - "!$test"
           list-mode: strict
           allow:
@@ -156,6 +156,7 @@ linters:
             - jubilee.example/jubilee/internal/protocol/record$
             - jubilee.example/jubilee/internal/protocol/sequencer$
             - jubilee.example/jubilee/internal/protocol/token$
+            - jubilee.example/jubilee/internal/protocol/shardround$
             - jubilee.example/jubilee/internal/protocol/throttle$
             - jubilee.example/jubilee/internal/protocol/watch$
             - jubilee.example/jubilee/internal/protocol/writer$
