@@ -14,6 +14,8 @@ const (
 	ForwarderCount = 8
 	// An overload is general if at least minGeneralCount other nodes report it. Shedding then starts at generalMaxDelay.
 	minGeneralCount, generalMaxDelay = 2, 500 * time.Millisecond
+	// MinGeneralNodeCount is the size of a cluster whose nodes need the reports of all others to detect a general overload.
+	MinGeneralNodeCount = minGeneralCount + 1
 	// maxForwardedCount bounds the reports of other nodes in one reply.
 	maxForwardedCount = 16
 )
@@ -79,8 +81,8 @@ func (t *Table) GetMaxDelay(nodeCount int, now time.Duration) time.Duration {
 	var sheddingCount, backlogCount int
 	for _, encoded := range t.GetReports(now) {
 		switch report := Report(encoded); {
-		case report.GetNodeID() == t.nodeID || report.GetLevel() == 0:
-		case report.IsShedding():
+		case report.GetNodeID() == t.nodeID:
+		case report.IsShedding(): // Level 0 counts too: in an overload, the refusals of other nodes can briefly empty its queue.
 			sheddingCount++
 		case report.getDelay() >= generalMaxDelay/2:
 			backlogCount++

@@ -170,6 +170,16 @@ func TestOnlyAGeneralOverloadShortensTheDelay(t *testing.T) {
 	}
 }
 
+func TestSheddingNodeAtLevelZeroCountsAsOverloaded(t *testing.T) {
+	const ownID, nodeCount = 3, 3
+	for isShedding, expectedDelay := range map[bool]time.Duration{true: 0, false: MaxDelay} {
+		table := NewTable(ownID, 1)
+		table.AddReport(newReport(1, 0, 0, 1, true), 0)
+		table.AddReport(newReport(2, 0, 0, 0, isShedding), 0)
+		require.Equal(t, expectedDelay, table.GetMaxDelay(nodeCount, 0), "isShedding %t", isShedding)
+	}
+}
+
 func TestTableHoldsTheNewestReportOfEachController(t *testing.T) {
 	const ownID, serverCount = 100, 2
 	table := NewTable(ownID, serverCount)

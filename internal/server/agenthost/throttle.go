@@ -2,6 +2,7 @@ package agenthost
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,7 @@ func (t *serverThrottle) updateReport() {
 		t.task.ScheduleWithin(t.dueAt - now)
 		return
 	}
-	maxDelay := h.reportTable.GetMaxDelay(h.config.ShardCount/h.config.ExpectedAgentCount, now)
+	maxDelay := h.reportTable.GetMaxDelay(h.estimateNodeCount(), now)
 	report, needsUpdate := t.controller.Update(h.config.NodeID, int(t.shard.Load()), time.Duration(t.maxQueueing.Swap(0)), maxDelay, now)
 	if t.isScheduled.Store(needsUpdate); needsUpdate {
 		t.dueAt = now + throttle.Period
@@ -66,13 +67,29 @@ func (t *serverThrottle) updateReport() {
 	}
 }
 
+// estimateNodeCount returns the approximate number of storage nodes.
+func (h *Host) estimateNodeCount() int { return h.config.ShardCount / h.config.ExpectedAgentCount }
+
 // forwardReport always selects the same shards, so that a reply carries at most about throttle.ForwarderCount reports.
+// Their leaders may omit a node, so in a cluster of up to throttle.MinGeneralNodeCount it adds a shard of each other leader.
 func (h *Host) forwardReport(report throttle.Report) {
 	body := &message.Message_ThrottleReport{ThrottleReport: uint64(report)}
-	for index := range throttle.ForwarderCount {
-		shard := uint64(int(h.config.NodeID)*throttle.ForwarderCount+index) * hashMultiplier >> 32 % uint64(h.config.ShardCount)
+	var recipientIDs []uint32
+	sendReport := func(shard int) {
 		if h.supervisors[shard].Load() == nil {
+			recipientIDs = append(recipientIDs, h.config.GetLeaderHint(shard))
 			h.config.Outbox.SendRequest(&message.Message{Shard: uint32(shard), Body: body}, false)
+		}
+	}
+	for index := range throttle.ForwarderCount {
+		sendReport(int(uint64(int(h.config.NodeID)*throttle.ForwarderCount+index) * hashMultiplier >> 32 % uint64(h.config.ShardCount)))
+	}
+	if h.estimateNodeCount() > throttle.MinGeneralNodeCount {
+		return
+	}
+	for shard := range h.config.ShardCount {
+		if leaderID := h.config.GetLeaderHint(shard); leaderID != 0 && leaderID != h.config.NodeID && !slices.Contains(recipientIDs, leaderID) {
+			sendReport(shard)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package agenthost
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,4 +75,28 @@ func TestRepliesBrieflyCarryTheReportOfAnotherNode(t *testing.T) {
 		f.deliverOne(newRead(1, 2, "k"))
 		require.Empty(t, (<-f.replies).ThrottleReports)
 	})
+}
+
+func TestEachOfThreeNodesForwardsItsReportToBothOthers(t *testing.T) {
+	const nodeCount = 3
+	for _, shardCount := range []int{3, 15, 16, 24, 32, 48, 64} {
+		for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
+			getLeaderID := func(shard int) uint32 { return uint32(shard%nodeCount + 1) }
+			outbox := &hostFixture{requests: make(chan *message.Message, throttle.ForwarderCount+nodeCount)}
+			host := &Host{
+				config:      Config{NodeID: nodeID, ShardCount: shardCount, ExpectedAgentCount: shardCount / nodeCount, GetLeaderHint: getLeaderID, Outbox: outbox},
+				supervisors: make([]atomic.Pointer[supervisor], shardCount),
+			}
+			for shard := int(nodeID - 1); shard < shardCount; shard += nodeCount {
+				host.supervisors[shard].Store(&supervisor{})
+			}
+			host.forwardReport(1)
+			close(outbox.requests)
+			recipientIDs := []uint32{nodeID}
+			for request := range outbox.requests {
+				recipientIDs = append(recipientIDs, getLeaderID(int(request.Shard)))
+			}
+			require.Subset(t, recipientIDs, []uint32{1, 2, 3}, "node %d, %d shards", nodeID, shardCount)
+		}
+	}
 }
