@@ -263,6 +263,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [bounded-metadata.md](bounded-metadata.md) | Memory, disk and metadata over 30 minutes with a cut-off shard |
 | [review.md](review.md) | A review of the changed tests and of the code outside the simulator |
 | [review-of-memory-feeds-and-points.md](review-of-memory-feeds-and-points.md) | A model's review of a node's memory bound, feed pages and restore points |
+| [review-of-recreated-shards-and-the-oracle.md](review-of-recreated-shards-and-the-oracle.md) | A model's review of sessions on recreated shards, the oracle's rule for an outdated version, and the wait of `accept-loss` |
 | [review-of-store-losses-and-s3.md](review-of-store-losses-and-s3.md) | A model's review of sessions after an outside store's loss, recreated shards, marks of 0.5.0 and the retries of S3 |
 | [review-of-monotonic-conditions.md](review-of-monotonic-conditions.md) | A model's review of rules C16 and C17, the short leases, and elections between two survivors |
 | [new-user.md](new-user.md) | Following the manual from a fresh clone: unsafe defaults, tests on two cores, and the fixtures |

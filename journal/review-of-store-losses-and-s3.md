@@ -30,3 +30,5 @@ Each ran once with the fixes, unless the table says otherwise.
 - etcd, custom stores, and slow links to S3.
 - A history that 0.4.0 has started has milliseconds in its ID. From reading, `AddEndedTerm` finds no term for its positions, so only the halt record checks them.
 - From reading, an agent of 0.4.0 that starts on a recreated lease accepts the loss by that start, as it does after any other loss.
+
+A [later review](review-of-recreated-shards-and-the-oracle.md) tested etcd and both cases of 0.4.0.

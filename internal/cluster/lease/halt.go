@@ -83,6 +83,9 @@ func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, 
 	// A recreated lease has term 0, which in PreviousTerm means that it is unknown.
 	//mutation:history.recreatedTerm replace 1 => 0
 	halt.PreviousTerm = max(current.HistoryID+current.Term, 1)
+	// No position has the term of a halt, so clients ignore its ID. It is nonzero only in a history that release 0.4.0 has started.
+	//mutation:history.haltedOffset skip
+	halt.ID = uint32(current.HistoryID)
 	ctx, cancel := renewTimeout(ctx)
 	defer cancel()
 	_, err := executeOperation(ctx, g.store, int(current.Shard), kv.Operation{Kind: kv.CompareAndSwap, Key: GetHaltKey(halt.Term), Value: continuity.EncodeValue(halt)})
@@ -92,19 +95,24 @@ func (g *GuardedStore) recordHalt(ctx context.Context, acceptanceNumber uint64, 
 // AddEndedTerm extends halts, the first two leaders after term, by the process and the last write count of that term. halts ends with the current leader if it has fewer than two halts.
 // An agent that knew of no loss may have served a copy until its counts exceeded the lost ones. After an error, the result is halts.
 func (g *GuardedStore) AddEndedTerm(shard int, term uint64, halts [2]continuity.Leader) [2]continuity.Leader {
-	number, halt, hasHalt := getAcceptanceNumber(term), halts[0], halts[1].Term != 0
-	if getAcceptanceNumber(halt.Term) == 0 {
+	// historyID is that of the first history that the answer describes. Release 0.4.0 starts histories without a new acceptance number.
+	//mutation:history.heldOffset replace g.GetHeldTerm(shard).HistoryID => getFirstHistoryID(getAcceptanceNumber(halts[0].Term))
+	historyID, halt, hasHalt := g.GetHeldTerm(shard).HistoryID, halts[0], halts[1].Term != 0
+	if halt.Term == 0 || historyID == 0 {
 		return halts
 	}
-	// Earlier releases store no halt, and their marks raise the write count. So every position of that history counts as lost.
-	//mutation:history.unrecordedHalt false 2 of 3
-	//mutation:history.unrecordedFirstHalt false 3 of 3
-	if !hasHalt && getAcceptanceNumber(halt.Term) > number || getAcceptanceNumber(halt.PreviousTerm) > number {
-		return [2]continuity.Leader{{Term: getFirstHistoryID(number + 1)}, halt}
+	//mutation:history.unrecordedFirstHalt false
+	if hasHalt {
+		historyID = halt.PreviousTerm - uint64(uint32(halt.PreviousTerm)-halt.ID)
+	}
+	// Earlier releases store no halt, and their marks raise the write count. So every position of a history before historyID counts as lost.
+	//mutation:history.unrecordedHalt false
+	if term < historyID {
+		return [2]continuity.Leader{{Term: getFirstHistoryID(getAcceptanceNumber(term) + 1)}, halt}
 	}
 	ctx, cancel := renewTimeout(context.Background())
 	defer cancel()
-	ended, err := g.readEndedTerm(ctx, shard, term-getFirstHistoryID(number))
+	ended, err := g.readEndedTerm(ctx, shard, term-historyID)
 	if err != nil || ended == (endedTerm{}) {
 		return halts
 	}

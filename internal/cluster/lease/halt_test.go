@@ -502,3 +502,42 @@ func TestHaltWithoutARecordContradictsEarlierPositions(t *testing.T) {
 		require.False(t, isContradicted(t, nodes, intact))
 	})
 }
+
+// Release 0.4.0 starts a history at the Unix time in milliseconds, or just above a HistoryID that has an acceptance number.
+func TestPositionsAreComparedInAHistoryOfRelease040(t *testing.T) {
+	for _, historyID := range []uint64{1_800_000_000_000, getFirstHistoryID(2) + 1} {
+		runWithNodes(t, func(t *testing.T, nodes []*testNode) {
+			earlier := getHeldPosition(t, nodes)
+			stopNodes(nodes)
+			original := nodes[0].store.Load()
+			stored, version, err := readRecord(t.Context(), original, nodes[0].cluster, 0)
+			require.NoError(t, err)
+			stored.HistoryID, stored.WriteCount = historyID, stored.WriteCount+1000
+			_, err = executeOperation(t.Context(), original, 0, stored.newSwap(version))
+			require.NoError(t, err)
+			startNextTerm := func(store *memory.Store) continuity.Position {
+				stopNodes(nodes[:1])
+				nodes[0].store.Store(store)
+				nodes[0].startProcess(nodes, 0)
+				return getHeldPosition(t, nodes)
+			}
+			intact := startNextTerm(original)
+			time.Sleep(time.Second) // An acceptance ends the positions of the last two renewals of a term.
+			startNextTerm(original)
+			older := copyStore(t, nodes[0])
+			lost := startNextTerm(original)
+			require.False(t, isContradicted(t, nodes, intact))
+			require.True(t, isContradicted(t, nodes, earlier))
+
+			startNextTerm(older)
+			startNextTerm(older)
+			nodes[0].hasLoss.Store(true)
+			time.Sleep(time.Second)
+			nodes[0].hasLoss.Store(false)
+			acceptLoss(t, nodes)
+			require.False(t, isContradicted(t, nodes, intact))
+			require.True(t, isContradicted(t, nodes, earlier))
+			require.True(t, isContradicted(t, nodes, lost))
+		})
+	}
+}

@@ -8,6 +8,8 @@ var reproductions = []reproduction{
 	{"", "upgrades/point-lacks-commits-after-rollback", modeOnRequest, "FAULT: expected the removal in the point"},
 	{"", "upgrades/served-copy-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/old-halt-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
+	{"", "upgrades/old-history-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
+	{"", "upgrades/old-history-refuses-intact-session", modeOnRequest, "FAULT: expected a commit of the session"},
 	{"", "upgrades/recreated-lease-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/recreated-store-reuses-history", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/clock-step-back-hides-restore-points", modeOnRequest, "FAULT: expected the earlier value at the restore point"},

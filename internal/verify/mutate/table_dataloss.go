@@ -42,6 +42,8 @@ var dataLossMutations = []mutation{
 	{name: "history.endedProcess", detector: "TestEndedTermsContradictPositionsThatAServedCopyHasOvertaken", testPackage: leasePackage},
 	{name: "history.unrecordedHalt", detector: "TestHaltWithoutARecordContradictsEarlierPositions", testPackage: leasePackage},
 	{name: "history.unrecordedFirstHalt", detector: "TestHaltWithoutARecordContradictsEarlierPositions", testPackage: leasePackage},
+	{name: "history.haltedOffset", detector: "TestPositionsAreComparedInAHistoryOfRelease040", testPackage: leasePackage},
+	{name: "history.heldOffset", detector: "TestPositionsAreComparedInAHistoryOfRelease040", testPackage: leasePackage},
 	{name: "history.reusedNumber", detector: "TestRecreatedStoreWithAReusedNumberContradictsEarlierPositions", testPackage: leasePackage},
 	{name: "history.countWithoutHalt", detector: "TestRecreatedStoreWithAReusedNumberContradictsEarlierPositions", testPackage: leasePackage},
 	{name: "history.recreatedTerm", detector: "TestRecreatedLeaseContradictsPositionsThatItsMarksHaveOvertaken", testPackage: leasePackage},

@@ -3,6 +3,8 @@
 import os
 import re
 import shutil
+import subprocess
+import time
 
 from harness import SetupError, format_result, wait_until
 
@@ -40,3 +42,37 @@ def start_postgres(workspace):
     if not wait_until(lambda: workspace.run_command(["pg_isready", "-h", "127.0.0.1", "-p", port]).returncode == 0, 30):
         raise SetupError("PostgreSQL did not start within 30 s: " + workspace.read_log("postgres.log")[-600:])
     return f"postgres://jubilee@127.0.0.1:{port}/postgres?sslmode=disable"
+
+
+def stop_agents(cluster):
+    for node_id in cluster.addresses:
+        cluster.stop_node(node_id)
+
+
+def save_table(cluster, url):
+    """Stops the agents, and copies their PostgreSQL table."""
+    stop_agents(cluster)
+    subprocess.run(["psql", "-q", url, "-c", "DROP TABLE IF EXISTS copy; CREATE TABLE copy AS TABLE jubilee"], check=True)
+
+
+def restore_table(cluster, url):
+    """Stops the agents, and returns their table to the copy of save_table."""
+    stop_agents(cluster)
+    subprocess.run(["psql", "-q", url, "-c", "TRUNCATE jubilee; INSERT INTO jubilee OVERRIDING SYSTEM VALUE TABLE copy"], check=True)
+
+
+def start_on_older_copy(cluster, url):
+    """Leaves the agents running on a table that lacks their last terms."""
+    save_table(cluster, url)
+    cluster.start_all()
+    restore_table(cluster, url)
+    for node_id in cluster.addresses:
+        cluster.start_node(node_id)
+
+
+def accept_loss_by_restart(cluster, url):
+    """Lets agents of 0.4.0 halt on a loss, and start a new history."""
+    start_on_older_copy(cluster, url)
+    time.sleep(5)  # They mark the leases.
+    stop_agents(cluster)
+    cluster.start_all()
