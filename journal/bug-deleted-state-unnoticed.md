@@ -9,6 +9,6 @@ At about 100 commits per second it rebuilt within 2 s, because the rename of the
 
 **Cause.** `pollDirectory` checks only the identity file, which is outside `state`.
 
-**Fix.** It checks `state/log` and `state/engine` too. The node then rebuilt its state after 1.4 s.
+**Fix.** It checks `state/log` and `state/engine` too. The node then rebuilt its state after 1.4 s. It does not notice [the deletion of only the files](bug-deleted-log-files-unnoticed.md).
 
 **Tests.** `TestIdleNodeNoticesADeletedPartOfItsState` failed without the fix. On real processes: `TestReproduction/upgrades/deleted-state-unnoticed`.

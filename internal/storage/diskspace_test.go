@@ -12,6 +12,7 @@ import (
 
 	"jubilee.example/jubilee/internal/storage/engine"
 	"jubilee.example/jubilee/internal/storage/faultfs"
+	"jubilee.example/jubilee/internal/verify/knownbug"
 	"jubilee.example/jubilee/kv"
 )
 
@@ -89,6 +90,24 @@ func TestIdleNodeNoticesADeletedPartOfItsState(t *testing.T) {
 			c.waitUntilVoting(nodeC)
 			c.requireEqualReplicas()
 		}
+	})
+}
+
+func TestIdleNodeNoticesDeletedLogFiles(t *testing.T) {
+	runWithSimulatedClock(t, func(t *testing.T) {
+		c := startCluster(t, 1)
+		c.createKeys(0, "old", 10)
+		c.machines[nodeC].isCorruptionExpected.Store(true)
+		advanceClock(t, quietPeriod)
+		fs, directory := c.machines[nodeC].disk.GetFS(), path.Join(testDirectory, stateName, "log")
+		names, err := fs.List(directory)
+		require.NoError(t, err)
+		for _, name := range names {
+			require.NoError(t, fs.Remove(path.Join(directory, name)))
+		}
+		advanceClock(t, 3*directoryPollTicks*testTick)
+		failureCount := c.getStatus(nodeC).DiskFailureCount
+		knownbug.ExpectFailure(t, "deleted-log-files-unnoticed", func(t require.TestingT) { require.NotZero(t, failureCount) })
 	})
 }
 
