@@ -72,7 +72,13 @@ const parkedCommitCount = 400
 
 // parkCommits starts parkedCommitCount commits of one client with timeout, and returns after outageDuration. All messages are still dropped then.
 func parkCommits(t *testing.T, timeout, outageDuration time.Duration) (*model, *callGroup) {
-	m, calls := newModel(t, 3, 1), &callGroup{}
+	m := newModel(t, 3, 1)
+	return m, m.startCommitsInOutage(timeout, outageDuration)
+}
+
+// startCommitsInOutage is parkCommits for an existing model.
+func (m *model) startCommitsInOutage(timeout, outageDuration time.Duration) *callGroup {
+	calls := &callGroup{}
 	m.clients[0].host.options.DefaultTimeout = timeout
 	m.isDropped.Store(new(func(*message.Message) bool { return true }))
 	for index := range parkedCommitCount {
@@ -81,13 +87,17 @@ func parkCommits(t *testing.T, timeout, outageDuration time.Duration) (*model, *
 		})
 	}
 	time.Sleep(outageDuration)
-	return m, calls
+	return calls
 }
 
 // Two commits resume at first. Each that ends makes room for at most two more, however idle the nodes appear.
 func TestBacklogDoesNotResumeBeforeReportsIncludeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, _ := parkCommits(t, 10*time.Second, 8*time.Second)
+		m := newModel(t, 3, 1)
+		// The window of a new client would admit some commits only at the end of the outage. Those resume as after a failover.
+		m.clients[0].host.gate.limit.Store(initialLimit)
+		m.startCommitsInOutage(10*time.Second, 8*time.Second)
+		require.EqualValues(t, parkedCommitCount, m.clients[0].host.inFlightCount.Load())
 		for _, node := range m.nodes {
 			node.diskDelay.Store(int64(maxSpareQueueing))
 		}
