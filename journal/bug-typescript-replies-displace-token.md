@@ -12,6 +12,6 @@ In an export it follows the elements of the latest reply.
 
 **Limits.** An export omits it if the latest reply alone fills the token.
 
-**Cost.** One sort of the remaining tokens per reply. There are none unless calls overlap.
+**Cost.** One sort of the remaining tokens per reply. There are none unless calls overlap, or the session [has a watch](bug-typescript-watch-keeps-retired-token.md).
 
 **Tests.** "the replies to many overlapping calls do not displace a token of a replaced cluster" in `token.test.ts`, and `TestReproduction/connectors/typescript-replies-displace-token`. Both failed before the fix.

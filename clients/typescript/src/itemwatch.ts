@@ -26,6 +26,8 @@ interface Stream {
 
 /** The time from the discard of a snapshot for which the loop waits to the interruption. That snapshot may already be 9 s late. */
 const discardTimeoutMs = 1000;
+/** The time from a snapshot to the renewal of the session's tokens. */
+const renewalDelayMs = 10_000;
 
 /** connect-node has no code for this reset of HTTP/2. */
 const isStreamRefusal = (error: JubileeError): boolean => error.cause !== undefined && error.message.includes("REFUSED_STREAM");
@@ -49,6 +51,7 @@ export class ItemWatch {
   #failure: { readonly error: unknown } | undefined;
   #snapshotCount = 0;
   #discardTimer: NodeJS.Timeout | undefined;
+  #renewalTimer: NodeJS.Timeout | undefined;
   /** Belongs to the next stream, if that has waited in the pool's `reconnections`. */
   #endAttempt: EndAttempt | undefined;
 
@@ -99,6 +102,13 @@ export class ItemWatch {
     this.#hasDiscardedSnapshot = this.#wakeLoop === undefined;
     this.#wakeLoop?.(snapshot);
     this.#wakeLoop = undefined;
+    this.#renewalTimer ??= setTimeout(() => this.pool.enqueueRenewal(() => this.#renewTokens()), renewalDelayMs);
+  }
+
+  /** A stream sends no further tokens, so those of earlier replies would stay in the session until their key is retired. */
+  async #renewTokens(): Promise<void> {
+    this.#renewalTimer = undefined;
+    await this.tokens.getReadTokens().renewTokens(this.newContext(this.#controller.signal));
   }
 
   #reportInterruption(error: JubileeError): void {
@@ -118,6 +128,7 @@ export class ItemWatch {
 
   #closeStreams(reason?: unknown): void {
     this.#controller.abort(reason);
+    clearTimeout(this.#renewalTimer);
     this.#currentStream?.controller.abort();
     this.#closeReplacedStreams();
   }

@@ -115,6 +115,11 @@ export class TokenSet {
     return result;
   }
 
+  /** Replaces several replies by one token of the current key. If the cluster refuses or cannot verify them, they stay. */
+  async renewTokens(context: CallContext): Promise<void> {
+    if (new Set(this.#entries.map(({ reply }) => reply)).size > 1) await this.runRequest(context, this.verifyToken).catch(() => undefined);
+  }
+
   async isValidElement(element: string, context: CallContext): Promise<boolean> {
     return this.verifyToken(element, context).then(() => true, (error: unknown) => {
       if (!isInvalidTokenError(error) || isLostHistoryError(error)) throw error;

@@ -125,6 +125,7 @@ export class WatchPool {
   readonly reconnections = new ReconnectionQueue();
   readonly #endpoints: readonly WatchEndpoint[];
   readonly #closeListeners = new Set<() => void>();
+  #lastRenewal = Promise.resolve();
   #isClosed = false;
 
   constructor(urls: readonly string[], readonly credentialSource: CredentialSource) {
@@ -145,6 +146,11 @@ export class WatchPool {
     if (this.#isClosed) listener();
     this.#closeListeners.add(listener);
     return () => this.#closeListeners.delete(listener);
+  }
+
+  /** Runs one renewal at a time, so that many watches do not exhaust `maxInFlight`. `renewTokens` must not reject. */
+  enqueueRenewal(renewTokens: () => Promise<void>): void {
+    this.#lastRenewal = this.#lastRenewal.then(renewTokens);
   }
 
   drawUrlIndex(): number {
