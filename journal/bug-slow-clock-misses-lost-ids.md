@@ -33,7 +33,7 @@ If the monotonic clock has stopped, as in a suspension, the command's own clock 
 | Add a margin | It covers only a bounded error, and keeps the shards closed for as long. |
 
 **Cost.** If the remaining hosts have all rebooted, or have just been upgraded, and are too few for a cluster time, the command needs the flag even with correct clocks. Such a host has the same inputs as one whose clock is behind.
-With a slow clock, the command waits for its error: 61 s for 1 minute. A node writes the file at its first cluster time, and after each drift of 250 ms. The reply to the expiry has one more field.
+With a slow clock, the command waits for its error: 61 s for 1 minute. A node writes the file at its first cluster time, after each drift of 250 ms, and [regularly](bug-slow-majority-after-reboot.md). The reply to the expiry has one more field.
 
 **Tests.** `TestReproduction/upgrades/slow-clock-with-old-copy` failed before the fix. It passes, and so do `slow-clock-misses-lost-ids` and, with each remedy, `slow-clock-after-reboot`, which simulates the reboot by another boot ID in the file.
 Their shared script recognizes either refusal, and its remedy now has the flag. Its assertions are unchanged.

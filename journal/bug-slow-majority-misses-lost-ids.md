@@ -6,12 +6,14 @@ Found by the model that fixed [the case of one slow clock](bug-slow-clock-misses
 `accept-loss --store 3` exited with 0. An ID from a few seconds earlier settled as aborted, and another committed again.
 
 **Cause.** Those clocks set the [cluster time](../docs/internals/network.md#cluster-time), and lossHorizon follows it. The one clock of a one-node cluster is such a majority.
-A remaining host that has not rebooted [prevents it](bug-cluster-time-step-misses-lost-ids.md), if it runs an agent and the error is within the limit for future IDs.
+A remaining agent prevents it, within the limit for future IDs, if its host [has not rebooted](bug-cluster-time-step-misses-lost-ids.md), or if it has [saved the time of the lost commits](bug-slow-majority-after-reboot.md).
+The second condition fixes the run above. The bug remains for replaced hosts, for those that were down during the lost commits, and for rebooted nodes of the built-in store.
 
-**Why no rule ends it.** A caller's ID has only a time and random bits. Once its records are lost, only its time separates it from a new ID.
+**Why no rule ends the remainder.** A caller's ID has only a time and random bits. Once its records are lost, only its time separates it from a new ID.
 Take a second run with correct clocks, in which the loss occurs a minute earlier, and a caller creates the same ID after the command. The rebooted hosts have the same clocks and the same store in both runs.
-They must accept the ID in the second run, so they accept it in the first. A time that each host saves regularly would narrow the case, but not for replaced hosts, or those that were down during the lost commits. That was not built.
+They must accept the ID in the second run, so they accept it in the first.
+That argument needs hosts without a record of the lost commits' time. A node of the built-in store could have one in its data directory, if it ran but was cut off. That was not built.
 
 **Avoidance.** Compare the hosts' clocks with a reference before you accept a loss. After correcting them, run `accept-loss --discard-writes` without node IDs.
 
-**Test.** `TestReproduction/upgrades/slow-majority-misses-lost-ids` is expected to fail.
+**Test.** `TestReproduction/upgrades/slow-majority-misses-lost-ids` is expected to fail. It deletes the saved times.

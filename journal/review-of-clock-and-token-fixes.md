@@ -1,6 +1,6 @@
 # Review of the clock and token fixes
 
-By a model that wrote none of them, at commit 427e9cde, on a busy host. It found three wrong answers on real processes, one lost draft and a test that could hang. All are fixed, and no second model has reviewed those fixes.
+By a model that wrote none of them, at commit 427e9cde, on a busy host. It found three wrong answers on real processes, one lost draft and a test that could hang. All are fixed, and [a second model](#second-review) has reviewed those fixes.
 Each script ran once, unless a count is given.
 
 | Change | Verdict | Evidence |
@@ -23,3 +23,15 @@ Each script ran once, unless a count is given.
 
 - Without a cluster time, the error of an expired ID names the cluster time 1970-01-01. That is unchanged.
 - "the tokens of unknown commits are interchangeable with those of Go" failed once, because a log record preceded the command's JSON error. It did not recur in 18 runs. The test now skips such records.
+
+## Second review
+
+Of those fixes, at commit 9162d291, by a model that wrote none of them. No other model has reviewed its own two fixes.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| [The step back](bug-cluster-time-step-misses-lost-ids.md) | Safe, also if the step grows during the delay. | Tests fail without the delay, its restart, its limit and the bound. Both reproductions pass. With correct clocks, `accept-loss` reported no wait. |
+| [Retired elements](bug-rotation-admits-lost-session.md) | Safe. The edited tests are as strict. | Tests fail without each clause. Sessions with overlapping calls or exports had no error in a rotation, also on 0.5.0. |
+| [The oldest reply](bug-typescript-replies-displace-token.md) | It caused [a regression](bug-typescript-watch-keeps-retired-token.md) for sessions with a watch, now fixed. | Tests fail without each clause. The new TypeScript tests passed in 20 of 20 runs. |
+| [The board's draft](bug-board-reload-replaces-draft.md) | Safe. | Its test passed in 20 of 20 runs. |
+| [A majority of slow clocks](bug-slow-majority-misses-lost-ids.md) | Its reproduction was [fixable](bug-slow-majority-after-reboot.md). A narrower case is open. | Without the saved times, an ID still commits again. |

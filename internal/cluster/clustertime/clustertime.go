@@ -57,7 +57,7 @@ type Estimator struct {
 	clock Clock
 	// offset is the result of the latest Update.
 	offset atomic.Pointer[sample]
-	// lastOffsetMs is that of the extrapolated time, and updates has an element after each known cluster time.
+	// lastOffsetMs is that of the extrapolated time, and updates has an element after each Update with such a time.
 	lastOffsetMs atomic.Int64
 	updates      chan struct{}
 
@@ -69,6 +69,8 @@ type Estimator struct {
 	// isBehind is set if each Update since behindSinceMs has found a cluster time below the extrapolated time.
 	isBehind      bool
 	behindSinceMs int64
+	// savedOffsetMs is that of a time from before a reboot. It raises the first extrapolated time, but is none itself.
+	savedOffsetMs int64
 }
 
 // New returns the Estimator of a node in a cluster of nodeCount nodes.
@@ -76,7 +78,7 @@ func New(nodeCount int, clock Clock) *Estimator {
 	elapsedMs := clock.GetElapsedMs()
 	estimator := &Estimator{
 		clock: clock, ownOffsetMs: clock.GetSystemMs() - elapsedMs, slewedAtMs: elapsedMs, samples: map[topology.NodeID]sample{},
-		MinIDTime: MinIDTime{GetElapsedMs: clock.GetElapsedMs}, updates: make(chan struct{}, 1),
+		MinIDTime: MinIDTime{GetElapsedMs: clock.GetElapsedMs}, updates: make(chan struct{}, 1), savedOffsetMs: unknownOffset,
 	}
 	estimator.lastOffsetMs.Store(unknownOffset)
 	estimator.SetNodeCount(nodeCount)
@@ -165,6 +167,12 @@ func (e *Estimator) Update() {
 		e.updateExtrapolatedTime(medianMs, elapsedMs)
 	}
 	e.offset.Store(&sample{offsetMs: medianMs, receivedAtMs: elapsedMs})
+	if e.lastOffsetMs.Load() != unknownOffset {
+		select {
+		case e.updates <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // updateExtrapolatedTime follows a step back once the cluster time has passed the IDs from before that step (S14).
@@ -173,15 +181,15 @@ func (e *Estimator) updateExtrapolatedTime(medianMs, elapsedMs int64) {
 	if !e.isBehind {
 		e.behindSinceMs = elapsedMs
 	}
-	stepMs := max(e.lastOffsetMs.Load(), medianMs) - medianMs
+	//mutation:S14.savedTime replace e.savedOffsetMs => unknownOffset
+	offsetMs := max(e.lastOffsetMs.Load(), e.savedOffsetMs, medianMs)
+	stepMs := offsetMs - medianMs
 	//mutation:S14.stepBack replace stepMs => 0*stepMs
 	if e.isBehind = elapsedMs-e.behindSinceMs < min(stepMs, maxStepBackDelayMs); !e.isBehind {
-		e.lastOffsetMs.Store(medianMs)
+		offsetMs = medianMs
 	}
-	select {
-	case e.updates <- struct{}{}:
-	default:
-	}
+	e.lastOffsetMs.Store(offsetMs)
+	e.savedOffsetMs = unknownOffset
 }
 
 func areClose(aMs, bMs int64) bool { return max(aMs-bMs, bMs-aMs) <= toleranceMs }

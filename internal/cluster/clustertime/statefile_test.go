@@ -71,3 +71,42 @@ func TestSingleNodeLoadsAnExtrapolatedTimeAheadOfItsClock(t *testing.T) {
 		require.NoError(t, file.saveOffset())
 	}
 }
+
+func TestFirstExtrapolatedTimeAfterARebootCoversTheEarlierBoot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster-time")
+	loadFile := func(c *simulatedCluster, bootID string) *StateFile {
+		file := NewStateFile(c.estimators[0], path)
+		file.bootID, file.getUptimeMs = bootID, func() int64 { return c.elapsedMs + hourMs }
+		file.Load()
+		return file
+	}
+	c := newSimulatedCluster(0, 0, 0)
+	file := loadFile(c, "first")
+	c.runSeconds(t, 2, 0)
+	for range 95 { // The node loses its cluster time, and keeps saving.
+		select {
+		case <-file.estimator.updates:
+			require.NoError(t, file.saveOffset())
+		default:
+		}
+		c.elapsedMs += 1000
+		file.estimator.Update()
+	}
+	stopTimeMs := startMs + c.elapsedMs
+
+	for _, errorsMs := range [][]int64{{0}, {0, 0, 0}} {
+		rebooted := newSimulatedCluster(errorsMs...) // Its clocks return to startMs.
+		estimator := loadFile(rebooted, "second").estimator
+		if len(errorsMs) > 1 {
+			require.Zero(t, estimator.GetExtrapolatedTimeMs(), "without a cluster time")
+			rebooted.sendEstimate(1, 0)
+		}
+		require.GreaterOrEqual(t, estimator.GetExtrapolatedTimeMs(), stopTimeMs)
+		require.LessOrEqual(t, estimator.GetExtrapolatedTimeMs(), stopTimeMs+saveIntervalMs+maxSaveLatencyMs)
+		for range 115 {
+			rebooted.runSeconds(t, 1, 0)
+			estimator.Update()
+		}
+		require.Equal(t, estimator.GetClusterTimeMs(), estimator.GetExtrapolatedTimeMs(), "after the delay")
+	}
+}

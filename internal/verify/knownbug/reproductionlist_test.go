@@ -33,6 +33,7 @@ var reproductions = []reproduction{
 	{"", "upgrades/slow-clock-after-reboot", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
 	{"", "upgrades/slow-minority-outlasts-other-nodes", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
 	{"", "upgrades/slow-majority-without-reboot", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
+	{"", "upgrades/slow-majority-after-reboot", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
 	{"slow-majority-misses-lost-ids", "upgrades/slow-majority-misses-lost-ids", modeOnRequest, "FAULT: expected an acknowledged ID to settle as expired"},
 	{"", "upgrades/agent-finalize-never-ends", modeOnRequest, "FAULT: expected exit code 0"},
 	{"", "upgrades/finalize-waits-for-rebuilt-dead-node", modeOnRequest, "FAULT: expected exit code 0"},

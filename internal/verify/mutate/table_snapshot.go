@@ -74,6 +74,7 @@ var snapshotMutations = []mutation{
 	{name: "S14.extrapolatedTime", detector: "TestExpiryCoversEveryClockWithoutAClusterTime", testPackage: backupPackage},
 	{name: "S14.reboot", detector: "TestExtrapolatedTimeSurvivesARestartButNoReboot", testPackage: "./internal/cluster/clustertime"},
 	{name: "S14.stepBack", detector: "TestExtrapolatedTimeOutlastsAStepBackOfTheClusterTime", testPackage: "./internal/cluster/clustertime"},
+	{name: "S14.savedTime", detector: "TestFirstExtrapolatedTimeAfterARebootCoversTheEarlierBoot", testPackage: "./internal/cluster/clustertime"},
 	{name: "S14.stepBackBound", detector: "TestLossCoversAnExtrapolatedTimeAheadOfTheClusterTime", testPackage: agentPackage},
 	{name: "S14.storedRetention", detector: "TestRaisedRetentionDoesNotAdvanceTheEstimatedTime", testPackage: agentPackage},
 	{name: "S14.restoredHorizon", detector: "TestMinTimeFollowsOnlyAHorizonFromTheClusterTime", testPackage: agentPackage},
