@@ -19,7 +19,7 @@ Like a copied file, they prove a disk old, and never current. The node replaces 
 | Use them while the other directory exists | Rejected. An operator who notices the mistake deletes that directory, and the records are then the only evidence. |
 
 **Cost.** 16 bytes per record file. A cluster that starts on copies of its data at other paths, with the same credentials and runtime directories, now waits for `accept-loss` if the originals have continued, as it does at the same paths.
-Records that 0.5.0 has written for another path cannot be verified, and are ignored as before. Those of [a copy at other addresses](bug-copy-with-shared-credentials-stops-original.md) have a weaker effect.
+Records that 0.5.0 has written for another path cannot be verified, and are ignored as before.
 
 After a reboot there are no records, and the case is [that of an old image](bug-old-disk-and-second-loss.md).
 

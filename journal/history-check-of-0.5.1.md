@@ -76,7 +76,7 @@ The two overloads had 1,285 and 4,540 refusals of calls that waited long for oth
 | The second read's request ID in `early_check_test.go` | The test still detects the mutation `O6.localPending`. |
 | The bound on messages per call in `overloadmodel`, from 1.2 to 1.3 | **Weaker, and 80c3a59c gives no reason.** Seeds 1 to 3 had 1.14, 1.07 and 1.10, in one run each. |
 | The removed tests of delayed retries and of the exemption of latency-bound callers | Both mechanisms [were deleted](admission-by-age.md). `TestAllOperationsOfACallShareOneRank` requires that there is no exemption. |
-| `placementtest/copy_test.go` | The assertions are unchanged, but two tests now give the copy its own runtime directory. The former setup showed [a bug](bug-copy-with-shared-credentials-stops-original.md), and is back since its fix. |
+| `placementtest/copy_test.go` | The assertions are unchanged, but two tests now give the copy its own runtime directory. The former setup is [an open bug](bug-copy-with-shared-credentials-stops-original.md) with its own test. |
 
 **Not examined.** With 9,000 sessions, one client process had no successful probe of one shard for about 50 s. The overload lasted all that time, and no control was run.
 

@@ -16,7 +16,7 @@ A verdict rests on reading, unless its evidence names a run. "By design" means t
 | `TestWritePeriodFollowsTheCostOfSending`, `TestWritePeriodGrowsWithSaturation` | A higher load, and a smaller saving | Weaker by design | Pacing lowers the utilization from 0.9 to 0.69 in virtual time. The limit is now 0.72 instead of 0.75. |
 | `TestLargestValueIsRebuilt` | Virtual time | **Weaker, [open](bug-loosened-tests.md#what-remains)** | Its sizes and assertions are the same, but processor time can no longer cause an election. In real time it [failed on a starved host](bug-tests-depend-on-host-speed.md). |
 | `TestRollingUpgrade` | The variants without faults run alone. | **Weaker, [open](bug-loosened-tests.md#what-remains)** | The assertions are the same, with less competing load. |
-| `TestCopyOfAClusterNeverWritesToTheOriginal`, `TestCopiedSeedDoesNotLeadToTheOriginal` | The copy has its own runtime directory. | **Weaker, restored** | They have their former set-up since [the fix](bug-copy-with-shared-credentials-stops-original.md). |
+| `TestCopyOfAClusterNeverWritesToTheOriginal`, `TestCopiedSeedDoesNotLeadToTheOriginal` | The copy has its own runtime directory. | **Weaker, [open](bug-copy-with-shared-credentials-stops-original.md)** | The former set-up has an expected failure. |
 | `TestSheddingNodeRefusesAllButLatencyBoundCallers`, `TestRetriesWaitForAThrottledNode` | Deleted | Reversed by design | [Admission by age](admission-by-age.md) has neither mechanism. `TestAllOperationsOfACallShareOneRank` asserts its rule. |
 | `TestOverloadedServerGetsFewRequests`, `TestLateTicketSuspendsRequiredOrder`, `TestOutageEndsOrderingAndChangesAggregator` | [Replaced](tests-replaced-for-overload.md) | The first two are reversed by design, and the third is stricter. | `N1.backoff`, `N1.silentLink`, `N6.outage` and `N7.lateTicket` are detected. |
 | `TestSyncServiceTimeExcludesWhatLoadCauses`, `TestSyncTimeIsThatOfTheFastestLiveQuorum` | Moved. One stalled sync counts as service time. | Reversed by design for the stall, otherwise as strict | The values are still exact. The end of the stall and a saturated slow disk are new cases. |

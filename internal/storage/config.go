@@ -56,8 +56,6 @@ type Config struct {
 	// InstallationID distinguishes copies of one cluster that share RuntimeDirectory. The sync records of another DataDirectory
 	// count only if it is equal.
 	InstallationID string
-	// GetAddressHashes may be nil, and must not block. It distinguishes such copies that have the same InstallationID.
-	GetAddressHashes func() AddressHashes
 	// RecordDirectory is an existing directory on a disk, apart from DataDirectory. It is written only with Placement.AssumesNoDiskRollback.
 	// Without it, that setting does not cover a reboot. RecordFS is its file system, by default vfs.Default.
 	RecordDirectory string

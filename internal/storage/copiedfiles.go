@@ -27,16 +27,13 @@ func (n *Node) advanceBirthTime() {
 }
 
 // markCopiedReplicas follows loadSyncRecords. A sync record is better evidence than a birth time, unless it is incomplete.
-// A directory whose record another deployment has replaced counts as a copy, since the cluster may have moved there and back.
 // The marks are stored before any other log write, which would create a sync record of the copy.
 func (inc *incarnation) markCopiedReplicas() error {
 	isCopy := inc.node.directory.getBirthTimeFile().IsCopy()
 	var updates []raftlog.Update
 	for shard, r := range inc.replicas {
-		record, hasRecord := inc.syncRecords.records[shard]
-		//mutation:copy.incompleteRecord false 3 of 5
-		//mutation:deployment.mark false 5 of 5
-		if isCopy && (!hasRecord || record.IsIncomplete) && r.log.last.Index > 0 || inc.syncRecords.otherDeploymentShards[shard] {
+		//mutation:copy.incompleteRecord false 3 of 4
+		if record, hasRecord := inc.syncRecords.records[shard]; isCopy && (!hasRecord || record.IsIncomplete) && r.log.last.Index > 0 {
 			r.recovery.CopiedHistoryID = new(r.configuration.HistoryId)
 			updates = append(updates, raftlog.Update{Group: uint64(shard), Metadata: r.encodeMetadata()})
 		}

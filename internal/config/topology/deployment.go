@@ -40,11 +40,6 @@ func (p *Placement) GetDeployment(config *Config) (deployment Deployment) {
 	return deployment
 }
 
-// GetAddressHashes returns those of all nodes of the ID and those of its members, with former addresses. The caller must not modify them.
-func (d Deployment) GetAddressHashes() (knownHashes, memberHashes []uint64) {
-	return d.knownHashes, d.memberHashes
-}
-
 // MatchesAll reports whether other has no address that contradicts d.
 func (d Deployment) MatchesAll(other DeploymentID) bool {
 	for index, hash := range other {

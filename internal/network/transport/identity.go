@@ -75,9 +75,6 @@ type identity struct {
 
 func newIdentity() *identity { return &identity{processID: rand.Uint64() | 1} }
 
-// GetDeployment returns that of the latest placement.
-func (t *Transport) GetDeployment() *topology.Deployment { return t.identity.deployment.Load() }
-
 func (t *Transport) getOwnProcess() nodeProcess {
 	return nodeProcess{Node: t.config.Credentials.Identity.NodeID, ProcessID: t.identity.processID, Deployment: t.identity.deployment.Load().ID}
 }

@@ -268,7 +268,6 @@ func (n *Node) newStorageConfig(placement *topology.Placement) storage.Config {
 		DataDirectory:         n.config.DataDirectory,
 		RuntimeDirectory:      prepareRuntimeDirectory(n.config),
 		InstallationID:        getInstallationID(n.config),
-		GetAddressHashes:      n.getAddressHashes,
 		RecordDirectory:       n.config.RecordDirectory,
 		Replicas:              replicas,
 		Placement:             new(convertPlacement(placement, n.config.NodeID)),

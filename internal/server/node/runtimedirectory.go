@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"jubilee.example/jubilee/internal/cluster/clustertime"
-	"jubilee.example/jubilee/internal/storage"
 )
 
 // prepareRuntimeDirectory returns the path of the store's runtime directory, or an empty one if that is not usable.
@@ -38,12 +37,6 @@ func (n *Node) keepClusterTime(directory string) {
 func getInstallationID(config Config) string {
 	path, _ := filepath.Abs(config.Cluster.CredentialsDirectory) // It fails only without a working directory.
 	return path
-}
-
-// getAddressHashes separates a copy at other addresses from the original.
-func (n *Node) getAddressHashes() (hashes storage.AddressHashes) {
-	hashes.All, hashes.Members = n.transport.GetDeployment().GetAddressHashes()
-	return hashes
 }
 
 // createPrivateDirectory refuses an existing path to which another user can write, since anyone can create one in /dev/shm.
