@@ -2,6 +2,7 @@ package writerhost
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,15 +23,18 @@ import (
 
 const roundShardCount = 16
 
-// roundLink delays each request by 1 ms, and drops the first lossCount transmissions of each request to the last shard.
+// roundLink delays each request by 1 ms and extraDelay, and drops the first lossCount transmissions of each request to the last shard.
 type roundLink struct {
 	router.Router
-	lossCount int
+	lossCount  int
+	extraDelay time.Duration
 	// dropsPages selects the requests for pages instead of all others.
 	dropsPages bool
 	// transmissionCounts maps a request ID to its *atomic.Int64. earliestCopyAt is the Unix time of the first copy in nanoseconds, or 0.
 	transmissionCounts sync.Map
 	earliestCopyAt     atomic.Int64
+	// feedRequestCount counts the transmissions of all FeedRequests.
+	feedRequestCount atomic.Int64
 }
 
 func (l *roundLink) Send(request *message.Message, isRetry bool) bool {
@@ -39,10 +43,13 @@ func (l *roundLink) Send(request *message.Message, isRetry bool) bool {
 	if count > 1 {
 		l.earliestCopyAt.CompareAndSwap(0, time.Now().UnixNano())
 	}
+	if request.GetFeed() != nil {
+		l.feedRequestCount.Add(1)
+	}
 	isPage := request.GetFeed().GetFeedId() != 0 || request.GetSnapshot().GetAction() == message.SnapshotRequest_SCAN
 	if request.Shard != roundShardCount-1 || isPage != l.dropsPages || count > l.lossCount {
 		copied := proto.CloneOf(request)
-		time.AfterFunc(time.Millisecond, func() { l.Router.Send(copied, isRetry) })
+		time.AfterFunc(time.Millisecond+l.extraDelay, func() { l.Router.Send(copied, isRetry) })
 	}
 	return true
 }
@@ -110,6 +117,34 @@ func TestFirstProbesOfAConsumerGetNoEarlyCopyThatCountsAsPrompt(t *testing.T) {
 		host, startTime := openRoundHost(t, link), time.Now()
 		require.NoError(t, readFeed(t.Context(), host, feed.StartAtPresent))
 		require.GreaterOrEqual(t, time.Unix(0, link.earliestCopyAt.Load()).Sub(startTime), 50*time.Millisecond, "the least timeout of a request")
+	})
+}
+
+func listFeeds(ctx context.Context, host *Host) error {
+	return host.AdministerFeeds(ctx, func(admin feed.Admin, done func(error)) {
+		admin.ListFeeds(func(_ []feed.Status, err error) { done(err) })
+	})
+}
+
+func TestFirstEarlyCopyWaitsAsLongAsTheFirstHalfOfItsRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &roundLink{lossCount: 1, extraDelay: 40 * time.Millisecond}
+		host, startTime := openRoundHost(t, link), time.Now()
+		require.NoError(t, listFeeds(t.Context(), host))
+		require.GreaterOrEqual(t, time.Unix(0, link.earliestCopyAt.Load()).Sub(startTime), 2*link.extraDelay)
+	})
+}
+
+func TestRequestToASilentShardGetsABoundedNumberOfCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &roundLink{lossCount: math.MaxInt}
+		host := openRoundHost(t, link)
+		ctx, cancel := context.WithTimeout(t.Context(), 65*time.Second)
+		defer cancel()
+		require.ErrorIs(t, listFeeds(ctx, host), context.DeadlineExceeded)
+		copyCount := link.feedRequestCount.Load() - roundShardCount
+		require.GreaterOrEqual(t, copyCount, int64(30), "a parked request gets early copies too")
+		require.Less(t, copyCount, int64(40))
 	})
 }
 
