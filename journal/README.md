@@ -28,6 +28,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-capacity-reservations.md](review-of-capacity-reservations.md) | Review of the reservations of large commits |
 | [review-of-clock-and-token-fixes.md](review-of-clock-and-token-fixes.md) | Review of the extrapolated time, restores after a loss and retired token keys |
 | [review-of-closed-shards-and-services.md](review-of-closed-shards-and-services.md) | Review of closed shards, record markers, restarted leaders and idle elections |
+| [review-of-copies-and-feed-rounds.md](review-of-copies-and-feed-rounds.md) | Review of the sync records of copied clusters, and of early copies in the rounds of feeds |
 | [review-of-edited-tests.md](review-of-edited-tests.md) | Review of each test of 0.5.0 that was edited or deleted |
 | [review-of-elections-and-probes.md](review-of-elections-and-probes.md) | Review of the elections between slow survivors, of probes and of large lock waiters |
 | [review-of-expiry-takeovers-and-tickets.md](review-of-expiry-takeovers-and-tickets.md) | Review of expired requests, the takeover wait and tickets |

@@ -23,9 +23,10 @@ The three loops of the package `feed` now share `runRound`, which covers `feed c
 | `feed read --timeout=55s` | 18 | 11, 14, 17 |
 | The same from a snapshot | Failed | 47, 47, 56 |
 
-**Cost.** A late request gets up to 30 copies in its first 65 s, also while its shard is down. That load was not measured.
+**Cost.** A late request gets up to 30 copies in its first 65 s, also while its shard is down. [A review](review-of-copies-and-feed-rounds.md) measured that load.
 
 **Not covered.** [Pages](bug-feed-pages-are-slow-under-loss.md), the second round of a barrier, and the barriers that an agent runs for a distant consumer get no copies.
 
 **Tests.** `TestRoundsOfFeedsDoNotWaitForTheTimeoutsOfALostRequest` took 4 to 23 s of virtual time before, and takes under 3 s. `TestFirstProbesOfAConsumerGetNoEarlyCopyThatCountsAsPrompt` checks the 100 ms.
+`TestFirstEarlyCopyWaitsAsLongAsTheFirstHalfOfItsRound` and `TestRequestToASilentShardGetsABoundedNumberOfCopies` check the schedule.
 `TestReproduction/upgrades/feed-create-times-out-under-loss` passed 3 of 3 runs. Its limit is the timeout, so its one run without the fix passed too, with 49 and 35 s.
