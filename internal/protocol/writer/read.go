@@ -236,7 +236,7 @@ func (r *Read) startRound() {
 	case r.selectLookups(func(candidate *lookup) bool { return candidate.state == nil }):
 		r.sendFirstReads()
 	//mutation:V5.round false
-	case r.Result.RoundCount-r.lastSyncRound >= r.getMaxOrdinaryRounds() && (s.needsValidation() || r.selectLookups(isOutdated)):
+	case r.hasExhaustedOrdinaryRounds() && (s.needsValidation() || r.selectLookups(isOutdated)):
 		r.sendSyncRound(false)
 	//mutation:N5.readAt false
 	case r.selectUncoveredLookups():
@@ -252,6 +252,10 @@ func (r *Read) startRound() {
 	default:
 		r.finishOperation(r.collectResult())
 	}
+}
+
+func (r *Read) hasExhaustedOrdinaryRounds() bool {
+	return r.Result.RoundCount-r.lastSyncRound >= r.getMaxOrdinaryRounds()
 }
 
 func (r *Read) sendFirstReads() {
@@ -271,6 +275,12 @@ func (r *Read) sendFirstReads() {
 	//mutation:R8.busyIndex false
 	if r.followsBusyIndex() {
 		r.writer.countPath("R8 references read in a synchronized round")
+		r.isFetching = false
+		r.sendSyncRound(false)
+		return
+	}
+	//mutation:V5.restart false
+	if r.restartCount > 0 && r.transaction == nil && len(r.indexReads) == 0 && r.hasExhaustedOrdinaryRounds() {
 		r.isFetching = false
 		r.sendSyncRound(false)
 		return

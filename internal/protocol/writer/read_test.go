@@ -58,6 +58,21 @@ func TestReadRestartsWhenTheSnapshotIsTooOld(t *testing.T) {
 	require.EqualValues(t, 50, read.Result.SnapshotTs)
 }
 
+func TestRestartAfterTheLastOrdinaryRoundIsSynchronized(t *testing.T) {
+	h := newHarness(t)
+	h.writer.config.MaxOrdinaryRounds = 2
+	h.startRead(0, 1)
+	round := h.expectMessages("Read 0", "Read 1")
+	h.replyRead(round[0], 5, 10)
+	h.replyRead(round[1], 30, 40)
+	h.replyFailure(h.expectMessages("ReadAt 0")[0], &message.Failure{Reason: message.Failure_SNAPSHOT_TOO_OLD})
+	h.advanceTime(time.Millisecond)
+	require.Len(t, h.sent, 2)
+	for _, request := range h.sent {
+		require.NotNil(t, request.GetRead().SyncMember)
+	}
+}
+
 func newTestTransaction(h *harness, options TransactionOptions) *Transaction {
 	transaction, err := NewTransaction(testShardCount, h.session, options)
 	require.NoError(h.t, err)

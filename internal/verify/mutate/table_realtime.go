@@ -25,6 +25,7 @@ var realTimeMutations = []mutation{
 	{name: "V4.validation", detector: "TestRealTimeOrderOfConditions"},
 	{name: "V4.originTs", detector: "TestRealTimeOrderThroughThirdTransaction"},
 	{name: "V5.round", detector: "TestConcurrentDistantReadsEndInFourRounds"},
+	{name: "V5.restart", detector: "TestRestartAfterTheLastOrdinaryRoundIsSynchronized", testPackage: writerPackage},
 	{name: "V5.pause", detector: "TestConcurrentDistantReadsEndInFourRounds"},
 	{name: "V5.laterPauses", detector: "TestConcurrentDistantReadsEndInFourRounds"},
 	{name: "V5.interval", detector: "TestSynchronizedReadsKeepMostOfSerialWriteRate"},
