@@ -23,6 +23,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [overlapping-cycles.md](overlapping-cycles.md) | When cycles overlap, and the latency below the peak |
 | [write-period.md](write-period.md) | The write period follows the load; hedged Raft messages |
 | [history-check-of-0.5.1.md](history-check-of-0.5.1.md) | History check after the last fixes |
+| [final-history-check-of-0.5.1.md](final-history-check-of-0.5.1.md) | History check with power losses, feeds, restores and outside stores |
 | [release-check-of-0.5.1.md](release-check-of-0.5.1.md) | Release check of 0.5.1: old data, old programs and upgrades under load |
 | [review-of-backup-and-operator-fixes.md](review-of-backup-and-operator-fixes.md) | Review of the fixes of backups, PostgreSQL's standby wait and revocations |
 | [review-of-capacity-and-histories.md](review-of-capacity-and-histories.md) | Review of large commits on slow nodes, and of sessions across histories |
