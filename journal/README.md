@@ -270,6 +270,7 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [review-of-store-losses-and-s3.md](review-of-store-losses-and-s3.md) | A model's review of sessions after an outside store's loss, recreated shards, marks of 0.5.0 and the retries of S3 |
 | [review-of-monotonic-conditions.md](review-of-monotonic-conditions.md) | A model's review of rules C16 and C17, the short leases, and elections between two survivors |
 | [review-of-leader-upload-and-credential-fixes.md](review-of-leader-upload-and-credential-fixes.md) | A model's review of a waiting leader, referenced reads, uploads, service tokens and deleted state |
+| [review-of-the-last-changes.md](review-of-the-last-changes.md) | A model's review of the throttle of three nodes, histories of 0.4.0, added credentials and a restore's copies |
 | [new-user.md](new-user.md) | Following the manual from a fresh clone: unsafe defaults, tests on two cores, and the fixtures |
 | [impossibility-review.md](impossibility-review.md) | The review of each argument that a bug cannot be fixed |
 | [test-changes.md](test-changes.md) | The review of each test that has changed since release 1217076 |

@@ -77,26 +77,36 @@ func TestRepliesBrieflyCarryTheReportOfAnotherNode(t *testing.T) {
 	})
 }
 
+// listReportRecipients returns the recipient of each message that forwards a report of nodeID. The nodes lead the shards in turn.
+func listReportRecipients(nodeID uint32, nodeCount, shardCount int) (recipientIDs []uint32) {
+	getLeaderID := func(shard int) uint32 { return uint32(shard%nodeCount + 1) }
+	outbox := &hostFixture{requests: make(chan *message.Message, throttle.ForwarderCount+shardCount)}
+	host := &Host{
+		config:      Config{NodeID: nodeID, ShardCount: shardCount, ExpectedAgentCount: shardCount / nodeCount, GetLeaderHint: getLeaderID, Outbox: outbox},
+		supervisors: make([]atomic.Pointer[supervisor], shardCount),
+	}
+	for shard := int(nodeID - 1); shard < shardCount; shard += nodeCount {
+		host.supervisors[shard].Store(&supervisor{})
+	}
+	host.forwardReport(1)
+	close(outbox.requests)
+	for request := range outbox.requests {
+		recipientIDs = append(recipientIDs, getLeaderID(int(request.Shard)))
+	}
+	return recipientIDs
+}
+
 func TestEachOfThreeNodesForwardsItsReportToBothOthers(t *testing.T) {
 	const nodeCount = 3
 	for _, shardCount := range []int{3, 15, 16, 24, 32, 48, 64} {
 		for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
-			getLeaderID := func(shard int) uint32 { return uint32(shard%nodeCount + 1) }
-			outbox := &hostFixture{requests: make(chan *message.Message, throttle.ForwarderCount+nodeCount)}
-			host := &Host{
-				config:      Config{NodeID: nodeID, ShardCount: shardCount, ExpectedAgentCount: shardCount / nodeCount, GetLeaderHint: getLeaderID, Outbox: outbox},
-				supervisors: make([]atomic.Pointer[supervisor], shardCount),
-			}
-			for shard := int(nodeID - 1); shard < shardCount; shard += nodeCount {
-				host.supervisors[shard].Store(&supervisor{})
-			}
-			host.forwardReport(1)
-			close(outbox.requests)
-			recipientIDs := []uint32{nodeID}
-			for request := range outbox.requests {
-				recipientIDs = append(recipientIDs, getLeaderID(int(request.Shard)))
-			}
-			require.Subset(t, recipientIDs, []uint32{1, 2, 3}, "node %d, %d shards", nodeID, shardCount)
+			recipientIDs := listReportRecipients(nodeID, nodeCount, shardCount)
+			require.Subset(t, append(recipientIDs, nodeID), []uint32{1, 2, 3}, "node %d, %d shards", nodeID, shardCount)
+			require.LessOrEqual(t, len(recipientIDs), throttle.ForwarderCount+nodeCount)
 		}
 	}
+}
+
+func TestNodeOfALargeClusterSendsAtMostForwarderCountReports(t *testing.T) {
+	require.LessOrEqual(t, len(listReportRecipients(1, 30, 150)), throttle.ForwarderCount)
 }
