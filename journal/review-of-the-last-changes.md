@@ -9,6 +9,7 @@ No edited test has lost a check.
 | [Sessions in a history that 0.4.0 has started](bug-old-history-hides-lost-session.md) | Holds. Both reproductions passed once, and the tests detected all 11 selected mutations of halts. |
 | [An addition raises `revocation_version`](bug-reconnected-node-denies-new-credential.md) | Holds. The field never exceeds the version of its table, so fetching that table ends the drops. |
 | [A restore waits for a request's transfer](bug-restore-repeats-large-batches.md) | Holds. Only the time of the copies changes. |
+| [The synchronized restart of a read](bug-restarted-read-exceeds-bound.md) | Holds by reading; it came after the runs below. The restart discards all states, so the round fetches every key as under R8. It takes no new locks, which affects only progress. Its test detects `V5.restart`. |
 
 ## The throttle
 
