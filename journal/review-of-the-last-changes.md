@@ -43,3 +43,28 @@ Of 10 clauses removed from the throttle, the credentials and the restore, two fa
 - `ExpectedAgentCount` is one above the mean, so the further recipients also apply to four nodes, or a few more with few shards.
 - If 0.4.0 starts a history after an acceptance, its ID rises by a small count. A lost position of the previous history can then have a term above that ID, and need not count as lost. That takes an accepted loss, a return to 0.4.0, and another loss.
 - A restore counts an attempt without a connection as a timeout, so its next wait for a large batch can be the longest one.
+
+## Three later changes
+
+Another model that wrote none of them reviewed these on real processes, in one run of each case. It changed no product code, and recorded [one open bug](bug-watch-outlasts-key-rotation.md).
+
+**[The saved bound of the time](bug-slow-majority-after-reboot.md) holds.**
+
+- For 24 s, one agent's saves failed with `ENOSPC`, and another's blocked. None of 214 commits failed. The blocked agent did not exit within 5 s of `SIGTERM`, and logged no warning.
+- Agents served with truncated, zeroed and overflowing files, and 0.5.0 started on the directories of both stores. The built-in store writes the file outside its data directory: an offline export succeeded, and only an old copy was reported as one.
+- With a saved bound that was a year ahead, commits succeeded, and `accept-loss` announced the stated wait of 10 minutes. The run ended before that.
+- Of 10 mutations, four failed no test: both parts of the bound's margin, a save at every update, and a save without a time. `TestSavedBoundStaysAheadOfTheTimeWithOneSavePerInterval` now detects them.
+
+**[The renewal of a watching session's tokens](bug-typescript-watch-keeps-retired-token.md) holds.**
+
+- All of 200 watching sessions committed after a rotation with a pause, with one renewal in progress at a time. After a rotation without one, all 200 were still refused 22 s later.
+- A refused session costs more than that entry said: 9 reads per 10 s, up to 8 of them at once.
+- No rejection was unhandled. The process exited within 0.6 s of `close`, also during a renewal at a paused coordinator, and after 150 clients had ended around their first snapshots.
+- Its test fails without the read or the queue, but not without the cancellation of the timer or the `catch`. Only those runs cover the last two.
+
+**[The test of the backlog](bug-backlog-test-parks-few-calls.md) was wrong, and its replacement is stricter.**
+
+- The old setup kept 17 to 117 of its 400 commits, and the new assertion excludes that. In 400 runs of it, one commit resumed early, which affects only the load. The new test passed 100 of 100 runs.
+- The client had refused the others before second 8 of their 10. That is the [documented result of a stall](../docs/library.md#overload), but the window of 0.5.0 refuses none in that model.
+  On real processes, a new coordinator completed all 400 commits across a pause of all nodes for 8 s, in 5 of 5 runs, as 0.5.0 did. So it has no row. The Go library and an outage that only drops messages were not run.
+- `TestWholeBacklogResumesOnIdleNodes` and its variant with slow syncs also pass with the window of 0.5.0, in 30 runs each.

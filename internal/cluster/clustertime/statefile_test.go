@@ -1,6 +1,8 @@
 package clustertime
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -109,4 +111,25 @@ func TestFirstExtrapolatedTimeAfterARebootCoversTheEarlierBoot(t *testing.T) {
 		}
 		require.Equal(t, estimator.GetClusterTimeMs(), estimator.GetExtrapolatedTimeMs(), "after the delay")
 	}
+}
+
+func TestSavedBoundStaysAheadOfTheTimeWithOneSavePerInterval(t *testing.T) {
+	c := newSimulatedCluster(0, 0, 0)
+	file := NewStateFile(c.estimators[0], filepath.Join(t.TempDir(), "cluster-time"))
+	file.bootID, file.getUptimeMs = "first", func() int64 { return c.elapsedMs + hourMs }
+	require.Empty(t, file.estimator.updates, "a save without an extrapolated time would replace the bound of an earlier boot")
+	c.runSeconds(t, 2, 0)
+	savedBounds := map[int64]bool{}
+	for range 3 * saveIntervalMs / 1000 {
+		require.NoError(t, file.saveOffset())
+		content, err := os.ReadFile(file.path)
+		require.NoError(t, err)
+		var maxTimeMs int64
+		_, err = fmt.Sscanf(string(content), stateFormat, new(string), new(int64), &maxTimeMs)
+		require.NoError(t, err)
+		savedBounds[maxTimeMs] = true
+		c.runSeconds(t, 1, 0)
+		require.GreaterOrEqual(t, maxTimeMs, file.estimator.GetExtrapolatedTimeMs()+maxSaveLatencyMs)
+	}
+	require.Len(t, savedBounds, 3)
 }

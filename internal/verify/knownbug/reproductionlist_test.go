@@ -9,6 +9,7 @@ var reproductions = []reproduction{
 	{"", "upgrades/served-copy-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/old-halt-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/old-history-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
+	{"watch-outlasts-key-rotation", "upgrades/watch-outlasts-key-rotation", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/old-history-refuses-intact-session", modeOnRequest, "FAULT: expected a commit of the session"},
 	{"", "upgrades/recreated-lease-hides-lost-session", modeOnRequest, "FAULT: expected the refusal of the session"},
 	{"", "upgrades/recreated-store-reuses-history", modeOnRequest, "FAULT: expected the refusal of the session"},
