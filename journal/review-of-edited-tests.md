@@ -13,7 +13,7 @@ A verdict rests on reading, unless its evidence names a run. "By design" means t
 | `FuzzFrameReader` | A large buffer must equal its reservation, and had no other bound. | **Weaker, partly restored** | It is now bounded by its frame, and a new seed reaches that branch. Doubled buffers fail it. By design, it no longer follows the bytes that have arrived. |
 | `latencyModel` | Any creation of an existing record was a permitted mismatch. | **Weaker, restored** except for status records | The package passes. `TestLeaseCoversARunThatAdvancesFurtherThanEarlierOnes` needs the exception. |
 | `TestConditionalCommitsKeepHalfOfCapacityInOverload` | One workload gained a put. | As strict, but **the former workload had no overload test** | That workload now causes no refusal. `TestExistenceConditionsDoNotOverloadTheirKey` requires that all its calls succeed. `Q6.stalePrepare` is detected. |
-| `TestWritePeriodFollowsTheCostOfSending`, `TestWritePeriodGrowsWithSaturation` | A higher load, and a smaller saving | Weaker by design | Pacing lowers the utilization from 0.9 to 0.69 in virtual time. The limit is now 0.72 instead of 0.75. |
+| `TestWritePeriodFollowsTheCostOfSending`, `TestWritePeriodGrowsWithSaturation` | A higher load, and a smaller saving | Weaker by design | Pacing lowers the utilization from 0.9 to 0.75 in virtual time, and [both values are now exact](bug-quick-tests-need-cores-and-root.md). |
 | `TestLargestValueIsRebuilt` | Virtual time | **Weaker, [open](bug-loosened-tests.md#what-remains)** | Its sizes and assertions are the same, but processor time can no longer cause an election. In real time it [failed on a starved host](bug-tests-depend-on-host-speed.md). |
 | `TestRollingUpgrade` | The variants without faults run alone. | **Weaker, [open](bug-loosened-tests.md#what-remains)** | The assertions are the same, with less competing load. |
 | `TestCopyOfAClusterNeverWritesToTheOriginal`, `TestCopiedSeedDoesNotLeadToTheOriginal` | The copy has its own runtime directory. | **Weaker, [open](bug-copy-with-shared-credentials-stops-original.md)** | The former set-up has an expected failure. |

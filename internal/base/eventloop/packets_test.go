@@ -23,7 +23,7 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 			runInSimulatedTime(t, func(t *testing.T, loop *Loop) {
 				loop.mutex.Lock()
 				loop.pacing.packets.isSmallMachine, loop.pacing.packets.descriptorCount = test.isSmallMachine, test.descriptorCount
-				loop.tuning.MaxCycleInterval = time.Microsecond
+				loop.spareCoreCount, loop.tuning.MaxCycleInterval = 0, time.Microsecond
 				loop.mutex.Unlock()
 				task := loop.NewTask(test.stage, func() { time.Sleep(360 * time.Microsecond) })
 				measureUtilization := func(gap time.Duration) float64 {
@@ -34,7 +34,11 @@ func TestWritePeriodFollowsTheCostOfSending(t *testing.T) {
 					}
 					return (loop.GetStatistics().BusyTime - busyTime).Seconds() / 2
 				}
-				require.Equal(t, test.isPaced, measureUtilization(400*time.Microsecond) < 0.72, "the load alone is 0.9")
+				expectedUtilization := 0.9
+				if test.isPaced {
+					expectedUtilization = 0.75
+				}
+				require.InDelta(t, expectedUtilization, measureUtilization(400*time.Microsecond), 0.001)
 				require.Equal(t, test.isPaced, loop.GetWritePeriod() > 0)
 				require.InDelta(t, 0.36, measureUtilization(time.Millisecond), 0.001)
 				require.Zero(t, loop.GetWritePeriod(), "a loop with slack delays no packet")

@@ -124,9 +124,9 @@ func TestNodeKeepsTheConnectionOfAPausedClientForALimitedTime(t *testing.T) {
 
 func TestSilentConnectionClosesAtOnceIfItsHostDoesNotAcknowledge(t *testing.T) {
 	p := startBusyPeer(t)
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	const minTTL = 255 // The socket discards every segment, since the sender's TTL is lower.
 	require.NoError(t, p.accepted.session.Load().socket.raw.Control(func(descriptor uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, minTTL))
 	}))
 	require.True(t, p.dialled.Send(ChannelProtocol, Bytes("lost"), 0))
 	transporttest.WaitUntil(t, "the kernel retransmits", func() bool { return !p.dialled.session.Load().socket.getState().isAcknowledging })
