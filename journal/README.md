@@ -22,6 +22,8 @@ Each bug of this release has an entry `bug-NAME.md`. A review describes the comm
 | [cpu-at-full-size.md](cpu-at-full-size.md) | What stands in the way of a lower CPU cost |
 | [overlapping-cycles.md](overlapping-cycles.md) | When cycles overlap, and the latency below the peak |
 | [write-period.md](write-period.md) | The write period follows the load; hedged Raft messages |
+| [targets-of-0.5.1.md](targets-of-0.5.1.md) | Each target as met, missed or not measured |
+| [final-check-of-0.5.1.md](final-check-of-0.5.1.md) | Histories, seeds, releases and reproductions on the final code |
 | [history-check-of-0.5.1.md](history-check-of-0.5.1.md) | History check after the last fixes |
 | [final-history-check-of-0.5.1.md](final-history-check-of-0.5.1.md) | History check with power losses, feeds, restores and outside stores |
 | [release-check-of-0.5.1.md](release-check-of-0.5.1.md) | Release check of 0.5.1: old data, old programs and upgrades under load |

@@ -64,4 +64,4 @@ While [a shard is that slow](bug-slow-shard-prevents-feed-units.md) that two rou
 The simulation treats the state after each unit as a read of all the consumer's keys, and checks P7 for it. Without the units, the profile `feeds` fails at seed 64. With them, 12,000 seeds passed.
 `internal/verify/simulation/feedorder_test.go` has a scenario for each clause, and `table_feedorder.go` their mutations.
 The audit checks the order of units too. Its consumers now stop before the idle trials, because their polls had removed the skew: a build without the fix passed before that change, and fails after it.
-On real processes, 0 of 200 pairs are reversed.
+On real processes, 0 of 200 pairs are reversed within the unit. On an overloaded host, [2 were](final-check-of-0.5.1.md#reproductions).

@@ -8,4 +8,4 @@ Found by running the README's `go test ./...` in a fresh clone of 3a693a25, as a
   Overlapping cycles then gave a utilization of 0.69, and its limit was 0.72. A small machine has 0.75. The test now has no spare cores on any host, and requires 0.75 with pacing and 0.9 without, each within 0.001.
 - **`TestSilentConnectionClosesAtOnceIfItsHostDoesNotAcknowledge`** discarded segments with a socket filter, which this kernel refuses to an unprivileged user. It now sets `IP_MINTTL`, and still waits until the sender's kernel retransmits.
 
-The product is unchanged.
+The product is unchanged. A model that wrote neither edit broke the product in 19 ways, and the new tests failed wherever the old ones did.

@@ -51,3 +51,27 @@ The same method, four times each. No timed run had a failed call; the untimed on
 | 2,048 callers | Transactions per second | 58,722; 62,207; 61,830; 62,043 | 67,231; 65,783; 66,882; 62,873 |
 
 At 40,000/s the median does 7% less per core, against 5% before these fixes, and its p99 is 51 ms against 72. The peak is 7% higher.
+
+## The final code
+
+The same method, three times each. The product's code has not changed since ec9d1f52. No run of it or of 398f0573 had a failed call or a violation.
+
+| Load | Figure | 398f0573 | ec9d1f52 |
+|---|---|---|---|
+| 4,500/s | Transactions per core-second | 1,043; 1,132; 1,010 | 1,081; 1,048; **835** |
+| | Commit p50/p99 | 7.3/14; 6.9/113; 7.4/14 | 7.0/13; 6.9/14; 6.9/16 |
+| 40,000/s | Transactions per core-second | 2,775; 2,871; 2,816 | **2,699; 2,575; 2,555** |
+| | Commit p50/p99 | 27/68; 27/69; 25/67 | 22/50; 24/61; 23/58 |
+| 2,048 callers | Transactions per second | 63,717; 62,876; 61,612 | **59,395; 61,765; 60,868** |
+
+**At 40,000/s the median does 9% less per core, with a p99 of 58 ms against 68. The peak is 3% lower.** It was 7% higher in the previous section, on another VM; the difference was not traced.
+
+Against the baseline c968f6f, on a further VM:
+
+| Rate | Figure | c968f6f | 3a693a25 |
+|---|---|---|---|
+| 4,500/s | Transactions per core-second | 317; 326; 322 | 975; 1,019; 1,006 |
+| | Commit p50/p99 | 6.5/16; 5.2/13; 5.2/12 | **7.8/15; 7.5/14; 7.7/15** |
+| 40,000/s | Failed calls | 42%; 37%; 40% | 0; 0; 0 |
+| | Transactions per core-second | 892; 929; 883 | 2,475; 2,414; 2,511 |
+| | Commit p50/p99 | 338/2,398; 310/2,458; 321/2,597 | 24/59; 24/80; 23/53 |
